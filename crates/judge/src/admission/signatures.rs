@@ -1,7 +1,7 @@
 //! The stage in which batches wait for their signatures to be verified.
 //!
-//! Most batches have one or two signatures, and a sum of several is cheaper. So a thread takes as many batches
-//! from the queue as fill one sum. It never waits for more, and a batch that has a deadline waits for no later one.
+//! Most batches have one or two signatures, and several are cheaper together. So a thread takes as many batches
+//! from the queue as fill a [group](Verifier::GROUP). It never waits for more, and a batch that has a deadline waits for no later one.
 
 use std::sync::Arc;
 
@@ -51,16 +51,21 @@ impl Signatures {
         // that takes a turn runs whichever jobs are next by then.
         let queue = self.queue.clone();
         let machine = self.machine.clone();
-        let turn = move || take_turn(&queue, |signatures| machine.verify(signatures));
+        let turn =
+            move || take_turn(&queue, Verifier::GROUP, |signatures| machine.verify(signatures));
         self.cpu.spawn(Pool::Signatures, Box::new(turn));
         result.await.ok()
     }
 }
 
-fn take_turn(queue: &BatchQueue<Job>, verify: impl FnOnce(&[SignedDigest]) -> Vec<bool>) {
+fn take_turn(
+    queue: &BatchQueue<Job>,
+    group: usize,
+    verify: impl FnOnce(&[SignedDigest]) -> Vec<bool>,
+) {
     let mut signatures = vec![];
     let mut jobs = vec![];
-    while signatures.len().max(jobs.len()) < Verifier::BATCH
+    while signatures.len().max(jobs.len()) < group
         && let Some(Job { gather, has_deadline }) = queue.pop()
     {
         let first = signatures.len();
@@ -95,7 +100,7 @@ fn waiting_batches_share_a_sum_and_each_gets_the_verdicts_of_its_own_signatures(
         queue.push(Flow::Stranger(0), 1, Job { gather, has_deadline: batch == [true] })
     });
     for served in [&batches[..4], &batches[4..5], &batches[5..], &[]] {
-        take_turn(&queue, |signatures| Verifier::default().verify(signatures));
+        take_turn(&queue, Verifier::BATCH, |signatures| Verifier::default().verify(signatures));
         assert_eq!(Vec::from_iter(reports.try_iter()), served);
     }
 }

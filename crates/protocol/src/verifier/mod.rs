@@ -10,8 +10,11 @@
 //! does, but for a chance of 2^-128. Without the factor of 8 it would not, and replicas that cut their batches
 //! differently could disagree on a signature. Whatever passes the equation without the factor passes this one.
 //!
-//! `journal/signatures.md` has the costs.
+//! A processor with AVX-512 IFMA checks eight equations side by side, and needs no sum. The work meter charges
+//! the same on every processor. `journal/signatures.md` and `journal/cost-of-a-claim.md` have the costs.
 
+#[cfg(target_arch = "x86_64")]
+mod lanes;
 mod recent;
 #[cfg(test)]
 mod tests;
@@ -42,6 +45,15 @@ impl SignedDigest {
         all_valid(&[equation.is_some_and(|it| it.holds())])
     }
 
+    /// The encoding of `R`, and the scalars `k` and `s`. None if `s` is not canonical.
+    fn parts(&self) -> Option<([u8; 32], Scalar, Scalar)> {
+        let [nonce, response]: [[u8; 32]; 2] = bytemuck::cast(self.signature);
+        let response = Scalar::from_canonical_bytes(response).into_option()?;
+        let hash = Sha512::new().chain_update(nonce).chain_update(self.signer.0);
+        let hash = hash.chain_update(&self.message).finalize();
+        Some((nonce, Scalar::from_bytes_mod_order_wide(&hash.into()), response))
+    }
+
     fn hash(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.signature).update(&self.signer.0).update(&self.message);
@@ -60,15 +72,17 @@ pub struct Verifier {
 }
 
 /// A signature that is not remembered.
-struct Unknown<'a> {
+struct Unknown<'a, 'v> {
     signed: &'a SignedDigest,
     hash: [u8; 32],
-    is_valid: &'a mut bool,
+    is_valid: &'v mut bool,
 }
 
 impl Verifier {
     /// The most signatures whose sum fits in one check of the judge's. A sum of more gains under a tenth.
     pub const BATCH: usize = 6;
+    /// How many signatures are worth gathering for one call. They fill four sums, or the lanes three times.
+    pub const GROUP: usize = 24;
 
     /// One that remembers so many signatures, at about 100 bytes each, and so many keys, at about 350.
     pub fn remembering(signatures: usize, keys: usize) -> Self {
@@ -100,14 +114,22 @@ impl Verifier {
                 end_step();
             }
         }
+        let signatures = Vec::from_iter(unknown.iter().map(|it| it.signed));
+        let mut settled = settle_in_lanes(&signatures);
         for batch in unknown.chunks_mut(Self::BATCH) {
-            self.verify_batch(batch, &mut end_step);
+            self.verify_batch(batch, &mut settled, &mut end_step);
         }
         verdicts
     }
 
     /// If the sum fails, each is checked alone. So a bad signature costs its neighbours one lone check each.
-    fn verify_batch(&self, batch: &mut [Unknown], end_step: &mut impl FnMut()) {
+    /// No arithmetic is done here for as long as `settled` has verdicts.
+    fn verify_batch(
+        &self,
+        batch: &mut [Unknown],
+        settled: &mut impl Iterator<Item = Option<bool>>,
+        end_step: &mut impl FnMut(),
+    ) {
         charge(Unit::SignatureDecoding, batch.len());
         // The weights follow from every byte of the batch. So no signer can know them before it signs, and
         // nothing here is random.
@@ -115,26 +137,31 @@ impl Verifier {
         let mut decoded = Vec::with_capacity(batch.len());
         for unknown in batch {
             weights.update(&unknown.hash);
-            let signer = unknown.signed.signer.0;
-            let key = self.keys.get(&signer).or_else(|| point(signer));
-            let equation = key.and_then(|key| Equation::of(unknown.signed, key));
-            decoded.extend(equation.map(|equation| (equation, unknown)));
+            let progress = match settled.next() {
+                Some(verdict) => verdict.map(Progress::Settled),
+                None => self.decode(unknown.signed).map(|it| Progress::Decoded(it.into())),
+            };
+            decoded.extend(progress.map(|progress| (progress, unknown)));
         }
         end_step();
 
         let do_all_hold = decoded.len() > 1 && {
             charge(Unit::SignatureSum, 1);
             charge(Unit::SignatureTerm, decoded.len());
-            let holds = sum_holds(decoded.iter().map(|it| &it.0), weights.finalize_xof());
+            let equations = decoded.iter().filter_map(|it| it.0.equation());
+            let holds = !decoded.iter().any(|it| matches!(it.0, Progress::Settled(false)))
+                && sum_holds(equations, weights.finalize_xof());
             end_step();
             holds
         };
-        for (equation, unknown) in decoded {
-            *unknown.is_valid = do_all_hold || equation.holds();
+        for (progress, unknown) in decoded {
+            *unknown.is_valid = do_all_hold || progress.holds();
             if *unknown.is_valid {
                 charge(Unit::Row, 2);
                 self.valid.insert(unknown.hash, ());
-                self.keys.insert(unknown.signed.signer.0, equation.key);
+                if let Some(equation) = progress.equation() {
+                    self.keys.insert(unknown.signed.signer.0, equation.key);
+                }
             }
             if !do_all_hold {
                 charge(Unit::SignatureSum, 1);
@@ -143,6 +170,56 @@ impl Verifier {
             }
         }
     }
+
+    fn decode(&self, signed: &SignedDigest) -> Option<Equation> {
+        let signer = signed.signer.0;
+        Equation::of(signed, self.keys.get(&signer).or_else(|| point(signer))?)
+    }
+}
+
+/// How far the check of a well-formed signature has come.
+enum Progress {
+    Decoded(Box<Equation>),
+    Settled(bool),
+}
+
+impl Progress {
+    fn equation(&self) -> Option<&Equation> {
+        if let Self::Decoded(equation) = self { Some(equation) } else { None }
+    }
+
+    fn holds(&self) -> bool {
+        match self {
+            Self::Decoded(equation) => equation.holds(),
+            Self::Settled(holds) => *holds,
+        }
+    }
+}
+
+/// The verdicts on as many of the first `signatures` as are quicker in lanes. None stands for a malformed one.
+///
+/// A row of eight is checked when its first verdict is taken, so a batch's step has at most one row.
+#[cfg(target_arch = "x86_64")]
+fn settle_in_lanes(signatures: &[&SignedDigest]) -> impl Iterator<Item = Option<bool>> {
+    /// A row takes as long however few of its lanes are used. It runs fewer instructions than the meter
+    /// charges for decoding this many.
+    const FEWEST: usize = 3;
+    let rows = signatures.chunks(lanes::LANES).take_while(|row| row.len() >= FEWEST);
+    rows.zip(std::iter::from_fn(lanes::detect)).flat_map(|(row, check)| {
+        // The default's points have small order, so it counts as malformed.
+        let mut compressed = [lanes::Compressed::default(); lanes::LANES];
+        for (lane, signed) in compressed.iter_mut().zip(row) {
+            if let Some((nonce, challenge, response)) = signed.parts() {
+                *lane = lanes::Compressed { nonce, challenge, key: signed.signer.0, response };
+            }
+        }
+        check(&compressed).into_iter().take(row.len())
+    })
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn settle_in_lanes(_: &[&SignedDigest]) -> impl Iterator<Item = Option<bool>> {
+    std::iter::empty()
 }
 
 /// Refuses something that has these `verdicts` on its signatures, unless every one is valid.
@@ -161,15 +238,8 @@ struct Equation {
 impl Equation {
     /// None if the signature is malformed. `key` must be the signer's.
     fn of(signed: &SignedDigest, key: EdwardsPoint) -> Option<Self> {
-        let [nonce, response]: [[u8; 32]; 2] = bytemuck::cast(signed.signature);
-        let hash = Sha512::new().chain_update(nonce).chain_update(signed.signer.0);
-        let hash = hash.chain_update(&signed.message).finalize();
-        Some(Self {
-            response: Scalar::from_canonical_bytes(response).into_option()?,
-            nonce: point(nonce)?,
-            challenge: Scalar::from_bytes_mod_order_wide(&hash.into()),
-            key,
-        })
+        let (nonce, challenge, response) = signed.parts()?;
+        Some(Self { nonce: point(nonce)?, challenge, key, response })
     }
 
     fn holds(&self) -> bool {
@@ -193,6 +263,9 @@ fn sum_holds<'a>(
         let weight = Scalar::from(u128::from_le_bytes(bytes));
         terms.extend([(weight, nonce), (weight * challenge, key)]);
         of_base -= weight * response;
+    }
+    if terms.is_empty() {
+        return true;
     }
     terms.push((of_base, &ED25519_BASEPOINT_POINT));
     let scalars = terms.iter().map(|term| term.0);

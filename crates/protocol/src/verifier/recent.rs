@@ -7,39 +7,55 @@ type Name = [u8; 32];
 /// Words compare faster than bytes do.
 type Words = [u64; 4];
 
-#[derive(Default)]
+const NAMES_A_SHARD: usize = 6;
+
 pub(super) struct Recent<V> {
     room: usize,
     entries: Mutex<Entries<V>>,
 }
 
-#[derive(Default)]
 struct Entries<V> {
-    by_name: BTreeMap<Words, V>,
+    /// Most shards are one node, so a lookup misses the cache less than in one deep tree. Names that were
+    /// chosen to share a shard cost no more than they would there.
+    shards: Vec<BTreeMap<Words, V>>,
     by_age: VecDeque<Words>,
+}
+
+impl<V> Entries<V> {
+    fn shard(&mut self, name: &Words) -> &mut BTreeMap<Words, V> {
+        let place = name[0] as usize % self.shards.len();
+        &mut self.shards[place]
+    }
+}
+
+impl<V: Copy> Default for Recent<V> {
+    fn default() -> Self {
+        Self::new(0)
+    }
 }
 
 impl<V: Copy> Recent<V> {
     pub fn new(room: usize) -> Self {
-        let entries =
-            Entries { by_name: BTreeMap::new(), by_age: VecDeque::with_capacity(room + 1) };
+        let shards = vec![BTreeMap::new(); 1 + room / NAMES_A_SHARD];
+        let entries = Entries { shards, by_age: VecDeque::with_capacity(room + 1) };
         Self { room, entries: entries.into() }
     }
 
     pub fn get(&self, name: &Name) -> Option<V> {
-        self.lock().by_name.get(&bytemuck::cast::<_, Words>(*name)).copied()
+        let name = bytemuck::cast(*name);
+        self.lock().shard(&name).get(&name).copied()
     }
 
     pub fn insert(&self, name: Name, value: V) {
         let name = bytemuck::cast(name);
-        let Entries { by_name, by_age } = &mut *self.lock();
-        if by_name.insert(name, value).is_none() {
-            by_age.push_back(name);
+        let mut entries = self.lock();
+        if entries.shard(&name).insert(name, value).is_none() {
+            entries.by_age.push_back(name);
         }
-        if by_age.len() > self.room
-            && let Some(oldest) = by_age.pop_front()
+        if entries.by_age.len() > self.room
+            && let Some(oldest) = entries.by_age.pop_front()
         {
-            by_name.remove(&oldest);
+            entries.shard(&oldest).remove(&oldest);
         }
     }
 

@@ -167,3 +167,35 @@ fn a_bad_signature_costs_only_its_own_batch_and_a_remembered_one_next_to_nothing
     signatures[300].message[0] ^= 1;
     assert!(cost_ns(&Verifier::default(), &signatures) < fresh_ns + fresh_ns / 30);
 }
+
+/// Where the processor has lanes, this compares them with the library's arithmetic.
+#[test]
+fn a_group_of_any_size_gets_the_verdicts_that_its_signatures_get_alone() {
+    let mut noise = blake3::Hasher::new().finalize_xof();
+    let mut any_signature = || {
+        let mut bytes = [0; 48];
+        noise.fill(&mut bytes);
+        let [key, nonce, torsion, other_torsion, fault, bit]: [u64; 6] = bytemuck::cast(bytes);
+        let torsion = [torsion, other_torsion].map(|it| EIGHT_TORSION[it as usize % 8]);
+        let secrets = [key * u64::from(fault % 16 != 0), nonce * u64::from(fault % 16 != 1)];
+        let mut signed = forge(secrets, torsion, &bytes);
+        let (place, mask) = (bit as usize / 8, 1 << (bit % 8));
+        match fault % 16 {
+            2 | 3 => signed.signature[place % 64] ^= mask,
+            4 => signed.signer.0[place % 32] ^= mask,
+            5 => signed.signature[31] ^= 0x80,
+            6 => signed.signer.0[1..].fill(0xff),
+            _ => {}
+        }
+        (signed, fault % 16 > 6)
+    };
+    for size in 0..100 {
+        let (group, expected): (Vec<_>, Vec<_>) = (0..size).map(|_| any_signature()).unzip();
+        assert_eq!(Vec::from_iter(group.iter().map(|it| it.verify().is_ok())), expected);
+        assert_eq!(Verifier::default().verify(&group), expected);
+        // The meter charges less for a malformed one, and must charge alike on every processor.
+        for (settled, signed) in settle_in_lanes(&Vec::from_iter(&group)).zip(&group) {
+            assert_eq!(settled, Verifier::default().decode(signed).map(|it| it.holds()));
+        }
+    }
+}
