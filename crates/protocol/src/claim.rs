@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::{Depths, Image, tokens_root};
 
+use crate::steps::Steps;
 use crate::{
     AnswerId, AnswerNo, BadPayload, ClusterId, Credits, Lengths, LogTime, Manifest, Order,
     OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload,
@@ -126,7 +127,8 @@ impl Filing {
     }
 
     fn of(cluster: ClusterId, order: Signed<OrderHeader>, payload: Arc<Payload>) -> Self {
-        let facts = payload.facts(cluster, tokens_root(&payload.output), &mut || ());
+        let facts =
+            payload.facts(cluster, tokens_root(&payload.output), &mut Steps::new(&mut || ()));
         let claim = Claim {
             order,
             depths: facts.image.depths,

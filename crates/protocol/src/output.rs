@@ -11,6 +11,7 @@ use tollgate_merkle::{Domain, LEAF_BYTES, Leaf, Tree, climb, depth_for, leaf_at}
 use tollgate_meter::{Unit, charge};
 use tollgate_vm::{TOKEN_DEPTH, tokens_root};
 
+use crate::steps::{STEP_LEAVES, Steps};
 use crate::{Root, Salt, Token};
 
 const KEY: Domain = Domain::new("tollgate output key");
@@ -18,9 +19,6 @@ const MASKED: Domain = Domain::new("tollgate masked output");
 
 const MASKED_LEAF_TOKENS: usize = 16;
 const MASK_BYTES: usize = 16;
-
-/// A long sequence is hashed in steps of this many tokens, each of which is one check: 8 KiB.
-pub const STEP_TOKENS: usize = 2048;
 
 /// Lets its holder confirm that tokens are an answer's output. All zeros stand for no salt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,17 +35,20 @@ impl OutputKey {
     /// # Panics
     /// If there are more than [`MAX_TOKENS`](tollgate_vm::MAX_TOKENS).
     pub fn root(self, output: &[Token]) -> Root {
-        self.masked_root(output, &mut || ()).unwrap_or_else(|| tokens_root(output))
+        self.masked_root(output, &mut Steps::new(&mut || ())).unwrap_or_else(|| tokens_root(output))
     }
 
-    /// The same, calling `stepped` after each full step. None if there is no salt.
-    pub(crate) fn masked_root(self, output: &[Token], stepped: &mut impl FnMut()) -> Option<Root> {
+    /// The same, in `steps`. None if there is no salt.
+    pub(crate) fn masked_root(self, output: &[Token], steps: &mut Steps) -> Option<Root> {
         let mut masks = self.masks()?;
         let depth = masked_depth(output.len());
-        let floor = depth.min(masked_depth(STEP_TOKENS));
-        let subtree = |tokens: &[Token]| Tree::floor_of(&masked_leaves(tokens, &mut masks), floor);
-        let subtrees = in_steps(output, stepped, subtree).concat();
-        Some(MASKED.hash(Tree::from_floor(subtrees, depth, floor).root().as_bytes()))
+        let floor = depth.min(1);
+        let mut nodes = vec![];
+        for tokens in output.chunks(STEP_LEAVES * MASKED_LEAF_TOKENS) {
+            steps.make_room(tokens.len().div_ceil(MASKED_LEAF_TOKENS) * LEAF_BYTES);
+            nodes.extend(Tree::floor_of(&masked_leaves(tokens, &mut masks), floor));
+        }
+        Some(MASKED.hash(steps.root_above(nodes, floor, depth).as_bytes()))
     }
 
     /// Opens the leaf that holds the token at `place`.
@@ -64,23 +65,6 @@ impl OutputKey {
     fn masks(self) -> Option<blake3::OutputReader> {
         (self != Self::default()).then(|| blake3::Hasher::new_keyed(&self.0).finalize_xof())
     }
-}
-
-/// Does `work` on each [`STEP_TOKENS`] of `tokens`. Calls `stepped` after each, unless they are so few
-/// that they may share a step with other work.
-pub(crate) fn in_steps<T>(
-    tokens: &[Token],
-    stepped: &mut impl FnMut(),
-    mut work: impl FnMut(&[Token]) -> T,
-) -> Vec<T> {
-    let step = |tokens: &[Token]| {
-        let result = work(tokens);
-        if tokens.len() > STEP_TOKENS / 8 {
-            stepped();
-        }
-        result
-    };
-    tokens.chunks(STEP_TOKENS).map(step).collect()
 }
 
 fn masked_depth(tokens: usize) -> u8 {

@@ -7,12 +7,12 @@ mod facts;
 mod packing;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_merkle::{Tree, depth_for};
+use tollgate_merkle::Tree;
 use tollgate_meter::{Unit, charge};
 use tollgate_vm::{Image, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, TOKEN_DEPTH};
 
 pub use self::facts::PayloadFacts;
-use crate::output::in_steps;
+use crate::steps::Steps;
 use crate::{
     AnswerId, BadPayload, ClusterId, Lengths, OutputKey, PartyKey, PayloadId, Root, STEP_TOKENS,
     Task, Token,
@@ -20,6 +20,8 @@ use crate::{
 
 /// No payload that passes its check has a longer encoding: 1 MiB of tokens, and 2 KiB for the rest.
 pub const MAX_PAYLOAD_BYTES: usize = 2 * MAX_TOKENS * size_of::<Token>() + 2048;
+/// The most that the buyer and the [context](PayloadContext) take.
+const CONTEXT_BYTES: usize = size_of::<PartyKey>() + 256;
 
 /// An answer's tokens, with all else that is needed to check them against its claim.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -79,13 +81,13 @@ impl Payload {
     }
 
     /// As [`check`](Self::check), and calls `stepped` at the end of each step, the last included. A step
-    /// handles about [`STEP_TOKENS`] at most, which is well within one check's limit on the work meter.
+    /// takes 4 KiB at most, which is well within one check's limit on the work meter.
     pub fn check_in_steps(
         &self,
         cluster: ClusterId,
         mut stepped: impl FnMut(),
     ) -> Result<PayloadId, BadPayload> {
-        let id = self.checked_facts(cluster, &mut stepped).map(|facts| facts.id());
+        let id = self.checked_facts(cluster, &mut Steps::new(&mut stepped)).map(|facts| facts.id());
         stepped();
         id
     }
@@ -93,8 +95,9 @@ impl Payload {
     fn checked_facts(
         &self,
         cluster: ClusterId,
-        stepped: &mut impl FnMut(),
+        steps: &mut Steps,
     ) -> Result<PayloadFacts, BadPayload> {
+        steps.make_room(CONTEXT_BYTES);
         self.check_lengths()?;
         let PayloadContext { vocabulary, task, .. } = &self.context;
         let check_known = |tokens: &[Token]| {
@@ -105,7 +108,7 @@ impl Payload {
         check_known(&task.stop)?;
 
         // The steering may be any words.
-        let prompt_root = root_in_steps(&self.prompt, task.prompt_len, stepped, check_known)?;
+        let prompt_root = root_in_steps(&self.prompt, task.prompt_len, steps, check_known)?;
         if prompt_root != task.prompt_root {
             return Err(BadPayload::WrongPrompt);
         }
@@ -115,12 +118,12 @@ impl Payload {
         if self.output.len() < task.max_tokens as usize && !task.stop.contains(last) {
             return Err(BadPayload::StopRule);
         }
-        let plain_root = root_in_steps(&self.output, earlier.len() as u32, stepped, |tokens| {
+        let plain_root = root_in_steps(&self.output, earlier.len() as u32, steps, |tokens| {
             charge(Unit::CodedByte, size_of_val(tokens));
             let has_stopped = task.stop.iter().any(|stop| tokens.contains(stop));
             if has_stopped { Err(BadPayload::StopRule) } else { check_known(tokens) }
         })?;
-        Ok(self.facts(cluster, plain_root, stepped))
+        Ok(self.facts(cluster, plain_root, steps))
     }
 
     fn check_lengths(&self) -> Result<(), BadPayload> {
@@ -146,11 +149,12 @@ impl Payload {
         &self,
         cluster: ClusterId,
         plain_root: Root,
-        stepped: &mut impl FnMut(),
+        steps: &mut Steps,
     ) -> PayloadFacts {
         let PayloadContext { image, vocabulary, ref task, origin } = self.context;
         let lengths = Lengths::of(task, self.output.len() as u32);
-        let masked_root = OutputKey::of(task.salt).masked_root(&self.output, stepped);
+        let masked_root = OutputKey::of(task.salt).masked_root(&self.output, steps);
+        steps.make_room(CONTEXT_BYTES);
         let (id, root, max_tokens) = match origin {
             Origin::Claimed { nonce, shortened_by, cache_root } => (
                 AnswerId::of_shortened(cluster, self.user, nonce, image.root, task, shortened_by),
@@ -177,17 +181,19 @@ impl Payload {
 fn root_in_steps(
     words: &[Token],
     checked: u32,
-    stepped: &mut impl FnMut(),
+    steps: &mut Steps,
     check: impl Fn(&[Token]) -> Result<(), BadPayload>,
 ) -> Result<Root, BadPayload> {
-    let floor = depth_for(STEP_TOKENS * size_of::<Token>());
+    // A step's leaves and their parents fill the hash's lanes. Higher levels do so only with other steps'.
+    const FLOOR: u8 = 1;
     let mut unchecked = checked as usize;
-    let mut outcome = Ok(());
-    let subtrees = in_steps(words, stepped, |words| {
+    let mut nodes = vec![];
+    for words in words.chunks(STEP_TOKENS) {
+        steps.make_room(size_of_val(words));
         let tokens = &words[..unchecked.min(words.len())];
         unchecked -= tokens.len();
-        outcome = outcome.and_then(|()| check(tokens));
-        tollgate_merkle::root_of(bytemuck::cast_slice(words), floor)
-    });
-    outcome.map(|()| Tree::from_floor(subtrees, TOKEN_DEPTH, floor).root())
+        check(tokens)?;
+        nodes.extend(Tree::floor_of(bytemuck::cast_slice(words), FLOOR));
+    }
+    Ok(steps.root_above(nodes, FLOOR, TOKEN_DEPTH))
 }

@@ -41,6 +41,25 @@ fn one_bad_token_is_found_at_either_edge_of_any_step_and_steering_may_be_any_wor
     }
 }
 
+/// A check stops at the step that meets a bad token, which shows where each token's step is.
+#[test]
+fn no_step_of_a_check_takes_more_than_4_kib_of_tokens() {
+    let manifest = Manifest { vocabulary: 10, ..TOY.manifest.clone() };
+    for (prompt_len, output_len) in [(3000, 1), (100, 2100), (1000, 1000)] {
+        let sound = filing_of(&manifest, &vec![1; prompt_len], &[], &vec![1; output_len]).payload;
+        let step_of = |place| {
+            let mut payload = Payload::clone(&sound);
+            *payload.prompt.iter_mut().chain(&mut payload.output).nth(place).unwrap() = 10;
+            let mut steps = 0;
+            let outcome = payload.check_in_steps(CLUSTER, || steps += 1);
+            assert_eq!(outcome, Err(BadPayload::OutsideVocabulary));
+            steps
+        };
+        let steps = Vec::from_iter((0..prompt_len + output_len - 1).map(step_of));
+        assert!(steps.chunk_by(i32::eq).all(|step| step.len() * size_of::<Token>() <= 4096));
+    }
+}
+
 #[test]
 fn the_longest_payload_fits_its_limits_and_anything_more_is_refused() {
     let manifest = Manifest { vocabulary: u32::MAX, ..TOY.manifest.clone() };
