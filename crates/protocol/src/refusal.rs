@@ -154,6 +154,9 @@ pub enum Refusal {
     /// The claim's payload fails its check.
     #[error(transparent)]
     BadPayload(#[from] BadPayload),
+    /// The answer's retention has ended, so there is nothing left to publish.
+    #[error("the judge no longer keeps this answer's tokens, so it cannot publish them")]
+    Pruned,
 }
 
 /// Why no claim could have this [`Payload`](crate::Payload).

@@ -83,6 +83,9 @@ impl State {
         if self.is_public(answer.no)? {
             return Err(Refusal::Repeated);
         }
+        if !self.keeps_tokens(answer.no) {
+            return Err(Refusal::Pruned);
+        }
         self.keep_publication(answer.no);
         Ok(())
     }

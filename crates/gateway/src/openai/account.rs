@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
 use tollgate_protocol::{
-    AnswerRef, AnswerView, AuditStatus, Funds, Identity, PartyKey, Transcript, encode,
+    AnswerRef, AnswerView, AuditStatus, Funds, Identity, PartyKey, Refusal, Transcript, encode,
 };
 
 use super::error::ApiError;
@@ -79,7 +79,10 @@ pub async fn publish(
     let (buyer, view) = answer_of_key(&gateway, &headers, &id).await?;
     let party = gateway.client.party(buyer);
     let outcome = ask(&gateway, party.key(), party.publish(view.receipt.id)).await?;
-    outcome.map_err(|refusal| ApiError::unavailable("no_judge", refusal.to_string()))?;
+    outcome.map_err(|refusal| match refusal {
+        Refusal::Pruned => ApiError::new(StatusCode::GONE, "answer_pruned", refusal.to_string()),
+        _ => ApiError::unavailable("no_judge", refusal.to_string()),
+    })?;
     Ok(Json(describe(&AnswerView { is_public: true, ..view })))
 }
 

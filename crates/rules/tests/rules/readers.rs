@@ -137,6 +137,18 @@ fn a_buyer_opens_one_answer_to_all_by_publishing_it() {
 }
 
 #[test]
+fn an_answer_whose_tokens_have_expired_cannot_be_published() {
+    let mut room = private_market();
+    let [late, timely] = [(); 2].map(|()| room.sell(&Run::honest()));
+    room.wait(SETTINGS.challenge_window_ms + SETTINGS.retention_ms / 2);
+    room.must(USER, room.publication(timely));
+    room.wait(2 * SETTINGS.retention_ms);
+    assert_eq!(room.refusal(USER, &room.publication(late)), Refusal::Pruned);
+    assert_eq!(room.refusal(USER, &room.publication(timely)), Refusal::Repeated);
+    assert_eq!([late, timely].map(|it| room.answer(it).is_public), [false, true]);
+}
+
+#[test]
 fn a_market_can_be_made_public_only_before_it_sells() {
     let mut room = private_market();
     assert_eq!(room.refusal(SERVER, &Transaction::MakePublic), Refusal::NotOperator);

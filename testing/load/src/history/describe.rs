@@ -171,6 +171,7 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::NoSeat => "no_seat",
         Refusal::NotAdmitted => "not_admitted",
         Refusal::NotBuyer => "not_buyer",
+        Refusal::Pruned => "pruned",
         Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::Overtaken => "overtaken",
         Refusal::Forgotten => "forgotten",
