@@ -33,6 +33,10 @@ Not taken: a deadline gives the largest move its whole time at the floor speed, 
 - `TooLarge` rests on the last measurement, and the next may be better.
 - An order with no stated limit is refused only when its output reaches what the server can back.
 
+Reading also showed three older gaps in the invariant. None was reproduced or changed, and each would spend the margin and then the allowance:
+a restarted server counts its pending answers as plain ones of one token, though steered ones may fall shorter; a sale's shortfall is taken at its first and last token, and could peak between;
+and shortfalls count one move for each answer, though challengers can scatter.
+
 ## A wrong guess
 
 X45 was blamed for five stuck purchases in `real-market`. That workload has a horizon of two weeks, so no server raised its speed. Of the causes above only a starved first trial can apply, and that was not shown.
