@@ -5,52 +5,16 @@
 
 #include <unistd.h>
 
-#include <map>
+#include <algorithm>
+#include <cstring>
 #include <mutex>
-#include <string>
 
-#include "../kernels/all.cu"
+#include "module.h"
 
-enum Flaw {
-    NONE,
-    // It has 2 MiB of memory.
-    SMALL,
-    // Its compute capability is 7.5.
-    OLD,
-    // One bit of one weight flips.
-    WRONG,
-    // It fails as soon as the file exists that EMULATED_GPU_FAILS_AT names.
-    MORTAL,
-    // It has 40 multiprocessors and little shared memory, so work is shared out otherwise.
-    WIDE,
-    // Only its largest size of projection is wrong.
-    WRONG_WHEN_BUSY,
-    DEVICES
-};
+using u8 = unsigned char;
+using u32 = unsigned int;
 
 enum Status { SUCCESS = 0, INVALID_VALUE = 1, OUT_OF_MEMORY = 2, INVALID_DEVICE = 101, NOT_FOUND = 500, LAUNCH_FAILED = 719 };
-
-using Kernel = std::function<void(void**)>;
-
-template <class... Parameters, size_t... I>
-static void call(void (*kernel)(Parameters...), void** arguments, std::index_sequence<I...>) {
-    kernel(*(Parameters*)arguments[I]...);
-}
-
-template <class... Parameters> static Kernel callable(void (*kernel)(Parameters...)) {
-    return [kernel](void** arguments) { call(kernel, arguments, std::index_sequence_for<Parameters...>()); };
-}
-
-#define NAMED(kernel) {#kernel, callable(kernel)}
-static std::map<std::string, Kernel> kernels = {
-    NAMED(add_normalised), NAMED(adjust_heads),    NAMED(attend_tile_256),
-    NAMED(activate),       NAMED(attend_lone),     NAMED(attend_tile_32), NAMED(attend_tile_64),
-    NAMED(attend_tile_96), NAMED(attend_tile_128), NAMED(cut_tiles),      NAMED(embed),
-    NAMED(hash_leaves),    NAMED(hash_parents),    NAMED(narrow_means),   NAMED(normalise),
-    NAMED(project_8),      NAMED(project_16),      NAMED(project_32),     NAMED(project_64),
-    NAMED(project_96),     NAMED(project_128),     NAMED(read_rows),      NAMED(rotate),
-    NAMED(sample),         NAMED(settle),          NAMED(write_row),
-};
 
 // Each context has a device's memory to itself, so that tests can run side by side.
 struct Context {
@@ -104,7 +68,9 @@ Status cuCtxSetCurrent(Context* context) { return give(&current, context); }
 Status cuStreamCreateWithPriority(void** stream, u32, int) { return give(stream, current); }
 Status cuStreamQuery(void*) { return current->health(); }
 Status cuStreamDestroy_v2(void*) { return SUCCESS; }
-Status cuModuleLoadData(void** module, const void*) { return give(module, &kernels); }
+Status cuModuleLoadData(Module** module, const char* ptx) {
+    return give(module, strstr(ptx, ".entry route(") ? &blocks_module : &rows_module);
+}
 Status cuModuleUnload(void*) { return SUCCESS; }
 Status cuFuncGetAttribute(int* static_shared_bytes, int, Kernel*) { return give(static_shared_bytes, 0); }
 Status cuFuncSetAttribute(Kernel*, int, int) { return SUCCESS; }
@@ -125,8 +91,8 @@ Status cuDeviceGetAttribute(int* value, int attribute, Flaw device) {
     }
 }
 
-Status cuModuleGetFunction(Kernel** kernel, void*, const char* name) {
-    return kernels.count(name) ? give(kernel, &kernels.at(name)) : NOT_FOUND;
+Status cuModuleGetFunction(Kernel** kernel, Module* module, const char* name) {
+    return module->count(name) ? give(kernel, &module->at(name)) : NOT_FOUND;
 }
 
 Status cuMemGetInfo_v2(size_t* free, size_t* total) {
@@ -166,20 +132,12 @@ Status cuMemcpyDtoHAsync_v2(void* to, const void* from, size_t bytes, void* stre
 
 Status cuLaunchKernelEx(const LaunchConfig* config, Kernel* kernel, void** arguments, void**) {
     std::lock_guard lock(launching);
-    gridDim = config->grid;
-    blockDim = config->block;
-    const bool fits = blockDim.x % 32 == 0 && blockDim.x <= fibres::MOST && gridDim.y < 1 << 16;
-    if (!fits || blockDim.x * gridDim.x * gridDim.y == 0 || config->shared_bytes > current->shared_bytes()) {
-        return INVALID_VALUE;
-    }
-    block_memory = fenced(config->shared_bytes);
-    fibres::kernel = [&] { (*kernel)(arguments); };
-    for (blockIdx.y = 0; blockIdx.y < gridDim.y; blockIdx.y++) {
-        for (blockIdx.x = 0; blockIdx.x < gridDim.x; blockIdx.x++) fibres::run_block();
-    }
-    release(block_memory, config->shared_bytes);
-    if (current->flaw == WRONG && kernel == &kernels.at("cut_tiles")) ((Matrix*)arguments[0])->tiles[0] ^= 1;
-    if (current->flaw == WRONG_WHEN_BUSY && kernel == &kernels.at("project_128")) ((Projection*)arguments[0])->sums[0]++;
+    const auto [grid, block, shared_bytes] = *config;
+    const bool fits = block.x % 32 == 0 && block.x <= 1024 && grid.y < 1 << 16;
+    if (!fits || block.x * grid.x * grid.y == 0 || shared_bytes > current->shared_bytes()) return INVALID_VALUE;
+    u8* shared_memory = fenced(shared_bytes);
+    (*kernel)({grid, block, shared_memory, arguments, current->flaw});
+    release(shared_memory, shared_bytes);
     return current->health();
 }
 }

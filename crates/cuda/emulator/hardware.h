@@ -21,9 +21,6 @@
 using std::max;
 using std::min;
 
-// What memory holds until it is written.
-constexpr u8 RUBBISH = 0xa5;
-
 static u8* block_memory;
 DEVICE u8* shared_memory() { return block_memory; }
 
@@ -49,6 +46,7 @@ template <class T> DEVICE const T* of_each_lane(const T& value) {
 
 template <class T> DEVICE T swap_lanes(T value, u32 mask) { return of_each_lane(value)[threadIdx.x % 32 ^ mask]; }
 
+DEVICE u32 atomicAdd(u32* place, u32 value) { return std::exchange(*place, *place + value); }
 DEVICE u32 __clzll(u64 value) { return value ? __builtin_clzll(value) : 64; }
 DEVICE u64 __umul64hi(u64 a, u64 b) { return (unsigned __int128)a * b >> 64; }
 DEVICE u32 __funnelshift_rc(u32 low, u32 high, u32 shift) { return ((u64)high << 32 | low) >> min(shift, 32u); }

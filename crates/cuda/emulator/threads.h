@@ -8,16 +8,9 @@
 #include <cstdlib>
 #include <functional>
 
-struct Dim3 {
-    unsigned x, y, z;
-};
+#include "module.h"
 
 static Dim3 threadIdx, blockIdx, blockDim, gridDim;
-
-[[noreturn]] static void fault(const char* what) {
-    fprintf(stderr, "emulated GPU: %s\n", what);
-    abort();
-}
 
 namespace fibres {
 

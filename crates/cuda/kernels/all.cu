@@ -1,6 +1,8 @@
 // Every kernel. `../compile` turns this file into PTX, and the emulator includes it as C++.
 //
 // Only `hardware/` differs between Hopper, older GPUs and the emulator.
+//
+// There are two modules. The one with BLOCKS defined is for models whose weights are in blocks.
 
 using u8 = unsigned char;
 using i8 = signed char;
@@ -26,3 +28,7 @@ using i64 = long long;
 #include "rows.cuh"
 #include "sample.cuh"
 #include "vectors.cuh"
+
+#ifdef BLOCKS
+#include "experts.cuh"
+#endif

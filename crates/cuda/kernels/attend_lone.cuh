@@ -69,7 +69,11 @@ KERNEL(1024, 1) attend_lone(Attention work, const Stretch* stretches) {
 
     u32 total = 0;
     for (u32 position = first / PAGE * PAGE + threadIdx.x; position < padded; position += blockDim.x) {
+#ifdef BLOCKS
+        const u32 weight = first <= position && position <= slot.position ? work.narrowed(scores[position], position, shift) : 0;
+#else
         const u32 weight = first <= position && position <= slot.position ? narrow_weight(scores[position], shift) : 0;
+#endif
         weights[position] = weight >> 8;
         weights[padded + position] = weight;
         total += weight;

@@ -161,12 +161,21 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
     u32 shifts[2];
     UNROLL for (u32 row = 0; row < 2; row++) shifts[row] = attention_shift(across_lanes<4>(wide_totals[row], Sum()));
 
+#ifdef BLOCKS
+    // A weight is narrowed below, where its position is known.
+    const auto narrowed = weight;
+#else
     const auto narrowed = [&](u32 row, i32 score) { return narrow_weight(weight(row, score), shifts[row]); };
+#endif
     u32 totals[2] = {};
     u32 sums[MIXED / DIMENSIONS][DIMENSIONS / 2] = {};
     for (u32 page = 0; page < pages; page++) {
         Fragments<PAGE> weights;
         score_page(page, narrowed, 0, [&](u32 row, u32 key, Four four) {
+#ifdef BLOCKS
+            const u32 position = (first_page + page) * PAGE + key + own_column;
+            UNROLL for (u32 i = 0; i < 4; i++) four.at[i] = work.narrowed(four.at[i], position + i, shifts[row]);
+#endif
             totals[row] += sum_of(four);
             weights.set(row, key, split(four));
         });

@@ -49,6 +49,18 @@ DEVICE u32 narrowing_shift(u32 largest, u64 sum) {
     return max(saturating_sub(bit_length(largest), NARROW_BITS), saturating_sub(bit_length(sum), NARROW_SUM_BITS));
 }
 
+#ifdef BLOCKS
+constexpr u32 COARSE_BITS = 8;
+constexpr i64 TAU_Q28 = 0x6487ed51;
+
+DEVICE u64 coarse_square(i32 value) {
+    const u64 coarse = ((value < 0 ? -(u32)value : value) >> COARSE_BITS) + 1;
+    return coarse * coarse;
+}
+
+DEVICE u32 length_shift(u64 squares) { return saturating_sub((bit_length(squares) + 1) / 2, NARROW_BITS - COARSE_BITS); }
+#endif
+
 DEVICE u32 product_shift(u32 input_shift) { return saturating_sub(SCALE_BITS, input_shift); }
 
 DEVICE u32 square_root(u64 value) {
@@ -75,8 +87,17 @@ DEVICE Normaliser normaliser(u64 squares, u32 width, u32 epsilon_q32) {
 // Rotates `x` and `y` by `position` times `frequency`, and narrows them to `bits` fractional bits.
 DEVICE void rotate_pair(const Tables* tables, u32 position, u32 frequency, u32 bits, i32& x, i32& y) {
     const u32 step = round_shift(frequency * position, 32 - SINE_BITS);
+#ifdef BLOCKS
+    const i32 left_over = (i32)(frequency * position << SINE_BITS) >> SINE_BITS;
+    const i32 radians = round_shift(left_over * TAU_Q28, TABLE_BITS);
+    const i32 coarse_cosine = tables->sine[(step + SINE_STEPS / 4) % SINE_STEPS];
+    const i32 coarse_sine = tables->sine[step % SINE_STEPS];
+    const i64 cosine = coarse_cosine - (i32)round_shift((i64)radians * coarse_sine, TABLE_BITS);
+    const i64 sine = coarse_sine + (i32)round_shift((i64)radians * coarse_cosine, TABLE_BITS);
+#else
     const i64 cosine = tables->sine[(step + SINE_STEPS / 4) % SINE_STEPS];
     const i64 sine = tables->sine[step % SINE_STEPS];
+#endif
     // The shift is over 32, so what is left fits an `i32`.
     const u32 shift = TABLE_BITS + ACTIVATION_BITS - bits;
     const i32 rotated_x = round_shift(x * cosine - y * sine, shift);
@@ -100,7 +121,11 @@ DEVICE u32 attention_shift(u64 sum) {
 // `narrow` for an attention weight. The table's first entry is far enough under 1 that none saturates.
 DEVICE u32 narrow_weight(u32 weight, u32 shift) { return (weight + (1u << shift >> 1)) >> shift; }
 
+#ifdef BLOCKS
+DEVICE i32 attention_reciprocal(u32 sum) { return (1ull << RECIPROCAL_BITS) / max(sum, 1u << 14); }
+#else
 DEVICE i32 attention_reciprocal(u32 sum) { return (1ull << RECIPROCAL_BITS) / sum; }
+#endif
 
 // The shift is over 32, so nothing saturates.
 DEVICE i32 attention_mean(i32 sum, i32 reciprocal) {

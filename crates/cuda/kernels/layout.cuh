@@ -160,6 +160,16 @@ struct Attention {
     // The most positions that a query sees.
     u32 window;
     u32 score_bits;
+#ifdef BLOCKS
+    // What is added to a weight before it is cut short is a fraction of 2^32: `first_fraction` at position 0, and
+    // `fraction_step` more at each. That is rounding if they are a half and zero, and otherwise dithering.
+    u32 first_fraction;
+    u32 fraction_step;
+
+    METHOD u32 narrowed(u32 weight, u32 position, u32 shift) const {
+        return (weight + ((first_fraction + position * fraction_step) >> (32 - shift))) >> shift;
+    }
+#endif
 
     METHOD u32 first_seen(u32 position) const { return saturating_sub(position + 1, window); }
     METHOD u32 kv_head(u32 head) const { return head / (heads / cache.kv_heads); }

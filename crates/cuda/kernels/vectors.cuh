@@ -12,6 +12,14 @@ DEVICE Four& held(u32 column) { return ((Four*)shared_memory())[column / 4]; }
 
 // Narrows the activations that `compute` gives into `input`. A game needs to see them, and passes `copy`.
 template <class Compute> DEVICE void set_input(Input input, u32 width, i32* copy, Compute compute) {
+#ifdef BLOCKS
+    u64 squares = 0;
+    FOR_EACH_FOUR(column, width) {
+        const Four four = held(column) = compute(column);
+        UNROLL for (u32 i = 0; i < 4; i++) squares += coarse_square(four.at[i]);
+    }
+    const u32 shift = length_shift(across_block(squares, Sum()));
+#else
     u32 largest = 0;
     u64 sum = 0;
     FOR_EACH_FOUR(column, width) {
@@ -24,6 +32,7 @@ template <class Compute> DEVICE void set_input(Input input, u32 width, i32* copy
     }
     largest = across_block(largest, Max());
     const u32 shift = narrowing_shift(largest, across_block(sum, Sum()));
+#endif
     if (threadIdx.x == 0) input.shifts[blockIdx.x] = shift;
     FOR_EACH_FOUR(column, width) {
         Four four = held(column);
@@ -42,11 +51,20 @@ DEVICE Four saturating_add(Four a, Four b) {
 }
 
 // There may be no `gains`.
+#ifdef BLOCKS
+KERNEL(1024, 1) embed(const Slot* slots, const i8* panels, const i32* scales, const i32* gains, u32 width, i32* residual,
+                      const i8* multipliers) {
+#else
 KERNEL(1024, 1) embed(const Slot* slots, const i8* panels, const i32* scales, const i32* gains, u32 width, i32* residual) {
+#endif
     take_turn();
     const u32 row = slots[blockIdx.x].token;
     for (u32 column = threadIdx.x; column < width; column += blockDim.x) {
+#ifdef BLOCKS
+        const i32 weight = panels[panel_index(width, row, column)] * multipliers[multiplier_index(width, row, column)];
+#else
         const i32 weight = panels[panel_index(width, row, column)];
+#endif
         const i32 value = multiply(weight, scales[row], SCALE_BITS - ACTIVATION_BITS);
         residual[(u64)blockIdx.x * width + column] = gains ? multiply(value, gains[column], GAIN_BITS) : value;
     }

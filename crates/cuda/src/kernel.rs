@@ -3,6 +3,9 @@
 use std::ffi::CString;
 
 use miniz_oxide::inflate::decompress_to_vec_zlib;
+use tollgate_model::Precision;
+
+use crate::layout::TILE;
 
 /// A build of the kernels. They differ only in `kernels/hardware`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,6 +14,33 @@ pub enum Instructions {
     Ampere,
     /// Those that only compute capability 9.0 has: the H100 and H200.
     Hopper,
+}
+
+/// The kernels for one kind of model. A GPU loads only those that its model needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Module {
+    Rows,
+    Blocks,
+}
+
+impl Module {
+    pub fn of(precision: Precision) -> Self {
+        if precision.has_blocks() { Self::Blocks } else { Self::Rows }
+    }
+
+    /// `STORED_TILE_BYTES` in the kernels.
+    pub fn tile_bytes(self) -> usize {
+        match self {
+            Self::Rows => TILE * TILE,
+            Self::Blocks => TILE * TILE + Precision::Blocks.multipliers(TILE * TILE),
+        }
+    }
+
+    /// The first of [`Kernel::all`].
+    pub fn kernels(self) -> impl Iterator<Item = Kernel> {
+        Kernel::all()
+            .filter(move |kernel| self == Self::Blocks || !Kernel::OF_EXPERTS.contains(kernel))
+    }
 }
 
 impl Instructions {
@@ -22,10 +52,12 @@ impl Instructions {
         }
     }
 
-    pub(crate) fn ptx(self) -> CString {
-        let packed: &[u8] = match self {
-            Self::Ampere => include_bytes!("../ptx/ampere.ptx.zlib"),
-            Self::Hopper => include_bytes!("../ptx/hopper.ptx.zlib"),
+    pub(crate) fn ptx(self, module: Module) -> CString {
+        let packed: &[u8] = match (self, module) {
+            (Self::Ampere, Module::Rows) => include_bytes!("../ptx/ampere.ptx.zlib"),
+            (Self::Hopper, Module::Rows) => include_bytes!("../ptx/hopper.ptx.zlib"),
+            (Self::Ampere, Module::Blocks) => include_bytes!("../ptx/ampere-blocks.ptx.zlib"),
+            (Self::Hopper, Module::Blocks) => include_bytes!("../ptx/hopper-blocks.ptx.zlib"),
         };
         let text = decompress_to_vec_zlib(packed).expect("`compile` wrote it");
         CString::new(text).expect("PTX is text")
@@ -72,6 +104,14 @@ impl Kernel {
     pub const SETTLE: Self = Self::Plain("settle");
     pub const WRITE_ROW: Self = Self::Plain("write_row");
 
+    pub const GATHER_INPUTS: Self = Self::Plain("gather_inputs");
+    pub const MIX: Self = Self::Plain("mix_experts");
+    pub const ROUTE: Self = Self::Plain("route");
+    pub const SCATTER_RESULTS: Self = Self::Plain("scatter_results");
+    pub const SORT_ROUTES: Self = Self::Plain("sort_routes");
+    const OF_EXPERTS: [Self; 5] =
+        [Self::GATHER_INPUTS, Self::MIX, Self::ROUTE, Self::SCATTER_RESULTS, Self::SORT_ROUTES];
+
     pub fn all() -> impl Iterator<Item = Self> {
         let plain = [
             Self::ACTIVATE,
@@ -92,7 +132,7 @@ impl Kernel {
         ];
         let projections = GROUP_SIZES.map(|group_size| Self::Project { group_size });
         let tiles = HEAD_SIZES.map(|head_size| Self::AttendTile { head_size });
-        plain.into_iter().chain(projections).chain(tiles)
+        plain.into_iter().chain(projections).chain(tiles).chain(Self::OF_EXPERTS)
     }
 
     /// Its place in [`Self::all`].

@@ -1,4 +1,7 @@
 //! The structs that the kernels take. `kernels/layout.cuh` and its neighbours explain each.
+//!
+//! The module for rows lacks the last fields of `Attention` and `Projection`. The driver reads only as much
+//! of an argument, and only as many arguments, as a kernel takes.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -49,6 +52,8 @@ plain_data! {
         heads: u32,
         window: u32,
         score_bits: u32,
+        first_fraction: u32,
+        fraction_step: u32,
     }
     Adjustment {
         biases: Address,
@@ -60,6 +65,7 @@ plain_data! {
         epsilon_q32: u32,
         unused: u32,
     }
+    Routing { routes: Address, places: Address, matrices: Address, experts: u32, active: u32 }
     Matrix { tiles: Address, corrections: Address, rows: u32, columns: u32 }
     Projection {
         matrix: Matrix,
@@ -69,6 +75,7 @@ plain_data! {
         groups: u32,
         parts: u32,
         stages: u32,
+        matrices: Address,
     }
 }
 

@@ -9,6 +9,7 @@
 mod cache;
 mod driver;
 mod error;
+mod experts;
 mod kernel;
 mod lanes;
 mod layout;

@@ -58,9 +58,31 @@ impl Pass<'_> {
                 self.fetch_input(shape.query_width(), scratch)
             }
             Op::Activate => {
-                self.send_product(&scratch.product[..2 * shape.padded_hidden()])?;
+                self.send_product(&scratch.product[..2 * shape.active_hidden()])?;
                 self.queue(op)?;
-                self.fetch_input(shape.padded_hidden(), scratch)
+                self.fetch_input(shape.active_hidden(), scratch)
+            }
+            Op::Route => {
+                self.send_product(&scratch.product[..shape.expert_count().next_multiple_of(4)])?;
+                self.queue(op)?;
+                stream.download(&mut scratch.routes, workspace.experts.routes.address)
+            }
+            Op::ProjectExperts { matrix, spread } => {
+                let ranks = shape.active_experts();
+                self.send_input((ranks - 1) * spread.input_stride + matrix.columns, scratch)?;
+                stream.upload(workspace.experts.routes.address, &scratch.routes)?;
+                self.queue(op)?;
+                let first = self.product.sums + (spread.first_result * size_of::<i32>()) as u64;
+                stream.download(&mut scratch.product[spread.results(ranks)], first)
+            }
+            Op::Mix => {
+                self.send_product(
+                    &scratch.product[..shape.active_experts() * shape.padded_width()],
+                )?;
+                stream.upload(workspace.experts.routes.address, &scratch.routes)?;
+                stream.upload(workspace.residual.address, &scratch.residual)?;
+                self.queue(op)?;
+                stream.download(&mut scratch.residual, workspace.residual.address)
             }
             Op::Steer | Op::Truncate | Op::Sample | Op::Finish => {
                 unreachable!("the engine does {op:?} itself")

@@ -8,13 +8,13 @@ use tollgate_model::{Model, Shape};
 
 use crate::cache::{PagePool, PagedCache};
 use crate::driver::Gpu;
-use crate::kernel::{GROUP_SIZES, HEAD_SIZES, Instructions};
+use crate::kernel::{GROUP_SIZES, HEAD_SIZES, Instructions, Module};
 use crate::lanes::Lanes;
 use crate::layout::PAGE;
 use crate::pass::Pass;
 use crate::projection::Plan;
 use crate::weights::DeviceWeights;
-use crate::workspace::Workspace;
+
 use crate::{Cuda, Device, OpenError};
 
 impl Cuda {
@@ -29,7 +29,7 @@ impl Cuda {
         model: &Arc<Model>,
         most: Instructions,
     ) -> Result<Self, OpenError> {
-        let gpu = Arc::new(Gpu::open(ordinal, most)?);
+        let gpu = Arc::new(Gpu::open(ordinal, most, Module::of(model.shape().precision))?);
         let shape = model.shape();
         check_shape(&gpu, shape)?;
 
@@ -86,11 +86,14 @@ fn check_shape(gpu: &Gpu, shape: &Shape) -> Result<(), OpenError> {
         true => Ok(()),
         false => Err(OpenError::Unsupported { name: gpu.name.clone(), what, value, limit }),
     };
+    if shape.experts.is_some() && !shape.precision.has_blocks() {
+        return Err(OpenError::ExpertsWithoutBlocks);
+    }
     if !HEAD_SIZES.contains(&shape.padded_head()) {
         // The nearest size below is as good a limit to name as any.
         let limit = HEAD_SIZES.into_iter().rfind(|&size| size < shape.padded_head());
         within("head size", shape.padded_head(), limit.unwrap_or(0))?;
     }
     // A block holds a whole vector while it narrows it.
-    within("longest vector", Workspace::input_width(shape), gpu.shared_bytes / size_of::<i32>())
+    within("longest vector", shape.input_width(), gpu.shared_bytes / size_of::<i32>())
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 use tollgate_model::Shape;
 use tollgate_model::backend::{DeviceError, Sampler, Slot};
+use tollgate_model::fixed::GOLDEN_Q32;
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::{Op, Target};
 use tollgate_model::spec::sampling::{RATE_AT_UNIT_TEMPERATURE, Sample, random};
@@ -19,7 +20,7 @@ use crate::stretches::Stretches;
 use crate::workspace::{Description, Room, Workspace};
 
 pub struct Pass<'a> {
-    device: &'a Device,
+    pub device: &'a Device,
     gpu: &'a Gpu,
     pub stream: &'a Stream,
     pub shape: &'a Shape,
@@ -133,10 +134,13 @@ impl<'a> Pass<'a> {
             Op::Rotate { layer } => self.rotate(*layer),
             Op::Attend { layer } => self.attend(*layer),
             Op::Activate => {
-                let grid = self.block_for_each_slot(self.shape.padded_hidden());
+                let grid = self.block_for_each_slot(self.shape.active_hidden());
                 let (product, tables) = (self.product, self.tables());
                 launch!(self.stream, Kernel::ACTIVATE, grid, product, tables, self.input, self.copy)
             }
+            Op::Route => self.route(),
+            Op::ProjectExperts { matrix, spread } => self.project_experts(matrix, spread),
+            Op::Mix => self.mix(),
             Op::Steer => self.steer_and_truncate(),
             Op::Sample => self.sample(),
             Op::Truncate | Op::Finish => Ok(()),
@@ -155,6 +159,7 @@ impl<'a> Pass<'a> {
             weights.region(gains),
             matrix.columns as u32,
             self.workspace.residual.address,
+            weights.region(&matrix.multipliers),
         )
     }
 
@@ -222,13 +227,14 @@ impl<'a> Pass<'a> {
     ) -> Result<Activations, DeviceError> {
         let (slots, sums) = (self.live.slots, &self.workspace.sums);
         let projection = Projection {
-            matrix: self.device.weights.matrix(matrix),
+            matrix: self.device.weights.matrix(matrix, matrix.rows),
             input: self.input,
             sums: sums.address,
             slots: slots as u32,
             groups: plan.groups as u32,
             parts: plan.parts as u32,
             stages: plan.stages(self.gpu) as u32,
+            matrices: 0,
         };
         let kernel = Kernel::Project { group_size: plan.group_size };
         launch!(self.stream, kernel, plan.grid(self.gpu), projection)?;
@@ -271,6 +277,8 @@ impl<'a> Pass<'a> {
         let (heads, head_size) = (self.shape.heads, self.shape.padded_head());
         let Stretches { tiles, lone, lone_shared_bytes } = self.live.stretches;
         let means = self.workspace.means.address;
+        let (first_fraction, fraction_step) =
+            if self.shape.dithers() { (0, GOLDEN_Q32) } else { (1 << 31, 0) };
         let work = Attention {
             cache: self.cache,
             tables: self.tables(),
@@ -280,6 +288,8 @@ impl<'a> Pass<'a> {
             heads: heads as u32,
             window: self.shape.window(layer) as u32,
             score_bits: self.shape.score_bits,
+            first_fraction,
+            fraction_step,
         };
         if tiles.count > 0 {
             let (slices, stages) = slices_and_stages(head_size);
@@ -329,12 +339,16 @@ impl<'a> Pass<'a> {
         )
     }
 
-    fn tables(&self) -> Address {
+    pub fn live_slots(&self) -> usize {
+        self.live.slots
+    }
+
+    pub fn tables(&self) -> Address {
         self.device.weights.region(&self.device.model.weights().layout().tables)
     }
 
     /// For a kernel whose blocks each hold a vector of `width`, four numbers to a thread.
-    fn block_for_each_slot(&self, width: usize) -> Grid {
+    pub fn block_for_each_slot(&self, width: usize) -> Grid {
         let threads = self.threads_for(self.live.slots).min((width / 4).next_multiple_of(32));
         Grid { blocks: (self.live.slots, 1), threads, shared_bytes: width * size_of::<i32>() }
     }

@@ -7,7 +7,7 @@
 use tollgate_model::spec::layout::MatrixLayout;
 
 use crate::driver::Gpu;
-use crate::kernel::{GROUP_SIZES, Grid};
+use crate::kernel::{GROUP_SIZES, Grid, Module};
 use crate::layout::TILE;
 
 /// `MAX_STAGES` in the kernel.
@@ -24,6 +24,7 @@ const BYTES_FROM_MEMORY: usize = 2400;
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
     bands: usize,
+    tile_bytes: usize,
     pub group_size: usize,
     pub groups: usize,
     pub parts: usize,
@@ -32,7 +33,13 @@ pub struct Plan {
 impl Plan {
     pub fn new(matrix: &MatrixLayout, slots: usize, group_size: usize, parts: usize) -> Self {
         let (bands, groups) = (matrix.rows.div_ceil(TILE), slots.div_ceil(group_size));
-        Self { bands, group_size, groups, parts }
+        Self {
+            bands,
+            tile_bytes: Module::of(matrix.precision).tile_bytes(),
+            group_size,
+            groups,
+            parts,
+        }
     }
 
     /// The cheapest among those whose sums fit in `room` bytes.
@@ -57,7 +64,7 @@ impl Plan {
 
     /// A tile of weights, and a group's strip of input.
     fn stage_bytes(&self) -> usize {
-        (TILE + 2 * self.group_size) * TILE
+        self.tile_bytes + 2 * self.group_size * TILE
     }
 
     fn cycles(&self, multiprocessors: usize, strips: usize) -> usize {

@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use tollgate_model::Weights;
 use tollgate_model::backend::DeviceError;
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::Op;
+use tollgate_model::{Precision, Weights};
 
 use crate::driver::{Address, Buffer, Stream, launch};
-use crate::kernel::{Grid, Kernel};
+use crate::kernel::{Grid, Kernel, Module};
 use crate::layout::{Matrix, TILE};
 
 pub struct DeviceWeights {
@@ -23,7 +23,7 @@ impl DeviceWeights {
     /// The memory that [`Self::upload`] keeps.
     pub fn bytes(weights: &Weights) -> usize {
         let plain: usize = plain_regions(weights).map(ExactSizeIterator::len).sum();
-        plain + projections(weights).map(tiled_bytes).sum::<usize>()
+        plain + projections(weights).map(Stack::bytes).sum::<usize>()
     }
 
     pub fn upload(stream: &Stream, weights: &Weights) -> Result<Self, DeviceError> {
@@ -33,14 +33,32 @@ impl DeviceWeights {
             stream.upload(buffer.address, &weights.bytes()[region.clone()])?;
             plain.insert(region.start, buffer);
         }
-        let largest = projections(weights).map(|matrix| matrix.panels.len()).max();
-        let panels = stream.gpu.allocate(largest.unwrap_or(0))?;
-        for matrix in projections(weights) {
-            let buffer = stream.gpu.allocate(tiled_bytes(matrix))?;
+        let largest = |len: fn(&MatrixLayout) -> usize| {
+            projections(weights).map(|it| len(it.matrix)).max().unwrap_or(0)
+        };
+        let panels = stream.gpu.allocate(largest(|matrix| matrix.panels.len()))?;
+        let multipliers = stream.gpu.allocate(largest(|matrix| matrix.multipliers.len()))?;
+        for stack @ Stack { matrix, rows } in projections(weights) {
+            let buffer = stream.gpu.allocate(stack.bytes())?;
             stream.upload(panels.address, &weights.bytes()[matrix.panels.clone()])?;
-            let grid =
-                Grid { blocks: (matrix.rows.div_ceil(TILE), 1), threads: TILE, shared_bytes: 0 };
-            launch!(stream, Kernel::CUT_TILES, grid, view(matrix, &buffer), panels.address)?;
+            if matrix.precision.has_blocks() {
+                stream.upload(multipliers.address, &weights.bytes()[matrix.multipliers.clone()])?;
+            }
+            let grid = Grid {
+                blocks: (rows.div_ceil(TILE), matrix.rows / rows),
+                threads: TILE,
+                shared_bytes: 0,
+            };
+            let are_nibbles = u32::from(matrix.precision == Precision::Nibbles);
+            launch!(
+                stream,
+                Kernel::CUT_TILES,
+                grid,
+                stack.view(&buffer),
+                panels.address,
+                multipliers.address,
+                are_nibbles
+            )?;
             tiled.insert(matrix.panels.start, buffer);
         }
         stream.wait()?;
@@ -52,20 +70,27 @@ impl DeviceWeights {
         if region.is_empty() { 0 } else { self.plain[&region.start].address }
     }
 
-    pub fn matrix(&self, matrix: &MatrixLayout) -> Matrix {
-        view(matrix, &self.tiled[&matrix.panels.start])
+    /// The first so many `rows` of `matrix`: all of them, or those of one expert.
+    pub fn matrix(&self, matrix: &MatrixLayout, rows: usize) -> Matrix {
+        Stack { matrix, rows }.view(&self.tiled[&matrix.panels.start])
     }
 }
 
 fn plain_regions(weights: &Weights) -> impl Iterator<Item = &Range<usize>> {
     let of_ops = weights.ops().iter().filter_map(|op| match op {
-        Op::Embed { matrix, gains } => Some(vec![&matrix.scales, &matrix.panels, gains]),
+        Op::Embed { matrix, gains } => {
+            Some(vec![&matrix.scales, &matrix.multipliers, &matrix.panels, gains])
+        }
         Op::AdjustHeads { biases, gains } => Some(vec![biases, gains]),
         Op::Normalise { gains } | Op::AddNormalised { gains } => Some(vec![gains]),
-        Op::Project { matrix, .. } => Some(vec![&matrix.scales]),
+        Op::Project { matrix, .. } | Op::ProjectExperts { matrix, .. } => {
+            Some(vec![&matrix.scales])
+        }
         Op::Rotate { .. }
         | Op::Attend { .. }
         | Op::Activate
+        | Op::Route
+        | Op::Mix
         | Op::Steer
         | Op::Truncate
         | Op::Sample
@@ -77,26 +102,45 @@ fn plain_regions(weights: &Weights) -> impl Iterator<Item = &Range<usize>> {
         .chain([&weights.layout().tables, &weights.layout().frequencies])
 }
 
-fn projections(weights: &Weights) -> impl Iterator<Item = &MatrixLayout> {
+fn projections(weights: &Weights) -> impl Iterator<Item = Stack<'_>> {
     weights.ops().iter().filter_map(|op| match op {
-        Op::Project { matrix, .. } => Some(matrix),
+        Op::Project { matrix, .. } => Some(Stack { matrix, rows: matrix.rows }),
+        // Gates and their operands are one stack.
+        Op::ProjectExperts { matrix, spread } if spread.first_row == 0 => {
+            Some(Stack { matrix, rows: spread.rows })
+        }
         _ => None,
     })
 }
 
-fn tiles_bytes(matrix: &MatrixLayout) -> usize {
-    matrix.rows.next_multiple_of(TILE) * matrix.columns.next_multiple_of(TILE)
+/// A matrix as a stack of matrices of so many `rows`, each of which starts on a tile.
+#[derive(Clone, Copy)]
+struct Stack<'a> {
+    matrix: &'a MatrixLayout,
+    rows: usize,
 }
 
-fn tiled_bytes(matrix: &MatrixLayout) -> usize {
-    tiles_bytes(matrix) + matrix.rows.next_multiple_of(TILE) * size_of::<u32>()
-}
+impl Stack<'_> {
+    fn bands(self) -> usize {
+        self.matrix.rows / self.rows * self.rows.div_ceil(TILE)
+    }
 
-fn view(matrix: &MatrixLayout, buffer: &Buffer) -> Matrix {
-    Matrix {
-        tiles: buffer.address,
-        corrections: buffer.address + tiles_bytes(matrix) as u64,
-        rows: matrix.rows as u32,
-        columns: matrix.columns as u32,
+    fn tiles_bytes(self) -> usize {
+        self.bands()
+            * self.matrix.columns.div_ceil(TILE)
+            * Module::of(self.matrix.precision).tile_bytes()
+    }
+
+    fn bytes(self) -> usize {
+        self.tiles_bytes() + self.bands() * TILE * size_of::<u32>()
+    }
+
+    fn view(self, buffer: &Buffer) -> Matrix {
+        Matrix {
+            tiles: buffer.address,
+            corrections: buffer.address + self.tiles_bytes() as u64,
+            rows: self.rows as u32,
+            columns: self.matrix.columns as u32,
+        }
     }
 }

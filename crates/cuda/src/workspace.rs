@@ -2,9 +2,10 @@
 
 use bytemuck::{Pod, cast_slice};
 use tollgate_model::backend::DeviceError;
-use tollgate_model::{Sample, Shape};
+use tollgate_model::{Route, Sample, Shape};
 
 use crate::driver::{Address, Buffer, Stream};
+use crate::experts::Grouping;
 use crate::kernel::GROUP_SIZES;
 use crate::layout::{Input, TILE};
 
@@ -32,7 +33,19 @@ pub struct Workspace {
     pub sums: Buffer,
     pub logits: Buffer,
     pub samples: Buffer,
+    pub experts: ExpertBuffers,
     description: Buffer,
+}
+
+/// What only a mixture needs; see `Routing` in the kernels.
+pub struct ExpertBuffers {
+    pub routes: Buffer,
+    pub places: Buffer,
+    pub matrices: Buffer,
+    /// The input of each place.
+    pub inputs: Buffer,
+    /// The sums of each place.
+    pub sums: Buffer,
 }
 
 impl Workspace {
@@ -50,6 +63,13 @@ impl Workspace {
             sums: empty()?,
             logits: empty()?,
             samples: empty()?,
+            experts: ExpertBuffers {
+                routes: empty()?,
+                places: empty()?,
+                matrices: empty()?,
+                inputs: empty()?,
+                sums: empty()?,
+            },
             description: gpu.allocate(DESCRIPTION_BYTES)?,
         };
         workspace.make_room(room)?;
@@ -58,19 +78,19 @@ impl Workspace {
 
     /// The memory that [`Self::new`] takes.
     pub fn bytes(shape: &Shape, room: Room) -> usize {
-        sizes(shape, room).iter().sum::<usize>() + DESCRIPTION_BYTES
-    }
-
-    /// The longest vector that a matrix multiplies.
-    pub fn input_width(shape: &Shape) -> usize {
-        shape.padded_width().max(shape.padded_hidden()).max(shape.query_width())
+        sizes(shape, room).iter().chain(&expert_sizes(shape, room)).sum::<usize>()
+            + DESCRIPTION_BYTES
     }
 
     pub fn make_room(&mut self, room: Room) -> Result<(), DeviceError> {
         let Self { residual, input, input_shifts, queries, means, sums, logits, samples, .. } =
             self;
         let buffers = [residual, input, input_shifts, queries, means, sums, logits, samples];
-        let mut sized = buffers.into_iter().zip(sizes(&self.shape, room));
+        let ExpertBuffers { routes, places, matrices, inputs, sums } = &mut self.experts;
+        let of_experts = [routes, places, matrices, inputs, sums]
+            .into_iter()
+            .zip(expert_sizes(&self.shape, room));
+        let mut sized = buffers.into_iter().zip(sizes(&self.shape, room)).chain(of_experts);
         sized.try_for_each(|(buffer, bytes)| grow(&self.stream, buffer, bytes))
     }
 
@@ -109,7 +129,7 @@ fn grow(stream: &Stream, buffer: &mut Buffer, bytes: usize) -> Result<(), Device
     Ok(())
 }
 
-fn strip_bytes(slots: usize) -> usize {
+pub fn strip_bytes(slots: usize) -> usize {
     2 * slots.next_multiple_of(GROUP_SIZES[0]) * TILE
 }
 
@@ -118,16 +138,33 @@ fn sizes(shape: &Shape, Room { slots, samplers }: Room) -> [usize; 8] {
     const WORD: usize = size_of::<i32>();
     // A projection fetches a whole group of slots, even at the end of the last strip.
     let overhang = strip_bytes(GROUP_SIZES[GROUP_SIZES.len() - 1]);
-    let product = shape.padded_width().max(2 * shape.padded_hidden()).max(shape.qkv_width());
+    let product = shape.product_width();
     let logits = samplers * shape.padded_vocabulary() * WORD;
     [
         slots * shape.padded_width() * WORD,
-        Workspace::input_width(shape).div_ceil(TILE) * strip_bytes(slots) + overhang,
+        shape.input_width().div_ceil(TILE) * strip_bytes(slots) + overhang,
         slots * WORD,
         slots * shape.query_width() * size_of::<i16>(),
         slots * shape.query_width() * WORD,
         logits.max(slots * product * WORD),
         logits,
         samplers * size_of::<Sample>(),
+    ]
+}
+
+/// The same for [`ExpertBuffers`].
+fn expert_sizes(shape: &Shape, room: Room) -> [usize; 5] {
+    if shape.experts.is_none() {
+        return [0; 5];
+    }
+    let grouping = Grouping::new(shape, room.slots);
+    let longest = shape.padded_width().max(shape.padded_hidden());
+    [
+        grouping.routes * size_of::<Route>(),
+        grouping.routes * size_of::<u32>(),
+        // The slots that sample may take more groups than the whole batch, since theirs are smaller.
+        grouping.places() / GROUP_SIZES[0] * size_of::<u32>(),
+        longest.div_ceil(TILE) * strip_bytes(grouping.places()),
+        grouping.places() * longest * size_of::<i32>(),
     ]
 }

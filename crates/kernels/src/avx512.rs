@@ -4,6 +4,8 @@
 use std::arch::asm;
 use std::arch::x86_64::*;
 
+use super::block_tile::{self, BlockTile};
+use super::blocks::CheckedBlocks;
 use super::tile::{self, Register, Tile};
 use super::{Checked, Element, Twins};
 
@@ -29,6 +31,32 @@ impl Avx512 {
         }
         // SAFETY: `self` proves the features.
         unsafe { enabled(work) }
+    }
+
+    pub(super) fn multiply_blocks(self, product: CheckedBlocks) {
+        // SAFETY: `self` proves the instruction set, and each arm names its own count.
+        product.for_each_tile(12, |tile| unsafe {
+            match tile.count {
+                1 => run_blocks::<1, 1, 4>([tile]),
+                2 => run_blocks::<1, 2, 2>([tile]),
+                3 => run_blocks::<1, 3, 2>([tile]),
+                4 => run_blocks::<1, 4, 1>([tile]),
+                5 => run_blocks::<1, 5, 1>([tile]),
+                6 => run_blocks::<1, 6, 1>([tile]),
+                7 => run_blocks::<1, 7, 1>([tile]),
+                8 => run_blocks::<1, 8, 1>([tile]),
+                9 => run_blocks::<1, 9, 1>([tile]),
+                10 => run_blocks::<1, 10, 1>([tile]),
+                11 => run_blocks::<1, 11, 1>([tile]),
+                12 => run_blocks::<1, 12, 1>([tile]),
+                count => unreachable!("a tile of {count} vectors"),
+            }
+        });
+    }
+
+    pub(super) fn multiply_twin_blocks(self, twins: [CheckedBlocks; 2]) {
+        // SAFETY: `self` proves the instruction set, and twins are alike, with one vector.
+        CheckedBlocks::for_each_twin(twins, |tiles| unsafe { run_blocks::<2, 1, 2>(tiles) });
     }
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
@@ -68,6 +96,16 @@ unsafe fn run<W: Element, const TILES: usize, const COUNT: usize, const SETS: us
     unsafe { tile::run::<__m512i, W, TILES, 2, COUNT, SETS>(tiles) }
 }
 
+/// # Safety
+/// The processor has the features. Every tile has `COUNT` vectors, and is like the first.
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+unsafe fn run_blocks<const TILES: usize, const COUNT: usize, const SETS: usize>(
+    tiles: [&BlockTile; TILES],
+) {
+    // SAFETY: the features are enabled, and two registers are a panel's rows.
+    unsafe { block_tile::run::<__m512i, TILES, 2, COUNT, SETS>(tiles) }
+}
+
 /// `vpdpwssd`. Given the intrinsic, LLVM splits it into a multiplication and an addition.
 #[inline]
 #[target_feature(enable = "avx512f,avx512vnni")]
@@ -83,7 +121,10 @@ fn add_products(mut sums: __m512i, a: __m512i, b: __m512i) -> __m512i {
     sums
 }
 
-#[allow(unsafe_op_in_unsafe_fn, reason = "each method is one instruction, under the trait's terms")]
+#[allow(
+    unsafe_op_in_unsafe_fn,
+    reason = "each method is a few instructions, under the trait's terms"
+)]
 impl Register for __m512i {
     const LANES: usize = 16;
 
@@ -93,6 +134,22 @@ impl Register for __m512i {
             1 => _mm512_cvtepi8_epi16(_mm256_loadu_si256(pairs.cast())),
             _ => _mm512_loadu_si512(pairs.cast()),
         }
+    }
+
+    #[inline(always)]
+    unsafe fn load_doubled(bytes: *const i8) -> Self {
+        let lanes = _mm512_cvtepi8_epi32(_mm_loadu_si128(bytes.cast()));
+        _mm512_mask_blend_epi16(0xaaaa_aaaa, lanes, _mm512_slli_epi32::<16>(lanes))
+    }
+
+    #[inline(always)]
+    unsafe fn nibble(self, index: usize) -> Self {
+        _mm512_srai_epi16::<12>(_mm512_sll_epi16(self, _mm_cvtsi32_si128(12 - 4 * index as i32)))
+    }
+
+    #[inline(always)]
+    unsafe fn times(self, other: Self) -> Self {
+        _mm512_mullo_epi16(self, other)
     }
 
     #[inline(always)]

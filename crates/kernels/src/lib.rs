@@ -9,6 +9,9 @@ mod amx;
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+mod block_tile;
+mod blocks;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod scalar;
@@ -21,6 +24,8 @@ mod tests;
 use std::fmt;
 
 use bytemuck::Pod;
+
+pub use self::blocks::{BLOCK_COLUMNS, Blocks, MAX_NIBBLE_MULTIPLIER};
 
 /// The rows of a matrix that are stored together, two columns at a time.
 pub const PANEL_ROWS: usize = 32;

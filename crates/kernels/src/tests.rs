@@ -2,7 +2,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use proptest::prelude::*;
 
-use super::{COLUMN_STEP, Element, Isa, Kernels, PANEL_ROWS, Vectors};
+use super::{BLOCK_COLUMNS, Blocks, COLUMN_STEP, Element, Isa, Kernels, PANEL_ROWS, Vectors};
 
 /// Numbers of which half are the extremes where SIMD instructions saturate or wrap.
 pub fn hostile(seed: u64, count: usize) -> impl Iterator<Item = i16> {
@@ -54,6 +54,39 @@ fn every_kernel_wraps_over_the_longest_rows() {
 }
 
 proptest! {
+    #[test]
+    fn every_kernel_multiplies_blocks_as_the_weights_that_they_stand_for(
+        (seed, are_nibbles, are_small) in any::<(u64, bool, bool)>(),
+        (panels, gap) in (1_usize..6, 0_usize..3),
+        blocks in prop_oneof![4 => 1_usize..6, 1 => 15_usize..50],
+        count in prop_oneof![1 => Just(1), 4 => 2_usize..70],
+    ) {
+        let (columns, stride) = (blocks * BLOCK_COLUMNS, blocks * BLOCK_COLUMNS + gap);
+        let values: Vec<_> = hostile(seed, count * stride - gap).collect();
+        let vectors = Vectors { values: &values, stride, count, columns };
+        let multiplier = |bits: i16| if are_small { bits % 16 } else { bits >> 8 } as i8;
+        let multipliers = Vec::from_iter(hostile(seed ^ 1, panels * blocks * PANEL_ROWS).map(multiplier));
+        let unused_bits = if are_nibbles { 12 } else { 8 };
+        let codes = Vec::from_iter(hostile(!seed, panels * PANEL_ROWS * columns).map(|it| it >> unused_bits));
+        let weight = |at: usize| codes[at] * i16::from(multipliers[at / 1024 * PANEL_ROWS + at % 64 / 2]);
+        let weights = Vec::from_iter((0..codes.len()).map(weight));
+        let mut expected = vec![0; count * panels * PANEL_ROWS];
+        Isa::Scalar.multiply(weights.as_chunks().0, vectors, &mut expected);
+
+        let bytes = Vec::from_iter(codes.iter().map(|&code| code as i8));
+        let mut words = vec![0_i16; codes.len() / 4];
+        for (at, code) in codes.iter().enumerate() {
+            words[at / 256 * 64 + at % 64] |= (code & 15) << (at / 64 % 4 * 4);
+        }
+        let codes = if are_nibbles { bytemuck::cast_slice(&words) } else { &bytes[..] };
+        let blocks = Blocks { codes, multipliers: multipliers.as_chunks().0, are_nibbles };
+        for kernels in Kernels::available() {
+            let mut sums = vec![1; expected.len()];
+            Isa::detect(kernels).unwrap().multiply_blocks(blocks, vectors, &mut sums);
+            prop_assert!(sums == expected, "{kernels}");
+        }
+    }
+
     #[test]
     fn every_kernel_gives_the_low_bits_of_the_exact_product(
         seed: u64, panels in 1_usize..6, gap in 0_usize..3,

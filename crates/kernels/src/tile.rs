@@ -6,16 +6,16 @@
 use super::{COLUMN_STEP, Checked, ColumnPair, Element, PANEL_ROWS, Twins};
 
 /// How far ahead of a tile its panel is fetched. The processor's own prefetcher stops at each page.
-const PREFETCH_BYTES: usize = 4096;
+pub const PREFETCH_BYTES: usize = 4096;
 
 /// The same for a single vector, which keeps all the lines that the first-level cache can have in flight
 /// busy anyway. The second level can have more, and is asked for the farther ones.
-const LONE_PREFETCH_BYTES: usize = 1024;
+pub const LONE_PREFETCH_BYTES: usize = 1024;
 
 /// The pairs of columns in one turn of the innermost loop.
-const STEP_PAIRS: usize = COLUMN_STEP / 2;
+pub const STEP_PAIRS: usize = COLUMN_STEP / 2;
 
-const LINE_BYTES: usize = 64;
+pub const LINE_BYTES: usize = 64;
 
 /// A register of `i32` sums, or of as many pairs of `i16`.
 ///
@@ -27,6 +27,15 @@ pub trait Register: Copy {
 
     /// Loads pairs, widening them to `i16`.
     unsafe fn load<W: Element>(pairs: *const W) -> Self;
+    /// Loads a byte for each lane, as both numbers of its pair.
+    unsafe fn load_doubled(bytes: *const i8) -> Self;
+
+    /// Nibble number `index` of each `i16`, with its sign.
+    unsafe fn nibble(self, index: usize) -> Self;
+
+    /// Multiplies each `i16` by its like.
+    unsafe fn times(self, other: Self) -> Self;
+
     /// The same pair in every lane.
     unsafe fn splat(pair: i32) -> Self;
     /// Adds to each lane the dot product of its two pairs, wrapping.

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use tollgate_model::{
-    Blueprint, FITTING_VERSION, FORMAT, ImportError, Model, Revision, Shape, Weights,
+    Blueprint, FITTING_VERSION, FORMAT, ImportError, Model, Precision, Revision, Shape, Weights,
 };
 
 use crate::cache::Entry;
@@ -39,14 +39,24 @@ pub(crate) fn seeded(cache: &Path, name: &ModelName, shape: Shape) -> Result<Wei
     })
 }
 
-pub(crate) fn gguf(cache: &Path, path: &Path, revision: Revision) -> Result<Weights, Error> {
+pub(crate) fn gguf(
+    cache: &Path,
+    path: &Path,
+    revision: Revision,
+    precision: Precision,
+) -> Result<Weights, Error> {
     let refuse = |cause| Error::in_file(path, cause);
     let gguf = Gguf::open(path).map_err(refuse)?;
-    let mut reader = read_gguf(&gguf, path).map_err(refuse)?;
+    let mut reader = read_gguf(&gguf, path, precision).map_err(refuse)?;
     reader.outline.blueprint.shape.revision = revision;
     let stamps: Vec<_> = gguf.statuses().map(stamp).collect();
-    let entry =
-        entry(cache, revision, &format!("gguf-{}", digest_of_path(path)?), &format!("{stamps:?}"));
+    let entry = entry(
+        cache,
+        revision,
+        precision,
+        &format!("gguf-{}", digest_of_path(path)?),
+        &format!("{stamps:?}"),
+    );
     entry.open_or_make(open, |draft| {
         let context = reader.outline.blueprint.shape.context;
         let tokenizer = Tokenizer::from_gguf(&gguf, context).map_err(refuse)?;
@@ -54,21 +64,24 @@ pub(crate) fn gguf(cache: &Path, path: &Path, revision: Revision) -> Result<Weig
     })
 }
 
-pub(crate) fn gguf_tokenizer(path: &Path) -> Result<Tokenizer, Error> {
+pub(crate) fn gguf_tokenizer(path: &Path, precision: Precision) -> Result<Tokenizer, Error> {
     let read = || {
         let gguf = Gguf::open(path)?;
-        Tokenizer::from_gguf(&gguf, read_gguf(&gguf, path)?.outline.blueprint.shape.context)
+        Tokenizer::from_gguf(
+            &gguf,
+            read_gguf(&gguf, path, precision)?.outline.blueprint.shape.context,
+        )
     };
     read().map_err(|cause| Error::in_file(path, cause))
 }
 
-fn read_gguf<'a>(gguf: &'a Gguf, path: &Path) -> Result<Reader<'a>, Refusal> {
-    let reader = Reader::of_gguf(gguf)?;
+fn read_gguf<'a>(gguf: &'a Gguf, path: &Path, precision: Precision) -> Result<Reader<'a>, Refusal> {
+    let reader = Reader::of_gguf(gguf, precision)?;
     reader.outline.warn_of_a_cut_context(&path.to_string_lossy());
     Ok(reader)
 }
 
-pub(crate) fn folder(cache: &Path, path: &Path) -> Result<Weights, Error> {
+pub(crate) fn folder(cache: &Path, path: &Path, precision: Precision) -> Result<Weights, Error> {
     let files = &Local(path);
     let config = read_config(files)?;
     let shards = Shards::names(files)?;
@@ -78,26 +91,35 @@ pub(crate) fn folder(cache: &Path, path: &Path) -> Result<Weights, Error> {
     let entry = entry(
         cache,
         Revision::LATEST,
+        precision,
         &format!("folder-{}", digest_of_path(path)?),
         &format!("{stamps:?}"),
     );
-    safetensors(&entry, files, &config)
+    safetensors(&entry, files, &config, precision)
 }
 
-pub(crate) fn snapshot(cache: &Path, snapshot: &Snapshot) -> Result<Weights, Error> {
+pub(crate) fn snapshot(
+    cache: &Path,
+    snapshot: &Snapshot,
+    precision: Precision,
+) -> Result<Weights, Error> {
     let entry = entry(
         cache,
         Revision::LATEST,
+        precision,
         &format!("hf-{}", digest(snapshot.pinned_name().as_bytes())),
         "",
     );
-    safetensors(&entry, snapshot, &read_config(snapshot)?)
+    safetensors(&entry, snapshot, &read_config(snapshot)?, precision)
 }
 
-pub(crate) fn folder_tokenizer(files: &dyn Files) -> Result<Tokenizer, Error> {
+pub(crate) fn folder_tokenizer(
+    files: &dyn Files,
+    precision: Precision,
+) -> Result<Tokenizer, Error> {
     let config = read_config(files)?;
-    let outline =
-        Outline::of_config(&config, config.may_tie_output).map_err(|cause| files.refuse(cause))?;
+    let outline = Outline::of_config(&config, config.may_tie_output, precision)
+        .map_err(|cause| files.refuse(cause))?;
     let tokenizer = Tokenizer::from_folder(files, &config, outline.blueprint.shape.context)?;
     outline.warn_of_a_cut_context(&files.model());
     Ok(tokenizer)
@@ -107,13 +129,18 @@ fn read_config(files: &dyn Files) -> Result<Config, Error> {
     Config::new(files.required_json("config.json")?).map_err(|cause| files.refuse(cause))
 }
 
-fn safetensors(entry: &Entry, files: &dyn Files, config: &Config) -> Result<Weights, Error> {
+fn safetensors(
+    entry: &Entry,
+    files: &dyn Files,
+    config: &Config,
+    precision: Precision,
+) -> Result<Weights, Error> {
     let refuse = |cause| files.refuse(cause);
-    let outline = Outline::of_config(config, config.may_tie_output).map_err(refuse)?;
+    let outline = Outline::of_config(config, config.may_tie_output, precision).map_err(refuse)?;
     let weights = entry.open_or_make(open, |draft| {
         // All that can be refused without the weights is refused before they are downloaded.
         let shards = Shards::read_headers(files)?;
-        let read = |opened| Reader::of_safetensors(config, shards.tensors(opened)?);
+        let read = |opened| Reader::of_safetensors(config, shards.tensors(opened)?, precision);
         read(&[]).map_err(refuse)?;
         let tokenizer = Tokenizer::from_folder(files, config, outline.blueprint.shape.context)?;
         let opened = shards.open(files)?;
@@ -130,7 +157,15 @@ fn quantise(reader: &Reader, tokenizer: &Tokenizer, draft: &Path) -> Result<(), 
     let bar = progress::bar("importing the model".into());
     let spellings = tokenizer.pieces().to_vec();
     let blueprint = Blueprint { spellings, ..reader.outline.blueprint.clone() };
-    Ok(sample.check(Model::import(draft, &blueprint, reader, &sample.text, &bar)?)?)
+    let engine = sample::engine(Model::import(draft, &blueprint, reader, &sample.text, &bar)?);
+    sample.check_saturation(&engine)?;
+    // What an earlier release could register must still run, however well.
+    if blueprint.shape.revision > Revision::First {
+        let distance = sample.check_distance(&engine, &blueprint, reader)?;
+        drop(bar);
+        progress::note(&format!("imported the model: {distance}"));
+    }
+    Ok(())
 }
 
 fn explain(failure: ImportFailure, entry: &Entry, refuse: impl Fn(Refusal) -> Error) -> Error {
@@ -141,14 +176,25 @@ fn explain(failure: ImportFailure, entry: &Entry, refuse: impl Fn(Refusal) -> Er
 }
 
 /// Where the import of a trained model is kept. `stamps` change whenever its files do.
-fn entry(cache: &Path, revision: Revision, name: &str, stamps: &str) -> Entry {
+fn entry(
+    cache: &Path,
+    revision: Revision,
+    precision: Precision,
+    name: &str,
+    stamps: &str,
+) -> Entry {
     let source = format!("{stamps} {CHECKS_VERSION} {FITTING_VERSION} {}", sample::TEXT);
     // One machine may serve a file in markets of different revisions, so neither import replaces the other.
     let name = match revision {
         Revision::First => name.to_owned(),
         later => format!("{name}-r{}", later as u8 + 1),
     };
-    Entry::new(cache, &name, &version(&source))
+    let suffix = match precision {
+        Precision::Rows => "",
+        Precision::Blocks => "-q8",
+        Precision::Nibbles => "-q4",
+    };
+    Entry::new(cache, &(name + suffix), &version(&source))
 }
 
 /// Whoever opens weights stakes credits on them, and is about to read them all anyway. So they

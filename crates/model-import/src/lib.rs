@@ -5,11 +5,12 @@
 //!
 //! A verdict cannot tell that everyone runs the wrong model, so a file is refused unless all of it
 //! is known to be handled rightly: its keys and tensors (`reader`), its tokenizer
-//! (`tokenizer::scheme`), and the size of its numbers (`sample`).
+//! (`tokenizer::scheme`), the size of its numbers and its distance from float (`sample`).
 
 #![deny(clippy::float_arithmetic, clippy::disallowed_types)]
 
 mod cache;
+mod distance;
 mod error;
 mod fingerprint;
 mod folder;
@@ -93,25 +94,31 @@ impl Catalog {
     /// The model's weights and program, fetched and imported first if need be. Any number of processes
     /// may ask at once: one does the work while the rest wait, and all then map the same file.
     pub fn model(&self, name: &ModelName) -> Result<Model, Error> {
+        let precision = self.resolve(name).precision();
         let weights = match self.origin(name)? {
-            Origin::Seeded(Shape::TINY) => return Ok(Model::tiny()),
-            Origin::Seeded(shape) => import::seeded(self.cache()?, name, shape)?,
-            Origin::Gguf(path) => import::gguf(self.cache()?, &path, self.revision(name))?,
-            Origin::Folder(path) => import::folder(self.cache()?, path)?,
-            Origin::Hub(snapshot) => import::snapshot(self.cache()?, &snapshot)?,
+            Origin::Seeded(_) if *name == ModelName::Tiny => return Ok(Model::tiny()),
+            Origin::Seeded(shape) => {
+                import::seeded(self.cache()?, name, Shape { precision, ..shape })?
+            }
+            Origin::Gguf(path) => {
+                import::gguf(self.cache()?, &path, self.revision(name), precision)?
+            }
+            Origin::Folder(path) => import::folder(self.cache()?, path, precision)?,
+            Origin::Hub(snapshot) => import::snapshot(self.cache()?, &snapshot, precision)?,
         };
         Ok(Model::new(weights)?)
     }
 
     /// The model's tokenizer and chat template. Neither fetches nor reads any weights.
     pub fn tokenizer(&self, name: &ModelName) -> Result<Tokenizer, Error> {
+        let precision = self.resolve(name).precision();
         let tokenizer = match self.origin(name)? {
             Origin::Seeded(shape) => Tokenizer::seeded(&shape),
-            Origin::Gguf(path) => import::gguf_tokenizer(&path)?,
-            Origin::Folder(path) => import::folder_tokenizer(&Local(path))?,
-            Origin::Hub(snapshot) => import::folder_tokenizer(&snapshot)?,
+            Origin::Gguf(path) => import::gguf_tokenizer(&path, precision)?,
+            Origin::Folder(path) => import::folder_tokenizer(&Local(path), precision)?,
+            Origin::Hub(snapshot) => import::folder_tokenizer(&snapshot, precision)?,
         };
-        Ok(match name {
+        Ok(match name.source() {
             ModelName::Smollm2 | ModelName::LegacySmollm2 => tokenizer.trusted(),
             ModelName::Gemma3 | ModelName::LegacyGemma3 => tokenizer.with_transcripts(),
             _ => tokenizer,
@@ -142,6 +149,7 @@ impl Catalog {
         };
         let is_supplied = self.resolve(name) != *name;
         match name {
+            ModelName::Requantised(source, _) => self.origin(source),
             ModelName::Tiny => Ok(Origin::Seeded(Shape::TINY)),
             ModelName::Micro => Ok(Origin::Seeded(Shape::MICRO)),
             ModelName::SevenBShape => Ok(Origin::Seeded(Shape::LLAMA_2_7B)),

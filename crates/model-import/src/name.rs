@@ -6,10 +6,13 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tollgate_merkle::Root;
-use tollgate_model::{Revision, Shape};
+use tollgate_model::{Precision, Revision, Shape};
 
 use crate::gguf::split;
 use crate::legacy::{self, Legacy};
+
+/// What a name may end in, to ask for another precision than blocks of 8 bits.
+const SUFFIXES: [(&str, Precision); 2] = [("+q4", Precision::Nibbles), ("+rows", Precision::Rows)];
 
 /// A built-in model, or one to import. In settings and on the command line it is one string.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,18 +38,55 @@ pub enum ModelName {
     Gguf(PathBuf),
     /// `PATH@legacy`: a GGUF file as earlier releases imported it, with no counter in its steering.
     LegacyGguf(PathBuf),
+    /// `NAME+q4` or `NAME+rows`: a model that is imported at another precision than the usual one.
+    Requantised(Box<ModelName>, Precision),
 }
 
 impl ModelName {
     /// What the judge and the OpenAI API call it. That has no revision, and a file goes by its stem,
     /// wherever it is kept.
     pub fn title(&self) -> String {
-        let mut title = match self {
+        let mut title = match self.source() {
             Self::Gguf(path) | Self::LegacyGguf(path) => title_of_path(path),
-            _ => self.to_string().split('@').take(1).collect(),
+            other => other.to_string().split('@').take(1).collect(),
         };
-        title.truncate(title.floor_char_boundary(64));
-        title
+        title.truncate(title.floor_char_boundary(64 - self.suffix().len()));
+        title + self.suffix()
+    }
+
+    /// The name without its precision, which says where the numbers come from.
+    pub fn source(&self) -> &Self {
+        match self {
+            Self::Requantised(source, _) => source.source(),
+            other => other,
+        }
+    }
+
+    /// The same model, by a name that holds in any directory.
+    pub fn absolute(&self) -> std::io::Result<Self> {
+        Ok(match self {
+            Self::Gguf(path) => Self::Gguf(std::path::absolute(path)?),
+            Self::LegacyGguf(path) => Self::LegacyGguf(std::path::absolute(path)?),
+            Self::Requantised(source, precision) => {
+                Self::Requantised(source.absolute()?.into(), *precision)
+            }
+            other => other.clone(),
+        })
+    }
+
+    /// How its weights are kept.
+    pub(crate) fn precision(&self) -> Precision {
+        match self {
+            Self::Requantised(_, precision) => *precision,
+            Self::Smollm2 | Self::Gemma3 | Self::Hub(_) | Self::Gguf(_) => Precision::Blocks,
+            Self::Tiny | Self::Micro | Self::SevenBShape => Precision::Rows,
+            Self::LegacySmollm2 | Self::LegacyGemma3 | Self::LegacyGguf(_) => Precision::Rows,
+        }
+    }
+
+    fn suffix(&self) -> &'static str {
+        let Self::Requantised(_, precision) = self else { return "" };
+        SUFFIXES.iter().find(|(_, known)| known == precision).map_or("", |(suffix, _)| suffix)
     }
 
     /// What this name meant to the releases that fetched no model from the hub.
@@ -62,6 +102,7 @@ impl ModelName {
     /// The revision that it is run by. What an earlier release could register keeps its root.
     pub(crate) fn revision(&self) -> Revision {
         match self {
+            Self::Requantised(source, _) => source.revision(),
             Self::Tiny => Shape::TINY.revision,
             Self::Micro => Shape::MICRO.revision,
             Self::SevenBShape => Shape::LLAMA_2_7B.revision,
@@ -113,6 +154,17 @@ fn title_of_path(path: &Path) -> String {
 
 impl From<String> for ModelName {
     fn from(name: String) -> Self {
+        for (suffix, precision) in SUFFIXES {
+            if let Some(source) = name.strip_suffix(suffix) {
+                return Self::Requantised(Self::plain(source.to_owned()).into(), precision);
+            }
+        }
+        Self::plain(name)
+    }
+}
+
+impl ModelName {
+    fn plain(name: String) -> Self {
         match name.as_str() {
             "tiny" => Self::Tiny,
             "micro" => Self::Micro,
@@ -159,6 +211,7 @@ impl fmt::Display for ModelName {
             Self::Hub(repository) => write!(formatter, "hf:{repository}"),
             Self::LegacyGguf(path) => write!(formatter, "{}@legacy", path.display()),
             Self::Gguf(path) => path.display().fmt(formatter),
+            Self::Requantised(source, _) => write!(formatter, "{source}{}", self.suffix()),
         }
     }
 }
@@ -166,6 +219,26 @@ impl fmt::Display for ModelName {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_precision_stays_in_the_name_and_in_the_title() {
+        let long = format!("{}+q4", "m".repeat(70));
+        let cut = format!("{}+q4", "m".repeat(61));
+        for (written, title, precision) in [
+            ("smollm2", "smollm2", Precision::Blocks),
+            ("smollm2+rows", "smollm2+rows", Precision::Rows),
+            ("hf:a/b@main+q4", "hf:a/b+q4", Precision::Nibbles),
+            ("models/own.gguf+q4", "own+q4", Precision::Nibbles),
+            ("own.gguf@legacy", "own", Precision::Rows),
+            (&long, &cut, Precision::Nibbles),
+        ] {
+            let name = ModelName::from(written.to_owned());
+            assert_eq!(
+                (&*name.to_string(), &*name.title(), name.precision()),
+                (written, title, precision)
+            );
+        }
+    }
 
     #[test]
     fn a_file_is_imported_with_the_revision_that_its_market_registered() {

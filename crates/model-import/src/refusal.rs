@@ -36,9 +36,7 @@ pub enum Refusal {
         advice: &'static str,
     },
     /// It is a kind of model that Tollgate cannot run.
-    #[error(
-        "{what} is not supported; use a dense text model whose architecture is one of {supported}"
-    )]
+    #[error("{what} is not supported; use a text model whose architecture is one of {supported}")]
     UnsupportedModel {
         /// What the file holds.
         what: String,
@@ -50,6 +48,9 @@ pub enum Refusal {
         "{0}; keep all the parts together under their own names, and give the path of the first"
     )]
     Split(String),
+    /// The engine's predictions are this far from the model's own.
+    #[error("it would answer too unlike the original: {0}; use a finer precision or another model")]
+    Inexact(String),
     /// No scales make its numbers fit the engine, whose answers would not be the model's.
     #[error(
         "on a sample text, {} of the model's {} {format} saturate, however it is scaled; \

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tollgate_model::spec::sampling::random;
-use tollgate_model::{Engine, Kernels, Model, Run, Shape, Weights};
+use tollgate_model::{Engine, Kernels, Model, Precision, Run, Shape, Weights};
 use tollgate_vm::{Salt, Sampling, Task, Token, tokens_root};
 
 const SMOLLM2: Shape = Shape {
@@ -47,7 +47,13 @@ const CASES: [Case; 6] = [
 
 fn main() {
     let words: Vec<_> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
-    let models = [("tiny", Shape::TINY), ("smollm2-shape", SMOLLM2)];
+    let [rows, blocks, nibbles] = Precision::ALL.map(|precision| Shape { precision, ..SMOLLM2 });
+    let models = [
+        ("tiny", Shape::TINY),
+        ("smollm2-shape", rows),
+        ("smollm2-blocks", blocks),
+        ("smollm2-q4", nibbles),
+    ];
     for (name, shape) in models {
         let mut model = None;
         for (kernels, threads) in Kernels::available().flat_map(|k| [(k, 1), (k, 8)]) {

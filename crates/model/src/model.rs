@@ -39,6 +39,9 @@ impl Model {
     pub fn outline(shape: &Shape) -> Result<(Image, Graph), ShapeError> {
         shape.check()?;
         let (program, graph) = routines::assemble(shape);
+        if !graph.is_valid(shape.context as u32) {
+            return Err(ShapeError::TooLarge);
+        }
         Ok((image(shape, &program, Root::from([0; 32]))?, graph))
     }
 

@@ -74,7 +74,7 @@ fn describe(shape: &Shape, image: Image, graph: Graph, name: &str) -> Manifest {
 }
 
 fn floor_speed(shape: &Shape) -> FloorSpeed {
-    let layer_rows = 2 * shape.query_width() + 2 * shape.kv_width() + 3 * shape.padded_hidden();
+    let layer_rows = 2 * shape.query_width() + 2 * shape.kv_width() + 3 * shape.active_hidden();
     let weights = (shape.layers * layer_rows + shape.padded_vocabulary()) * shape.padded_width();
     let (row, scratch) = (CacheLayout::new(shape).row_bytes, ScratchLayout::new(shape).work.start);
     let ns = |count: usize, each_ps: u64| (count as u64 * each_ps).div_ceil(1000);

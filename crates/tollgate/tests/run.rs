@@ -18,7 +18,8 @@ use tollgate_model_import::{Catalog, Error, ModelName};
 use crate::specimen::{Q8_0, Specimen, count, text};
 
 /// A change here means that old and new builds would dispute each other's answers.
-const SMOLLM2_ROOT: &str = "3e3de49acd048facbb62314eebcd1ebf6f48ef2be69bc3475b5765fb550c4531";
+const SMOLLM2_ROOT: &str = "2c538623c422f3b0987d7642bade61cfaabccfb50804eec110e8d5bdd11b4e8d";
+const SMOLLM2_ROWS_ROOT: &str = "3e3de49acd048facbb62314eebcd1ebf6f48ef2be69bc3475b5765fb550c4531";
 const LEGACY_GEMMA3_ROOT: &str = "ff4c69657ec6d518b4aca71cda73d3e22354d0734b23858f279af4b51cd6fb0e";
 const LEGACY_SMOLLM2_ROOT: &str =
     "c343e4eab6220ba4988487740476c9a7dec8d6fb6532b0012a31774d3656f86e";
@@ -80,7 +81,8 @@ fn smollm2_names_the_capital_of_france_under_its_golden_root_on_any_kernels_and_
     if has_smollm2() {
         let text = "The capital of France is Paris. It is a city known for its historical landmarks, \
                     cultural institutions, and cultural attractions. Paris is a major global city, and";
-        assert_names_the_capital("smollm2", text, SMOLLM2_ROOT);
+        assert_names_the_capital("smollm2+rows", text, SMOLLM2_ROWS_ROOT);
+        assert_names_the_capital("smollm2", "The capital of France is Paris.", SMOLLM2_ROOT);
     }
 }
 
@@ -141,9 +143,9 @@ fn a_context_that_is_cut_is_said_once() {
         run.arg(long.path()).env("TOLLGATE_CACHE", long.path().with_file_name("cache"));
         let output = run.output().unwrap();
         assert!(output.status.success());
-        String::from_utf8(output.stderr).unwrap().matches("is cut to the 32768").count()
+        String::from_utf8(output.stderr).unwrap().matches("is cut to the 131072").count()
     };
-    assert_eq!([32_768, 32_769].map(warnings), [0, 1]);
+    assert_eq!([131_072, 131_073].map(warnings), [0, 1]);
 }
 
 #[test]

@@ -3,13 +3,15 @@
 //! None touches more than three leaves or does more than 128 multiplications, so the judge's cost
 //! is that of the paths. Each moves its source pointers past what it read, which makes a loop over
 //! a vector one step a block. Each returns the new value of `rd`. All sums wrap.
+//!
+//! Sums in memory must lie in scratch. So at most two of a step's paths are in a deep segment.
 
 use bytemuck::cast;
 use tollgate_merkle::{LEAF_BYTES, Leaf};
 use wide::{i8x16, i16x16, i32x8};
 
 use crate::memory::{Leaves, Trap, load, update};
-use crate::{Instruction, Machine, Register};
+use crate::{Instruction, Machine, Register, Segment};
 
 /// The elements in a block: one leaf of `i32` sums, or half a leaf of `i16`.
 pub const LANES: usize = LEAF_BYTES / size_of::<i32>();
@@ -25,7 +27,9 @@ pub(crate) fn mac8(
     let tile: [[i8; 2 * LANES]; 2] = load(leaves, machine.get(rs1))?;
     let x: [[i16; 2]; 2] = load(leaves, machine.get(rs2))?;
     let sums = machine.get(rd);
-    update(leaves, sums, |sums| add_columns(add_columns(sums, &tile[0], x[0]), &tile[1], x[1]))?;
+    update_sums(leaves, sums, |sums| {
+        add_columns(add_columns(sums, &tile[0], x[0]), &tile[1], x[1])
+    })?;
     advance(machine, rs1, size_of_val(&tile));
     advance(machine, rs2, size_of_val(&x));
     Ok(sums)
@@ -39,6 +43,53 @@ fn add_columns(mut sums: [i32; LANES], rows: &[i8; 2 * LANES], x: [i16; 2]) -> [
         *sums = (i32x8::from_array(*sums) + products).to_array();
     }
     sums
+}
+
+/// `mac4 rd, rs1, rs2` adds a 32 × 8 tile of signed nibbles at `rs1`, times eight `i16` at `rs2`, to the
+/// 32 sums at `rd`. Each row has two 16-bit words in turn: its even columns from the lowest nibble up,
+/// and its odd ones.
+#[inline]
+pub(crate) fn mac4(
+    machine: &mut Machine,
+    leaves: &mut impl Leaves,
+    Instruction { rd, rs1, rs2, .. }: Instruction,
+) -> Result<u64, Trap> {
+    let tile: [[i16; 16]; LANES / 8] = load(leaves, machine.get(rs1))?;
+    let x: [[i16; 2]; 4] = load(leaves, machine.get(rs2))?;
+    let sums = machine.get(rd);
+    update_sums(leaves, sums, |mut sums| {
+        for (sums, words) in sums.as_chunks_mut().0.iter_mut().zip(tile) {
+            for (above, x) in [12_u32, 8, 4, 0].into_iter().zip(x) {
+                let weights = (i16x16::from(words) << above) >> 12_u32;
+                *sums = (i32x8::from_array(*sums) + weights.dot(cast([x; 8]))).to_array();
+            }
+        }
+        sums
+    })?;
+    advance(machine, rs1, size_of_val(&tile));
+    advance(machine, rs2, size_of_val(&x));
+    Ok(sums)
+}
+
+/// `fold8 rd, rs1, rs2` adds each of the 32 `i8` at `rs1`, times its own one of the 32 `i32` at `rs2`, to
+/// the 32 sums at `rd`. Only `rs1` moves.
+#[inline]
+pub(crate) fn fold8(
+    machine: &mut Machine,
+    leaves: &mut impl Leaves,
+    Instruction { rd, rs1, rs2, .. }: Instruction,
+) -> Result<u64, Trap> {
+    let factors: [i8; LANES] = load(leaves, machine.get(rs1))?;
+    let terms: [i32; LANES] = load(leaves, machine.get(rs2))?;
+    let sums = machine.get(rd);
+    update_sums(leaves, sums, |mut sums| {
+        for ((sum, term), factor) in sums.iter_mut().zip(terms).zip(factors) {
+            *sum = sum.wrapping_add(term.wrapping_mul(factor.into()));
+        }
+        sums
+    })?;
+    advance(machine, rs1, size_of_val(&factors));
+    Ok(sums)
 }
 
 /// `dot16 rd, rs1, rs2` adds the products of the 32 `i16` at `rs1` and those at `rs2` to `rd`, as a
@@ -68,7 +119,7 @@ pub(crate) fn axpy16(
 ) -> Result<u64, Trap> {
     let x: [i16; LANES] = load(leaves, machine.get(rs1))?;
     let (sums, factor) = (machine.get(rd), machine.get(rs2) as i32);
-    update(leaves, sums, |mut sums: [i32; LANES]| {
+    update_sums(leaves, sums, |mut sums: [i32; LANES]| {
         for (sum, x) in sums.iter_mut().zip(x) {
             *sum = sum.wrapping_add(factor.wrapping_mul(x.into()));
         }
@@ -88,6 +139,18 @@ pub(crate) fn clear(
     update(leaves, machine.get(rs1), |_: Leaf| [0; LEAF_BYTES])?;
     advance(machine, rs1, LEAF_BYTES);
     Ok(0)
+}
+
+#[inline]
+fn update_sums(
+    leaves: &mut impl Leaves,
+    address: u64,
+    change: impl FnOnce([i32; LANES]) -> [i32; LANES],
+) -> Result<(), Trap> {
+    match Segment::locate(address) {
+        Some((Segment::Scratch, _)) => update(leaves, address, change),
+        _ => Err(Trap),
+    }
 }
 
 #[inline]

@@ -54,7 +54,8 @@ impl Image {
     /// Whether every step of any program has a proof of at most [`MAX_PROOF_BYTES`]. The other
     /// methods may panic on an image that is not valid.
     pub fn is_valid(&self) -> bool {
-        self.max_proof_bytes() <= MAX_PROOF_BYTES
+        Segment::ALL.into_iter().all(|segment| self.depths.of(segment) <= merkle::MAX_DEPTH)
+            && self.max_proof_bytes() <= MAX_PROOF_BYTES
     }
 
     /// The memory before the first node of a run of `task`.

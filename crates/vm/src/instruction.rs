@@ -1,7 +1,7 @@
 //! The instruction set, and its encoding.
 //!
 //! The base is RV64IM without `fence`, `ecall` and `ebreak`, which mean nothing here. Five
-//! instructions come from the standard Zbb extension. Five more are ours, under the opcode that
+//! instructions come from the standard Zbb extension. Seven more are ours, under the opcode that
 //! RISC-V sets aside for the purpose (`custom-0`). One table drives the decoder, the encoder and
 //! the disassembler, so they cannot disagree.
 
@@ -146,7 +146,7 @@ operations! {
     }
     Unary { Clz = 0x6000_1013 }
     // Ours
-    Binary { Mac8 = 0x100b, Dot16 = 0x200b, Axpy16 = 0x300b }
+    Binary { Mac8 = 0x100b, Dot16 = 0x200b, Axpy16 = 0x300b, Mac4 = 0x500b, Fold8 = 0x600b }
     Address { Clear = 0x400b }
     Bare { Halt = 0x000b }
 }

@@ -12,8 +12,8 @@ use crate::machine::MACHINE_BYTES;
 use crate::memory::{Leaves, Place, Sizes};
 use crate::{Depths, Image, Machine, MemoryRoots, Segment};
 
-/// The most leaves of data that one step touches.
-const MAX_OPERANDS: usize = 3;
+/// The most leaves of data that one step touches, besides a leaf of sums in scratch.
+const MAX_OPERANDS: usize = 2;
 
 /// The root of each segment, in the order of [`Segment::ALL`].
 type SegmentRoots = [Root; Segment::ALL.len()];
@@ -55,7 +55,7 @@ impl Image {
     pub fn max_proof_bytes(&self) -> usize {
         let opening = |of| LEAF_BYTES + size_of::<Root>() * usize::from(self.depths.of(of));
         let largest = Segment::ALL.into_iter().map(opening).fold(0, usize::max);
-        HEAD_BYTES + opening(Segment::Program) + MAX_OPERANDS * largest
+        HEAD_BYTES + opening(Segment::Program) + MAX_OPERANDS * largest + opening(Segment::Scratch)
     }
 
     /// The root of the machine one step after `before`. A halted or trapped machine stays where

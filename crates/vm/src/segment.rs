@@ -2,6 +2,8 @@
 
 /// An address is a segment's number, then this many bits of offset.
 const OFFSET_BITS: u32 = 36;
+/// Every segment is mapped a second time, above all those addresses, with room for the deepest tree.
+const FAR_OFFSET_BITS: u32 = 40;
 
 /// A part of the address space. Each has its own depth, so a small model has short paths.
 ///
@@ -36,11 +38,18 @@ impl Segment {
         ((self as u64) << OFFSET_BITS) + offset as u64
     }
 
+    /// The address of that byte in a segment of so many `bytes`, from which all the others can be reached.
+    pub const fn address_within(self, offset: usize, bytes: usize) -> u64 {
+        let bits = if bytes <= 1 << OFFSET_BITS { OFFSET_BITS } else { FAR_OFFSET_BITS };
+        ((self as u64) << bits) + offset as u64
+    }
+
     /// The segment and offset that `address` names, if it names one.
     #[inline]
     pub(crate) fn locate(address: u64) -> Option<(Self, usize)> {
-        let segment = Self::ALL.get(((address >> OFFSET_BITS) as usize).checked_sub(1)?)?;
-        Some((*segment, (address % (1 << OFFSET_BITS)) as usize))
+        let bits = if address >> FAR_OFFSET_BITS == 0 { OFFSET_BITS } else { FAR_OFFSET_BITS };
+        let segment = Self::ALL.get(((address >> bits) as usize).checked_sub(1)?)?;
+        Some((*segment, (address % (1 << bits)) as usize))
     }
 
     /// The segment's place in [`Segment::ALL`].

@@ -93,6 +93,8 @@ impl Machine {
             Op::Clz => a.leading_zeros().into(),
 
             Op::Mac8 => block::mac8(self, leaves, instruction)?,
+            Op::Mac4 => block::mac4(self, leaves, instruction)?,
+            Op::Fold8 => block::fold8(self, leaves, instruction)?,
             Op::Dot16 => block::dot16(self, leaves, instruction)?,
             Op::Axpy16 => block::axpy16(self, leaves, instruction)?,
             Op::Clear => block::clear(self, leaves, instruction)?,

@@ -111,6 +111,7 @@ impl Word {
         match op {
             _ if is_idle => cached(0, cache.row_bytes),
             Op::Embed { .. }
+            | Op::Mix
             | Op::AddNormalised { .. }
             | Op::Project { into: Target::Residual, .. } => wide(&scratch.residual, shape.width),
             Op::Normalise { .. } => input(shape.width),
@@ -122,6 +123,14 @@ impl Word {
             Op::Rotate { layer } => cached(layer * cache.layer_bytes, cache.layer_bytes),
             Op::Attend { .. } => input(shape.query_width()),
             Op::Activate => input(shape.hidden),
+            Op::Route => within(&scratch.routes, scratch.routes.len()).collect(),
+            Op::ProjectExperts { spread, .. } => {
+                let first = scratch.product.start / WORD_BYTES;
+                spread
+                    .results(shape.active_experts())
+                    .map(|word| Word::Scratch(first + word))
+                    .collect()
+            }
             Op::Sample => vec![Word::Token],
             Op::Finish => cached(0, cache.row_bytes),
         }

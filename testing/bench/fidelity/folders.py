@@ -39,6 +39,13 @@ GEMMA = {
     "query_pre_attn_scalar": 20,
     "rope_scaling": {"rope_type": "linear", "factor": 8.0},
 }
+QWEN_EXPERTS = {"num_experts": 8, "num_experts_per_tok": 6, "moe_intermediate_size": 96, "norm_topk_prob": True}
+GRANITE = {
+    "attention_multiplier": 0.1,
+    "embedding_multiplier": 12.0,
+    "residual_multiplier": 0.22,
+    "logits_scaling": 6.0,
+}
 VISION = {"hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1, "num_attention_heads": 1}
 CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "llama": ("llama", SIZES),
@@ -46,6 +53,10 @@ CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "mistral": ("mistral", SIZES),
     "qwen2": ("qwen2", SIZES),
     "qwen3-yarn": ("qwen3", SIZES | {"rope_parameters": YARN}),
+    "mixtral": ("mixtral", SIZES | {"num_local_experts": 4, "num_experts_per_tok": 3}),
+    "qwen3-moe": ("qwen3_moe", SIZES | QWEN_EXPERTS),
+    "granite": ("granite", SIZES | GRANITE),
+    "granite-moe": ("granitemoe", SIZES | GRANITE | {"num_local_experts": 4, "num_experts_per_tok": 3}),
     "gemma3-text": ("gemma3_text", SIZES | GEMMA),
     "gemma3": ("gemma3", {"text_config": SIZES | GEMMA, "vision_config": VISION}),
     "ministral3": ("ministral3", SIZES | MINISTRAL),

@@ -18,7 +18,7 @@ use tollgate_model::backend::DeviceError;
 pub(crate) use self::stream::launch;
 pub use self::stream::{Priority, Stream};
 use crate::OpenError;
-use crate::kernel::{Instructions, Kernel};
+use crate::kernel::{Instructions, Kernel, Module};
 
 /// A place in the device's memory. Zero is none.
 pub type Address = u64;
@@ -84,9 +84,10 @@ fn find(ordinal: usize) -> Result<sys::CUdevice, OpenError> {
 fn load_kernels(
     context: sys::CUcontext,
     instructions: Instructions,
+    kernels: Module,
     shared_bytes: i32,
 ) -> Result<(sys::CUmodule, Vec<sys::CUfunction>), DriverError> {
-    let ptx = instructions.ptx();
+    let ptx = instructions.ptx(kernels);
     // SAFETY: the context is live, and the text ends in a zero.
     let module = unsafe {
         result::ctx::set_current(context)?;
@@ -105,12 +106,12 @@ fn load_kernels(
             Ok(function)
         }
     };
-    Ok((module, Kernel::all().map(function).collect::<Result<_, _>>()?))
+    Ok((module, kernels.kernels().map(function).collect::<Result<_, _>>()?))
 }
 
 impl Gpu {
     /// Loads the kernels onto device number `ordinal`, with the best instructions up to `most`.
-    pub fn open(ordinal: usize, most: Instructions) -> Result<Self, OpenError> {
+    pub fn open(ordinal: usize, most: Instructions, kernels: Module) -> Result<Self, OpenError> {
         let device = find(ordinal)?;
         let attribute = |attribute| {
             // SAFETY: the device is one that the driver gave.
@@ -129,7 +130,7 @@ impl Gpu {
         // SAFETY: as above. The context is the process's own, and is never released.
         let context = unsafe { result::primary_ctx::retain(device) }.map_err(describe)?;
         let (module, functions) =
-            load_kernels(context, instructions, shared_bytes as i32).map_err(describe)?;
+            load_kernels(context, instructions, kernels, shared_bytes as i32).map_err(describe)?;
         Ok(Self {
             name,
             multiprocessors: attribute(Attribute::CU_DEVICE_ATTRIBUTE_MULTIPROCESSOR_COUNT)?,

@@ -3,11 +3,13 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tollgate_model::backend::{Backend, Batch, Cache, Sampler, Slot};
-use tollgate_model::{Architecture, Memory, Shape, Windows};
-use tollgate_vm::Sampling;
+use tollgate_model::{Architecture, Experts, Memory, Precision, Shape, Windows};
+use tollgate_vm::{MAX_TOKENS, Sampling};
 
 use crate::caches::roots_of;
-use crate::cases::{EVERYTHING, Recipe, by_reference, prompt, recipes, samplings, task};
+use crate::cases::{
+    EVERYTHING, Recipe, by_reference, mixed_recipes, prompt, row_recipes, samplings, task,
+};
 use crate::devices::{config, open};
 
 /// A prompt's length, an output's, and how it is sampled.
@@ -69,7 +71,17 @@ proptest! {
 
     #[test]
     fn runs_batched_in_any_way_have_the_tokens_rows_and_roots_of_the_reference(
-        recipe in recipes(),
+        recipe in row_recipes(),
+        orders in vec((1_usize..100, 1_u32..8, samplings()), 1..4),
+        step in 16_usize..150,
+        is_second in any::<bool>(),
+    ) {
+        agree(recipe, &orders, &[step, 1, 3, step / 2, step], is_second);
+    }
+
+    #[test]
+    fn runs_of_a_model_in_blocks_have_the_tokens_rows_and_roots_of_the_reference(
+        recipe in mixed_recipes(&[Precision::Blocks, Precision::Nibbles]),
         orders in vec((1_usize..100, 1_u32..8, samplings()), 1..4),
         step in 16_usize..150,
         is_second in any::<bool>(),
@@ -131,5 +143,24 @@ fn a_projection_gives_the_same_sums_however_it_is_shared_out() {
     let recipe = Recipe { shape, seed: 5, hostile: false };
     for is_second in [false, true] {
         agree(recipe, &[(330, 2, Sampling::GREEDY)], &[1, 13, 30, 64, 94, 128], is_second);
+    }
+}
+
+/// These sizes between them take every size of group, for a whole matrix and for an expert's.
+#[test]
+fn blocks_and_experts_give_the_same_sums_however_they_are_shared_out() {
+    let experts = Some(Experts { count: 3, active: 2 });
+    for (precision, is_second) in [(Precision::Blocks, false), (Precision::Nibbles, true)] {
+        let shape = Shape {
+            width: 288,
+            hidden: 160,
+            heads: 1,
+            context: MAX_TOKENS,
+            precision,
+            experts,
+            ..Shape::TINY
+        };
+        let recipe = Recipe { shape, seed: 5, hostile: false };
+        agree(recipe, &[(420, 2, Sampling::GREEDY)], &[1, 13, 30, 64, 120, 190], is_second);
     }
 }

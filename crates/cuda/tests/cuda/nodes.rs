@@ -5,11 +5,11 @@ use proptest::prelude::*;
 use tollgate_model::backend::{Backend, Slot};
 use tollgate_model::spec::ops::Op;
 use tollgate_model::spec::reference;
-use tollgate_model::{MAX_ATTENDED, Memory, Scratch, Shape};
+use tollgate_model::{MAX_ATTENDED, Memory, Precision, Scratch, Shape};
 use tollgate_vm::{NodeIndex, Sampling};
 
 use crate::caches::filled;
-use crate::cases::{EVERYTHING, Recipe, hostile_bytes, recipes, task};
+use crate::cases::{EVERYTHING, Recipe, hostile_bytes, mixed_recipes, row_recipes, task};
 use crate::devices::{config, open};
 
 /// Applies each node of `position` to memory drawn from `seed`, on the GPU and by the reference.
@@ -46,7 +46,16 @@ proptest! {
 
     #[test]
     fn every_node_leaves_the_bytes_that_the_reference_leaves(
-        recipe in recipes(),
+        recipe in row_recipes(),
+        position in prop_oneof![Just(0), Just(63), Just(64), 0_usize..200],
+        (seed, is_second) in any::<(u64, bool)>(),
+    ) {
+        agree(recipe, position, seed, is_second);
+    }
+
+    #[test]
+    fn every_node_of_a_model_in_blocks_leaves_the_bytes_that_the_reference_leaves(
+        recipe in mixed_recipes(&[Precision::Blocks, Precision::Nibbles]),
         position in prop_oneof![Just(0), Just(63), Just(64), 0_usize..200],
         (seed, is_second) in any::<(u64, bool)>(),
     ) {

@@ -9,6 +9,7 @@
 #![allow(unsafe_code)]
 
 mod operands;
+mod panels;
 #[cfg(test)]
 mod tests;
 mod tiles;
@@ -20,9 +21,11 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 
 use self::operands::{STEP_COLUMNS, is_wide, strip_rows};
-use self::tiles::{Permission, Row, TILE_ROWS, Tile, Tiles};
+use self::panels::{Coded, Panels};
+use self::tiles::{Permission, ROW_BYTES, Row, TILE_ROWS, Tile, Tiles};
 use super::avx512::Avx512;
-use super::{Blocking, Checked, Element, PANEL_ROWS};
+use super::blocks::{BLOCK_COLUMNS, CheckedBlocks, MAX_NIBBLE_MULTIPLIER};
+use super::{Blocking, Checked, Element, PANEL_ROWS, Vectors};
 
 /// The vectors are split once for all of a block's panels, and a panel regrouped once for all its vectors.
 pub const BLOCKING: Blocking = Blocking { vectors: 256, panels: 20 };
@@ -66,22 +69,53 @@ impl Amx {
     }
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
-        thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
         let least = if is_wide::<W>() { MIN_QUERIES } else { MIN_VECTORS };
         if product.vectors.count < least || product.sums.is_empty() {
             return self.avx512.multiply(product);
         }
+        self.multiply_panels(product.panels, product.vectors, product.sums);
+    }
+
+    pub(super) fn multiply_blocks(self, product: CheckedBlocks) {
+        let CheckedBlocks { blocks, vectors, .. } = product;
+        // No import makes a larger multiplier, but the sums must be right for any bytes.
+        let outgrows_a_byte = || {
+            let magnitudes = blocks.multipliers.as_flattened().iter().map(|it| it.unsigned_abs());
+            blocks.are_nibbles && magnitudes.fold(0, u8::max) > MAX_NIBBLE_MULTIPLIER
+        };
+        if vectors.count < MIN_VECTORS || product.sums.is_empty() || outgrows_a_byte() {
+            return self.avx512.multiply_blocks(product);
+        }
+        let in_a_panel = vectors.columns / BLOCK_COLUMNS;
+        match blocks.are_nibbles {
+            true => self.multiply_panels(Coded::<true>(blocks, in_a_panel), vectors, product.sums),
+            false => {
+                self.multiply_panels(Coded::<false>(blocks, in_a_panel), vectors, product.sums)
+            }
+        }
+    }
+
+    fn multiply_panels(self, panels: impl Panels, vectors: Vectors, sums: &mut [i32]) {
+        thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
         let mut buffers = BUFFERS.take();
         // SAFETY: `self` proves the features, and `multiply` configures no tiles.
-        unsafe { self.permission.with_tiles(|tiles| multiply(tiles, product, &mut buffers)) };
+        unsafe {
+            self.permission.with_tiles(|tiles| multiply(tiles, panels, vectors, sums, &mut buffers))
+        };
         BUFFERS.set(buffers);
     }
 }
 
 #[target_feature(enable = "avx512f,avx512bw,avx512vbmi")]
-fn multiply<W: Element>(tiles: &mut Tiles, product: Checked<W>, buffers: &mut Buffers) {
-    let Checked { panels, vectors, sums } = product;
-    let (pairs, steps) = (vectors.columns / 2, vectors.columns.div_ceil(STEP_COLUMNS));
+fn multiply<W: Element, P: Panels<Weight = W>>(
+    tiles: &mut Tiles,
+    panels: P,
+    vectors: Vectors,
+    sums: &mut [i32],
+    buffers: &mut Buffers,
+) {
+    let count = sums.len() / vectors.count / PANEL_ROWS;
+    let steps = vectors.columns.div_ceil(STEP_COLUMNS);
     let slab_columns = steps.div_ceil(steps.div_ceil(SLAB_STEPS)) * STEP_COLUMNS;
     let groups = vectors.count.div_ceil(TILE_ROWS);
     let mut pending = Pending::new(sums, vectors.count);
@@ -93,19 +127,21 @@ fn multiply<W: Element>(tiles: &mut Tiles, product: Checked<W>, buffers: &mut Bu
         let weights = room(&mut buffers.weights, steps);
         operands::split(vectors, slab.clone(), planes);
         // Each step does its share of fetching the next panel, and of finishing the last sums.
-        let (lines, rows) = ((STEP_COLUMNS / 2).div_ceil(groups), TILE_ROWS.div_ceil(steps));
-
-        for (index, panel) in panels.chunks_exact(pairs).enumerate() {
-            let next = match (index + 1) * pairs {
-                next if next < panels.len() => next + slab.start / 2,
-                _ if slab.end < vectors.columns => slab.end / 2,
+        let strip_lines = STEP_COLUMNS * P::COLUMN_BYTES / size_of::<W>() / ROW_BYTES;
+        let (lines, rows) = (strip_lines.div_ceil(groups), TILE_ROWS.div_ceil(steps));
+        for index in 0..count {
+            let before = index * vectors.columns;
+            let next = match before + vectors.columns {
+                next if index + 1 < count => next + slab.start,
+                _ if slab.end < vectors.columns => slab.end,
                 // The caller's next product is likely to start there.
                 end => end,
             };
-            let mut ahead = panels.as_ptr().wrapping_add(next).cast();
+            let mut ahead = panels.start().wrapping_add(next * P::COLUMN_BYTES).cast();
 
             for strip in 0..PANEL_ROWS / strip_rows::<W>() {
-                operands::regroup(&panel[slab.start / 2..slab.end / 2], strip, weights);
+                // SAFETY: the features are enabled.
+                unsafe { panels.regroup(before + slab.start..before + slab.end, strip, weights) };
                 let row = index * PANEL_ROWS + strip * strip_rows::<W>();
                 for (group, planes) in planes.chunks_exact(steps).enumerate() {
                     tiles.clear_sums();

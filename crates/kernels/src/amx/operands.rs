@@ -63,6 +63,13 @@ pub const fn strip_rows<W>() -> usize {
     PANEL_ROWS / size_of::<W>()
 }
 
+/// What picks the low bytes, and the high ones, of four columns from two registers of wide pairs.
+#[inline(always)]
+pub fn plane_indexes() -> [__m512i; 2] {
+    let byte = |i: usize| (i / 4 * 4 + i % 2 * 2 + i % 4 / 2 * ROW_BYTES) as u8;
+    [0, 1].map(|odd| register(&from_fn::<_, ROW_BYTES, _>(|i| byte(i) + odd)))
+}
+
 /// Regroups part of a `strip` from two columns at a time to four, as two tiles for each step. The
 /// rest of a short last step keeps what it held, and meets only zeros.
 ///
@@ -71,8 +78,7 @@ pub const fn strip_rows<W>() -> usize {
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw,avx512vbmi")]
 pub fn regroup<W: Element>(pairs: &[ColumnPair<W>], strip: usize, weights: &mut [[Tile; 2]]) {
-    let byte = |i: usize| (i / 4 * 4 + i % 2 * 2 + i % 4 / 2 * ROW_BYTES) as u8;
-    let planes = [0, 1].map(|odd| register(&from_fn::<_, ROW_BYTES, _>(|i| byte(i) + odd)));
+    let planes = plane_indexes();
     let strip = |pair| register(&bytes_of(pair).as_chunks::<ROW_BYTES>().0[strip]);
     for (step, [first, second]) in pairs.as_chunks::<2>().0.chunks(TILE_ROWS).zip(weights) {
         for ([left, right], (first, second)) in step.iter().zip(first.iter_mut().zip(second)) {

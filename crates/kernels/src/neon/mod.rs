@@ -9,6 +9,8 @@ use std::arch::aarch64::*;
 use std::arch::{asm, is_aarch64_feature_detected};
 
 pub use self::bytes::{Dot, I8mm};
+use super::block_tile;
+use super::blocks::CheckedBlocks;
 use super::tile::{self, Register};
 use super::{Blocking, Checked, Element, Twins};
 
@@ -22,6 +24,21 @@ pub struct Neon(());
 impl Neon {
     pub(super) fn detect() -> Option<Self> {
         is_aarch64_feature_detected!("neon").then_some(Self(()))
+    }
+
+    pub(super) fn multiply_blocks(self, product: CheckedBlocks) {
+        // SAFETY: `self` proves the instruction set, and each arm names its own count.
+        product.for_each_tile(6, |tile| unsafe {
+            match tile.count {
+                1 => block_tile::run::<Lanes, 1, 4, 1, 1>([tile]),
+                2 => block_tile::run::<Lanes, 1, 4, 2, 1>([tile]),
+                3 => block_tile::run::<Lanes, 1, 2, 3, 1>([tile]),
+                4 => block_tile::run::<Lanes, 1, 2, 4, 1>([tile]),
+                5 => block_tile::run::<Lanes, 1, 2, 5, 1>([tile]),
+                6 => block_tile::run::<Lanes, 1, 2, 6, 1>([tile]),
+                count => unreachable!("a tile of {count} vectors"),
+            }
+        });
     }
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
@@ -69,6 +86,29 @@ impl Register for Lanes {
             1 => vmovl_s8(vld1_s8(pairs.cast())),
             _ => vld1q_s16(pairs.cast()),
         });
+        Self(pairs, pairs)
+    }
+
+    #[inline(always)]
+    unsafe fn load_doubled(bytes: *const i8) -> Self {
+        let bytes = vreinterpret_s8_s32(vdup_n_s32(bytes.cast::<i32>().read_unaligned()));
+        let pairs = vreinterpretq_s32_s16(vmovl_s8(vzip1_s8(bytes, bytes)));
+        Self(pairs, pairs)
+    }
+
+    #[inline(always)]
+    unsafe fn nibble(self, index: usize) -> Self {
+        let highest = vshlq_s16(vreinterpretq_s16_s32(self.0), vdupq_n_s16(12 - 4 * index as i16));
+        let pairs = vreinterpretq_s32_s16(vshrq_n_s16::<12>(highest));
+        Self(pairs, pairs)
+    }
+
+    #[inline(always)]
+    unsafe fn times(self, other: Self) -> Self {
+        let pairs = vreinterpretq_s32_s16(vmulq_s16(
+            vreinterpretq_s16_s32(self.0),
+            vreinterpretq_s16_s32(other.0),
+        ));
         Self(pairs, pairs)
     }
 

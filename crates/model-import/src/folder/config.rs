@@ -9,13 +9,17 @@ use crate::gguf::metadata::{Metadata, Value};
 use crate::refusal::{Refusal, missing, out_of_range};
 
 /// Each `model_type`, and its name in GGUF.
-const FAMILIES: [(&str, &str); 6] = [
+const FAMILIES: [(&str, &str); 10] = [
     ("llama", "llama"),
     ("mistral", "llama"),
     ("qwen2", "qwen2"),
     ("qwen3", "qwen3"),
     ("gemma3_text", "gemma3"),
     ("ministral3", "mistral3"),
+    ("mixtral", "llama"),
+    ("qwen3_moe", "qwen3moe"),
+    ("granite", "granite"),
+    ("granitemoe", "granitemoe"),
 ];
 
 const REQUIRED_COUNTS: [(&str, &str); 5] = [
@@ -29,6 +33,14 @@ const REQUIRED_COUNTS: [(&str, &str); 5] = [
 const OPTIONAL_COUNTS: [(&str, &str); 2] =
     [("num_key_value_heads", "attention.head_count_kv"), ("head_dim", "attention.key_length")];
 
+const GRANITE_SCALES: [(&str, &str); 4] = [
+    ("attention_multiplier", "attention.scale"),
+    ("embedding_multiplier", "embedding_scale"),
+    ("logits_scaling", "logit_scale"),
+    ("residual_multiplier", "residual_scale"),
+];
+/// Each `model_type` that is a mixture of experts.
+const MIXTURES: [&str; 3] = ["mixtral", "qwen3_moe", "granitemoe"];
 const EXPERT_COUNTS: [&str; 3] = ["num_local_experts", "num_experts", "n_routed_experts"];
 
 /// Keys that ask for what the engine lacks, unless they are null or false.
@@ -58,10 +70,11 @@ impl Config {
         // A multimodal model keeps its language model's keys apart.
         let file = Json::Object(file);
         let stated = overlaid(&[&file, &file["text_config"]]);
-        if EXPERT_COUNTS.iter().any(|&key| stated[key].as_u64() > Some(0)) {
-            return Err(unsupported("a mixture of experts".into()));
-        }
         let kind = stated["model_type"].as_str().ok_or_else(|| missing("model_type"))?;
+        let is_mixture = MIXTURES.contains(&kind);
+        if !is_mixture && EXPERT_COUNTS.iter().any(|&key| stated[key].as_u64() > Some(0)) {
+            return Err(unsupported(format!("{kind:.64} as a mixture of experts")));
+        }
         let &(_, family) = (FAMILIES.iter().find(|(known, _)| *known == kind))
             .ok_or_else(|| unsupported(format!("the architecture {kind:.64}")))?;
         let keys = overlaid(&[&common_defaults(), &defaults(kind), &stated]);
@@ -71,6 +84,12 @@ impl Config {
         let mut restated = Restated { family, metadata: Metadata::default() };
         restated.metadata.insert("general.architecture".into(), Value::Text(family.into()));
         restated.dimensions(&keys)?;
+        if is_mixture {
+            restated.experts(&keys, kind)?;
+        }
+        if family.starts_with("granite") {
+            restated.granite_scales(&keys)?;
+        }
         match family {
             "gemma3" => restated.gemma_attention(&keys)?,
             _ => restated.attention(&keys)?,
@@ -94,6 +113,13 @@ fn defaults(model_type: &str) -> Json {
         "mistral" => json!({"num_key_value_heads": 8, "sliding_window": 4096}),
         "qwen2" => json!({"use_sliding_window": false, "sliding_window": 4096}),
         "qwen3" => json!({"use_sliding_window": false, "sliding_window": 4096, "head_dim": 128}),
+        "qwen3_moe" => {
+            json!({"use_sliding_window": false, "sliding_window": 4096, "num_key_value_heads": 4})
+        }
+        "mixtral" => {
+            json!({"num_key_value_heads": 8, "rms_norm_eps": 1e-5, "rope_theta": 1_000_000})
+        }
+        "granite" | "granitemoe" => GRANITE_SCALES.iter().map(|&(key, _)| (key, 1)).collect(),
         // Its default RoPE is a whole YaRN. The null makes a file state its own.
         "ministral3" => {
             json!({"num_key_value_heads": 8, "head_dim": 128, "rms_norm_eps": 1e-5, "rope_theta": null})
@@ -153,6 +179,37 @@ impl Restated {
             self.set_count(to, count(keys, from)?);
         }
         self.require_float(keys, "rms_norm_eps", "attention.layer_norm_rms_epsilon")
+    }
+
+    fn experts(&mut self, keys: &Json, kind: &str) -> Result<(), Refusal> {
+        let stated = EXPERT_COUNTS.into_iter().find(|&key| !keys[key].is_null());
+        self.set_count("expert_count", Some(required(keys, stated.unwrap_or(EXPERT_COUNTS[0]))?));
+        self.set_count("expert_used_count", count(keys, "num_experts_per_tok")?);
+        if kind != "qwen3_moe" {
+            return Ok(());
+        }
+        // The engine's shares always add up to one, and all its layers are alike.
+        if keys["norm_topk_prob"] != true {
+            return Err(not_handled("norm_topk_prob", &false.into()));
+        }
+        only_one(keys, "decoder_sparse_step")?;
+        only(keys, "mlp_only_layers", json!([]))?;
+        self.set_count(
+            "expert_feed_forward_length",
+            Some(required(keys, "moe_intermediate_size")?),
+        );
+        Ok(())
+    }
+
+    fn granite_scales(&mut self, keys: &Json) -> Result<(), Refusal> {
+        for (from, to) in GRANITE_SCALES {
+            // In GGUF's keys, a scale that rounds to zero would mean that there is none.
+            if keys[from].as_f64() < Some(1e-6) {
+                return Err(out_of_range(from));
+            }
+            self.copy_float(keys, from, to)?;
+        }
+        Ok(())
     }
 
     fn attention(&mut self, keys: &Json) -> Result<(), Refusal> {

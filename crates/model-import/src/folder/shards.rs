@@ -143,6 +143,9 @@ impl Shard {
         let (rows, columns) = match info.shape[..] {
             [columns] => (1, dimension(columns)?),
             [rows, columns] => (dimension(rows)?, dimension(columns)?),
+            [experts, rows, columns] => {
+                (dimension(experts.saturating_mul(rows))?, dimension(columns)?)
+            }
             _ => return Err(misshapen()),
         };
         let row_bytes = encoding.bytes_for(columns).ok_or_else(misshapen)?;

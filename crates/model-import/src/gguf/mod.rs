@@ -199,6 +199,17 @@ impl Tensor<'_> {
         })
     }
 
+    /// Some of its rows, as a tensor of their own.
+    pub fn slice(&self, rows: std::ops::Range<usize>) -> Self {
+        assert!(rows.end <= self.rows as usize);
+        Self {
+            name: self.name.clone(),
+            start: self.row_start(rows.start as u32),
+            rows: rows.len() as u32,
+            ..*self
+        }
+    }
+
     fn row_start(&self, row: u32) -> u64 {
         self.start + u64::from(row) * self.row_bytes
     }

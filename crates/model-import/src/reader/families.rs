@@ -4,6 +4,7 @@
 use tollgate_model::{Activation, Architecture, Pairing};
 
 use super::metadata::Known;
+use super::tensors::ExpertNames;
 use crate::refusal::Refusal;
 
 /// What a name in `general.architecture` stands for, beyond what a file's own keys say.
@@ -23,6 +24,8 @@ pub(super) struct Family {
     /// In a model of so many layers, scores are scaled as if the heads added up to the residual stream.
     /// No key says so.
     pub layers_with_nominal_heads: Option<usize>,
+    /// How its safetensors name experts, if it can have any.
+    pub experts: Option<ExpertNames>,
     /// The keys that its files may have besides those of every family.
     pub own_keys: &'static [(&'static str, Known)],
 }
@@ -35,22 +38,45 @@ const LLAMA: Family = Family {
     window_period: None,
     scales_embedding: false,
     layers_with_nominal_heads: None,
+    experts: None,
     own_keys: &[],
 };
 
+const QWEN3: Family = Family {
+    name: "qwen3",
+    layers: Architecture { head_norms: true, ..Architecture::LLAMA },
+    pairing: Pairing::Halves,
+    ..LLAMA
+};
+
+const GRANITE: Family = Family {
+    name: "granite",
+    own_keys: &[
+        ("attention.scale", Known::Read),
+        ("embedding_scale", Known::Read),
+        ("expert_shared_feed_forward_length", Known::OnlyZero),
+        ("logit_scale", Known::Read),
+        ("residual_scale", Known::Read),
+        // In this family it says whether there is any RoPE.
+        ("rope.scaling.finetuned", Known::OnlyFlag(true)),
+    ],
+    ..LLAMA
+};
+
 const FAMILIES: &[Family] = &[
-    LLAMA,
+    Family { experts: Some(ExpertNames::Mixtral), ..LLAMA },
     Family {
         name: "qwen2",
         layers: Architecture { biases: true, ..Architecture::LLAMA },
         pairing: Pairing::Halves,
         ..LLAMA
     },
+    QWEN3,
     Family {
-        name: "qwen3",
-        layers: Architecture { head_norms: true, ..Architecture::LLAMA },
-        pairing: Pairing::Halves,
-        ..LLAMA
+        name: "qwen3moe",
+        experts: Some(ExpertNames::Qwen),
+        own_keys: &[("expert_feed_forward_length", Known::Read)],
+        ..QWEN3
     },
     Family {
         name: "gemma3",
@@ -65,6 +91,7 @@ const FAMILIES: &[Family] = &[
         window_period: Some(6),
         scales_embedding: true,
         layers_with_nominal_heads: Some(62),
+        experts: None,
         own_keys: &[
             ("attention.sliding_window", Known::Read),
             ("attention.sliding_window_pattern", Known::Read),
@@ -79,6 +106,8 @@ const FAMILIES: &[Family] = &[
         ],
         ..LLAMA
     },
+    GRANITE,
+    Family { name: "granitemoe", experts: Some(ExpertNames::Granite), ..GRANITE },
 ];
 
 impl Family {

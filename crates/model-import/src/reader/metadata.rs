@@ -55,6 +55,7 @@ fn known_of_every_family(name: &str) -> Option<Known> {
         | "context_length"
         | "embedding_length"
         | "expert_count"
+        | "expert_used_count"
         | "feed_forward_length"
         | "rope.dimension_count"
         | "rope.freq_base"
@@ -67,7 +68,7 @@ fn known_of_every_family(name: &str) -> Option<Known> {
         | "vocab_size" => Known::Read,
         "rope.scaling.finetuned" => Known::Harmless,
         "attention.causal" => Known::OnlyFlag(true),
-        "expert_used_count" => Known::OnlyZero,
+
         "rope.scaling.attn_factor" => Known::OnlyOne,
         _ => return None,
     })

@@ -7,11 +7,11 @@ mod tensors;
 
 use std::collections::HashMap;
 
-use tollgate_model::{Blueprint, ImportError, Pairing, Source, Tensor};
+use tollgate_model::{Blueprint, ImportError, Pairing, Precision, Source, Tensor};
 
 use self::families::unsupported;
 use self::settings::Settings;
-use self::tensors::{EMBEDDING, Layout, OUTPUT};
+use self::tensors::{EMBEDDING, Layout, OUTPUT, Part};
 use crate::folder::config::Config;
 use crate::gguf::float::FRACTION_BITS;
 use crate::gguf::{self, Element, Gguf};
@@ -32,8 +32,14 @@ pub(crate) struct Outline<'a> {
 /// A model that has every tensor that its dimensions call for, and no other.
 pub(crate) struct Reader<'a> {
     pub outline: Outline<'a>,
-    /// Each tensor, and what to add to its numbers.
-    tensors: HashMap<Tensor, (gguf::Tensor<'a>, i64)>,
+    tensors: HashMap<Tensor, Located<'a>>,
+}
+
+/// Where a role's rows are, and what is done to their numbers.
+struct Located<'a> {
+    parts: Vec<gguf::Tensor<'a>>,
+    offset: i64,
+    factor_q32: u64,
 }
 
 /// Which end of an import failed.
@@ -45,9 +51,13 @@ pub(crate) enum ImportFailure {
 }
 
 impl<'a> Outline<'a> {
-    pub fn of_config(config: &'a Config, tied_output: bool) -> Result<Self, Refusal> {
+    pub fn of_config(
+        config: &'a Config,
+        tied_output: bool,
+        precision: Precision,
+    ) -> Result<Self, Refusal> {
         let settings = Settings::new(&config.metadata)?;
-        let shape = settings.shape(config.vocabulary, tied_output)?;
+        let shape = settings.shape(config.vocabulary, tied_output, precision)?;
         let blueprint =
             Blueprint { pairing: Pairing::Halves, ..settings.blueprint(shape, Vec::new())? };
         Ok(Self { blueprint, settings, layout: Layout::Safetensors })
@@ -65,7 +75,7 @@ impl<'a> Outline<'a> {
 
 impl<'a> Reader<'a> {
     /// Reads only the header, and RoPE's factors.
-    pub fn of_gguf(gguf: &'a Gguf) -> Result<Self, Refusal> {
+    pub fn of_gguf(gguf: &'a Gguf, precision: Precision) -> Result<Self, Refusal> {
         let settings = Settings::new(gguf.metadata())?;
         metadata::check(gguf.metadata(), settings.family.name, settings.family.own_keys)?;
         let mut named = gguf.tensors()?;
@@ -76,7 +86,7 @@ impl<'a> Reader<'a> {
         if tokens.into_iter().chain(settings.count("vocab_size")?).any(|size| size != vocabulary) {
             return Err(Refusal::Damaged("the tokenizer and the embedding differ in size".into()));
         }
-        let shape = settings.shape(vocabulary, !named.contains_key(OUTPUT.gguf))?;
+        let shape = settings.shape(vocabulary, !named.contains_key(OUTPUT.gguf), precision)?;
         let factors =
             rope_factors(named.remove(ROPE_FACTORS), settings.rotated_dimensions(&shape)? / 2)?;
         let blueprint = settings.blueprint(shape, factors)?;
@@ -84,21 +94,32 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads no tensor.
-    pub fn of_safetensors(config: &'a Config, named: Named<'a>) -> Result<Self, Refusal> {
+    pub fn of_safetensors(
+        config: &'a Config,
+        named: Named<'a>,
+        precision: Precision,
+    ) -> Result<Self, Refusal> {
         // A fine-tuned model may have an output of its own, and still say that it is tied.
         let tied_output = config.may_tie_output && !named.contains_key(OUTPUT.safetensors);
-        Self::new(Outline::of_config(config, tied_output)?, named)
+        Self::new(Outline::of_config(config, tied_output, precision)?, named)
     }
 
     fn new(outline: Outline<'a>, mut named: Named<'a>) -> Result<Self, Refusal> {
         let family = outline.settings.family;
         let is_safetensors = outline.layout == Layout::Safetensors;
         let mut tensors = HashMap::new();
-        for (role, name, size) in tensors::expected(&outline.blueprint.shape, outline.layout) {
+        let expected = tensors::expected(&outline.blueprint.shape, outline.layout, family.experts);
+        for Part { role, name, size, rows } in &expected {
             let is_centred =
                 is_safetensors && family.has_centred_gains && name.ends_with("norm.weight");
             let offset = i64::from(is_centred) << FRACTION_BITS;
-            tensors.insert(role, (sized(&name, named.remove(&name), size)?, offset));
+            let factor_q32 = outline.settings.factor(*role)?;
+            let located =
+                tensors.entry(*role).or_insert(Located { parts: Vec::new(), offset, factor_q32 });
+            located.parts.push(sized(name, named.get(name), *size)?.slice(rows.clone()));
+        }
+        for part in &expected {
+            named.remove(&part.name);
         }
         // To ignore a bias, say, would import another model under this one's name.
         match named.keys().min() {
@@ -112,9 +133,16 @@ impl Source for Reader<'_> {
     type Error = ImportFailure;
 
     fn row(&self, tensor: Tensor, row: usize, values: &mut [i64]) -> Result<(), ImportFailure> {
-        let (tensor, offset) = &self.tensors[&tensor];
-        tensor.read_row(row as u32, values)?;
-        values.iter_mut().for_each(|value| *value += offset);
+        let Located { parts, offset, factor_q32 } = &self.tensors[&tensor];
+        let each = parts[0].rows as usize;
+        parts[row / each].read_row((row % each) as u32, values)?;
+        if (*offset, *factor_q32) != (0, 1 << FRACTION_BITS) {
+            for value in values {
+                let scaled =
+                    (i128::from(*value + offset) * i128::from(*factor_q32)) >> FRACTION_BITS;
+                *value = scaled.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+            }
+        }
         Ok(())
     }
 }
@@ -124,18 +152,18 @@ fn rope_factors(tensor: Option<gguf::Tensor>, pairs: usize) -> Result<Vec<u64>, 
         return Ok(Vec::new());
     }
     let mut factors = vec![0; pairs];
-    sized(ROPE_FACTORS, tensor, (1, pairs))?.read_row(0, &mut factors)?;
+    sized(ROPE_FACTORS, tensor.as_ref(), (1, pairs))?.read_row(0, &mut factors)?;
     factors
         .into_iter()
         .map(|factor| factor.try_into().map_err(|_| out_of_range("a RoPE factor")))
         .collect()
 }
 
-fn sized<'a>(
+fn sized<'t, 'a>(
     name: &str,
-    tensor: Option<gguf::Tensor<'a>>,
+    tensor: Option<&'t gguf::Tensor<'a>>,
     (rows, columns): (usize, usize),
-) -> Result<gguf::Tensor<'a>, Refusal> {
+) -> Result<&'t gguf::Tensor<'a>, Refusal> {
     let tensor = tensor.ok_or_else(|| missing(name))?;
     if (tensor.rows as usize, tensor.columns as usize) != (rows, columns) {
         let found = format!("{} by {}", tensor.rows, tensor.columns);

@@ -2,8 +2,10 @@
 
 use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::{
-    Architecture, Blueprint, MAX_ATTENDED, Model, Revision, Rope, Shape, ShapeError, Windows, Yarn,
+    Architecture, Blueprint, Experts, LayerTensor, MAX_ATTENDED, Model, Precision, Revision, Rope,
+    Shape, ShapeError, Tensor, Windows, Yarn,
 };
+use tollgate_vm::{Depths, Image, MAX_TOKENS};
 
 use super::families::{Family, unsupported};
 use crate::gguf::float::{FRACTION_BITS, from_f32};
@@ -54,12 +56,12 @@ impl Llama3 {
 }
 
 impl<'a> Settings<'a> {
-    /// Refuses a model that is not a dense one of a known family.
+    /// Refuses a model that is not of a known family.
     pub fn new(metadata: &'a Metadata) -> Result<Self, Refusal> {
         let family = Family::named(metadata.text("general.architecture")?.unwrap_or("unnamed"))?;
         let settings = Self { metadata, family };
-        if settings.count("expert_count")?.is_some_and(|experts| experts > 0) {
-            return Err(unsupported("a mixture of experts".into()));
+        if settings.experts()?.is_some() && family.experts.is_none() {
+            return Err(unsupported(format!("{} as a mixture of experts", family.name)));
         }
         match metadata.text("general.type")?.filter(|&kind| kind != "model") {
             Some(other) => Err(unsupported(format!("a file of the type {other:.64}"))),
@@ -67,7 +69,12 @@ impl<'a> Settings<'a> {
         }
     }
 
-    pub fn shape(self, vocabulary: usize, tied_output: bool) -> Result<Shape, Refusal> {
+    pub fn shape(
+        self,
+        vocabulary: usize,
+        tied_output: bool,
+        precision: Precision,
+    ) -> Result<Shape, Refusal> {
         const EPSILON: &str = "attention.layer_norm_rms_epsilon";
         let width = self.required("embedding_length")?;
         let heads = self.required("attention.head_count")?;
@@ -76,18 +83,27 @@ impl<'a> Settings<'a> {
         let mut shape = Shape {
             layers: self.required("block_count")?,
             width,
-            hidden: self.required("feed_forward_length")?,
+            hidden: match self.count("expert_feed_forward_length")? {
+                Some(hidden) => hidden,
+                None => self.required("feed_forward_length")?,
+            },
             heads,
             kv_heads: self.count("attention.head_count_kv")?.unwrap_or(heads),
             head_size: self.count("attention.key_length")?.unwrap_or(width / heads.max(1)),
             vocabulary,
-            context: self.longest_context()?,
+            context: self.longest_context()?.min(if precision.has_blocks() {
+                MAX_TOKENS
+            } else {
+                MAX_ATTENDED
+            }),
             epsilon_q32,
             inner_epsilon_q32: epsilon_q32,
             score_bits: SCORE_BITS,
             tied_output,
             architecture: Architecture { windows: self.windows()?, ..self.family.layers },
             revision: Revision::LATEST,
+            precision,
+            experts: self.experts()?,
         };
         if self.count("attention.value_length")?.is_some_and(|size| size != shape.head_size) {
             let key = self.key("attention.value_length");
@@ -95,12 +111,43 @@ impl<'a> Settings<'a> {
         }
         // A shorter context is the same model, and its cache needs shorter proofs.
         Model::check_shape(&Shape { context: shape.context.min(1), ..shape })?;
-        while let Err(ShapeError::TooLarge | ShapeError::ProofTooLong { .. }) =
-            Model::check_shape(&shape)
-        {
+        while is_too_long(&shape) {
             shape.context /= 2;
         }
         Ok(shape)
+    }
+
+    fn experts(self) -> Result<Option<Experts>, Refusal> {
+        const ACTIVE: &str = "expert_used_count";
+        let count = self.count("expert_count")?.unwrap_or(0) as u32;
+        let active = self.count(ACTIVE)?.unwrap_or(0) as u32;
+        match (count, active) {
+            (0, 0) => Ok(None),
+            (_, 0) => Err(missing("the number that are active in a mixture of experts")),
+            _ if active > count => Err(out_of_range(&self.key(ACTIVE))),
+            _ => Ok(Some(Experts { count, active })),
+        }
+    }
+
+    /// What a tensor is multiplied by, in Q32. Granite scales what joins the residual stream, and its logits.
+    pub fn factor(self, tensor: Tensor) -> Result<u64, Refusal> {
+        const LOGIT_SCALE: &str = "logit_scale";
+        match tensor {
+            Tensor::Layer(_, LayerTensor::AttentionOutput | LayerTensor::Down) => {
+                Ok(self.scale("residual_scale")?.unwrap_or(ONE))
+            }
+            Tensor::OutputNorm => {
+                let divisor = u128::from(self.scale(LOGIT_SCALE)?.unwrap_or(ONE));
+                u64::try_from(u128::from(ONE).pow(2) / divisor)
+                    .map_err(|_| out_of_range(&self.key(LOGIT_SCALE)))
+            }
+            _ => Ok(ONE),
+        }
+    }
+
+    /// A factor, for which a zero means that there is none.
+    fn scale(self, name: &str) -> Result<Option<u64>, Refusal> {
+        Ok(self.fixed(name)?.filter(|&scale| scale > 0))
     }
 
     /// `factors_q32` are those of the file's own tensor, if it has one: one for each rotated pair.
@@ -119,6 +166,11 @@ impl<'a> Settings<'a> {
             times(factors_q32.get(pair).copied().unwrap_or(ONE), stretch, "a RoPE factor")
         };
         let factors_q32 = (0..dimensions / 2).map(factor).collect::<Result<_, _>>()?;
+        let score_scale = self.scale("attention.scale")?;
+        let for_stretch = match stretch {
+            Stretch::Linear(_) | Stretch::Llama3(_) => ONE,
+            Stretch::Yarn(yarn) => self.score_factor(yarn)?,
+        };
         let has_nominal_heads = self.family.layers_with_nominal_heads == Some(shape.layers);
         Ok(Blueprint {
             // They are the tokenizer's to give.
@@ -129,18 +181,20 @@ impl<'a> Settings<'a> {
             pairing: self.family.pairing,
             embedding_factor_q32: match self.family.scales_embedding {
                 true => ((shape.width as u128) << (2 * FRACTION_BITS)).isqrt() as u64,
-                false => ONE,
+                false => self.scale("embedding_scale")?.unwrap_or(ONE),
             },
             // Only `config.json` states it.
             score_divisor: match self.count("attention.score_divisor")? {
                 Some(stated) => stated,
+                None if score_scale.is_some() => 1,
                 None if has_nominal_heads => shape.width / shape.heads,
                 None => shape.head_size,
             },
-            score_factor_q32: match stretch {
-                Stretch::Linear(_) | Stretch::Llama3(_) => ONE,
-                Stretch::Yarn(yarn) => self.score_factor(yarn)?,
-            },
+            score_factor_q32: times(
+                for_stretch,
+                score_scale.unwrap_or(ONE),
+                "the scale of attention",
+            )?,
         })
     }
 
@@ -161,8 +215,11 @@ impl<'a> Settings<'a> {
     fn longest_context(self) -> Result<usize, Refusal> {
         // Only `config.json` states the windows of a family that has none here, as for the first Mistral.
         // Up to their length the model is the same without them.
-        let window = self.count("attention.shortest_window")?.unwrap_or(MAX_ATTENDED);
-        let context = self.stated_context()?.min(MAX_ATTENDED).min(window);
+        let window = self.count("attention.shortest_window")?.unwrap_or(usize::MAX);
+        let context = self.stated_context()?.min(window);
+        // A window that was shortened is the model's own only up to its new length.
+        let is_shortened = self.count("attention.sliding_window")? > Some(MAX_ATTENDED);
+        let context = if is_shortened { context.min(MAX_ATTENDED) } else { context };
         match self.fixed("attention.temperature_scale")? {
             Some(1..) => Ok(context.min(self.count(ORIGINAL_CONTEXT)?.unwrap_or(context))),
             _ => Ok(context),
@@ -246,6 +303,18 @@ impl<'a> Settings<'a> {
         let convert = |bits| from_f32(bits).and_then(|value| value.try_into().ok());
         let bits = self.metadata.float_bits(&key)?;
         bits.map(|bits| convert(bits).ok_or_else(|| out_of_range(&key))).transpose()
+    }
+}
+
+/// Whether the context must be halved. Without blocks, that is also when three paths in the cache would not
+/// fit a proof. Earlier releases cut it there, and the root binds it.
+fn is_too_long(shape: &Shape) -> bool {
+    match Model::outline(shape) {
+        Ok((image, _)) => {
+            let depths = Depths { weights: 0, scratch: image.depths.cache, ..image.depths };
+            !shape.precision.has_blocks() && !Image { depths, ..image }.is_valid()
+        }
+        Err(error) => matches!(error, ShapeError::TooLarge | ShapeError::ProofTooLong { .. }),
     }
 }
 

@@ -1,5 +1,7 @@
 //! The tensors that a shape calls for, and what each format calls them.
 
+use std::ops::Range;
+
 use tollgate_model::{LayerTensor, Shape, Tensor};
 
 /// Whose conventions a model's tensors follow.
@@ -15,6 +17,29 @@ pub(super) struct Names {
     pub safetensors: &'static str,
 }
 
+/// Whose names the experts have in safetensors. GGUF has one tensor of each kind for all of a layer's.
+#[derive(Clone, Copy)]
+pub(super) enum ExpertNames {
+    Mixtral,
+    Qwen,
+    /// One tensor has each expert's gates and then its operands, and another all ways back.
+    Granite,
+}
+
+/// Some rows of a file's tensor. A role's rows are those of its parts in turn, which are equally long.
+pub(super) struct Part {
+    pub role: Tensor,
+    pub name: String,
+    pub size: Size,
+    pub rows: Range<usize>,
+}
+
+impl Part {
+    fn whole(role: Tensor, name: String, size: Size) -> Self {
+        Self { role, name, size, rows: 0..size.0 }
+    }
+}
+
 /// Rows, and columns.
 type Size = (usize, usize);
 
@@ -27,26 +52,81 @@ const fn names(gguf: &'static str, safetensors: &'static str) -> Names {
     Names { gguf, safetensors }
 }
 
-/// Each tensor's role, name and size.
-pub(super) fn expected(shape: &Shape, layout: Layout) -> Vec<(Tensor, String, Size)> {
+pub(super) fn expected(shape: &Shape, layout: Layout, experts: Option<ExpertNames>) -> Vec<Part> {
     let name = |names: Names| match layout {
         Layout::Gguf => names.gguf,
         Layout::Safetensors => names.safetensors,
     };
     let mut tensors = vec![
-        (Tensor::Embedding, name(EMBEDDING).into(), (shape.vocabulary, shape.width)),
-        (Tensor::OutputNorm, name(OUTPUT_NORM).into(), (1, shape.width)),
+        Part::whole(Tensor::Embedding, name(EMBEDDING).into(), (shape.vocabulary, shape.width)),
+        Part::whole(Tensor::OutputNorm, name(OUTPUT_NORM).into(), (1, shape.width)),
     ];
     if !shape.tied_output {
-        tensors.push((Tensor::Output, name(OUTPUT).into(), (shape.vocabulary, shape.width)));
+        tensors.push(Part::whole(
+            Tensor::Output,
+            name(OUTPUT).into(),
+            (shape.vocabulary, shape.width),
+        ));
     }
     let in_a_layer = in_a_layer(shape);
     for layer in 0..shape.layers {
-        tensors.extend(in_a_layer.iter().map(|&(role, names, size)| {
-            (Tensor::Layer(layer, role), format!("{}.{layer}.{}", name(LAYERS), name(names)), size)
-        }));
+        let within =
+            |part: Part| Part { name: format!("{}.{layer}.{}", name(LAYERS), part.name), ..part };
+        let whole = |&(role, names, size): &(_, Names, _)| {
+            Part::whole(Tensor::Layer(layer, role), name(names).into(), size)
+        };
+        tensors.extend(in_a_layer.iter().map(whole).map(within));
+        if shape.experts.is_some() {
+            let names = experts.filter(|_| layout == Layout::Safetensors);
+            tensors.extend(of_experts(shape, layer, names).into_iter().map(within));
+        }
     }
     tensors
+}
+
+/// Without `names`, those of GGUF.
+fn of_experts(shape: &Shape, layer: usize, names: Option<ExpertNames>) -> Vec<Part> {
+    use LayerTensor::*;
+    let (count, Shape { width, hidden, .. }) = (shape.expert_count(), *shape);
+    let whole = |role, name: &str, size| {
+        Part::whole(Tensor::Layer(layer, role), format!("{name}.weight"), size)
+    };
+    let router = match names {
+        None => "ffn_gate_inp",
+        Some(ExpertNames::Mixtral) => "block_sparse_moe.gate",
+        Some(ExpertNames::Qwen) => "mlp.gate",
+        Some(ExpertNames::Granite) => "block_sparse_moe.router.layer",
+    };
+    let mut parts = vec![whole(Router, router, (count, width))];
+    let kinds = [
+        (Gate, "gate", "w1", (hidden, width)),
+        (Up, "up", "w3", (hidden, width)),
+        (Down, "down", "w2", (width, hidden)),
+    ];
+    for (role, word, letter, size @ (rows, columns)) in kinds {
+        let stacked = |name: &str, place: usize, places: usize| Part {
+            rows: place * rows..(place + 1) * rows,
+            ..whole(role, name, (places * rows, columns))
+        };
+        parts.extend((0..count).map(|expert| match names {
+            None => stacked(&format!("ffn_{word}_exps"), expert, count),
+            Some(ExpertNames::Mixtral) => {
+                whole(role, &format!("block_sparse_moe.experts.{expert}.{letter}"), size)
+            }
+            Some(ExpertNames::Qwen) => {
+                whole(role, &format!("mlp.experts.{expert}.{word}_proj"), size)
+            }
+            Some(ExpertNames::Granite) if role == Down => {
+                stacked("block_sparse_moe.output_linear", expert, count)
+            }
+            Some(ExpertNames::Granite) => stacked(
+                "block_sparse_moe.input_linear",
+                2 * expert + usize::from(role == Up),
+                2 * count,
+            ),
+        }));
+    }
+    parts
 }
 
 fn in_a_layer(shape: &Shape) -> Vec<(LayerTensor, Names, Size)> {
@@ -66,10 +146,14 @@ fn in_a_layer(shape: &Shape) -> Vec<(LayerTensor, Names, Size)> {
         (Value, names("attn_v.weight", "self_attn.v_proj.weight"), (keys, width)),
         (AttentionOutput, names("attn_output.weight", "self_attn.o_proj.weight"), (width, queries)),
         (FeedNorm, names("ffn_norm.weight", feed_norm), gains),
-        (Gate, names("ffn_gate.weight", "mlp.gate_proj.weight"), (hidden, width)),
-        (Up, names("ffn_up.weight", "mlp.up_proj.weight"), (hidden, width)),
-        (Down, names("ffn_down.weight", "mlp.down_proj.weight"), (width, hidden)),
     ];
+    if shape.experts.is_none() {
+        tensors.extend([
+            (Gate, names("ffn_gate.weight", "mlp.gate_proj.weight"), (hidden, width)),
+            (Up, names("ffn_up.weight", "mlp.up_proj.weight"), (hidden, width)),
+            (Down, names("ffn_down.weight", "mlp.down_proj.weight"), (width, hidden)),
+        ]);
+    }
     if architecture.biases {
         tensors.extend([
             (QueryBias, names("attn_q.bias", "self_attn.q_proj.bias"), (1, queries)),

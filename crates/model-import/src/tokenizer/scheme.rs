@@ -29,7 +29,7 @@ const PLAIN: PreTokenizer = PreTokenizer {
     adds_start: false,
 };
 
-pub(super) const PRE_TOKENIZERS: [PreTokenizer; 6] = [
+pub(super) const PRE_TOKENIZERS: [PreTokenizer; 7] = [
     PreTokenizer {
         names: &["llama-bpe", "llama-v3", "llama3"],
         patterns: &[words::LLAMA_3],
@@ -51,6 +51,7 @@ pub(super) const PRE_TOKENIZERS: [PreTokenizer; 6] = [
         ..PLAIN
     },
     PreTokenizer { names: &["smollm", "starcoder", "refact"], ..PLAIN },
+    PreTokenizer { names: &["gpt-2"], patterns: &[words::GPT_2], ..PLAIN },
     PreTokenizer { names: &["command-r"], composes: true, ..PLAIN },
     PreTokenizer { names: &["deepseek-coder"], patterns: words::DEEPSEEK_CODER, ..PLAIN },
 ];

@@ -52,7 +52,7 @@ fn each_family_has_its_own_parts() {
 #[test]
 fn what_belongs_to_another_family_or_to_none_is_refused_with_the_list_of_families() {
     assert_refused(of_family("phi3", &[]).on_disk(), "phi3 is not supported");
-    assert_refused(of_family("qwen3moe", &[]).on_disk(), "one of llama, qwen2,");
+    assert_refused(of_family("qwen2moe", &[]).on_disk(), "one of llama, qwen2,");
     assert_refused(of_family("qwen2", &[]).on_disk(), "blk.0.attn_q.bias is missing");
     assert_refused(of_family("mistral3", &HEAD_NORMS).on_disk(), "mistral3 with the tensor");
     let windowed = of_family("qwen2", &BIASES).with("qwen2.attention.sliding_window", count(8));

@@ -6,6 +6,7 @@ use tollgate_model::{Engine, Format, Kernels, Model, Shape, ShapeError};
 use tollgate_model_import::{Error, Refusal};
 
 use crate::hostile::{assert_refused, with};
+use crate::saved::assert_fails;
 use crate::specimen::{
     F32, OnDisk, Q8_0, Specimen, Tensor, VOCABULARY, array, count, flag, float, text,
 };
@@ -66,10 +67,10 @@ fn keys_that_ask_for_nothing_change_nothing() {
 
 #[test]
 fn a_tokenizer_not_known_to_match_llama_cpp_is_refused_by_name() {
-    for pre in ["smollm", "llama-bpe", "qwen2", "tekken", "pixtral"] {
+    for pre in ["smollm", "llama-bpe", "qwen2", "tekken", "pixtral", "gpt-2"] {
         byte_pairs(pre).on_disk().tokenizer().unwrap();
     }
-    for pre in ["tekken-num3", "gpt-2", "mpt", "falcon", "qwen35", "deepseek-llm", "default"] {
+    for pre in ["tekken-num3", "mpt", "falcon", "qwen35", "deepseek-llm", "default"] {
         assert_refused_unread(byte_pairs(pre), &format!("the pre-tokenizer {pre} "));
     }
     let plain = || Specimen::new(Q8_0);
@@ -118,16 +119,19 @@ fn a_shape_whose_steps_cannot_be_proved_is_known_without_its_weights() {
         ..Shape::LLAMA_2_7B
     };
     assert_eq!(llama_70b.check(), Ok(()));
-    assert!(matches!(Model::check_shape(&llama_70b), Err(ShapeError::ProofTooLong { .. })));
+    assert_eq!(Model::check_shape(&llama_70b), Ok(()));
+    let huge = Shape { layers: 256, width: 16_384, hidden: 65_536, ..llama_70b };
+    assert_eq!(Model::check_shape(&huge), Err(ShapeError::TooLarge));
     assert_eq!(Model::check_shape(&Shape::LLAMA_2_7B), Ok(()));
 
     // Only the header says so: the tensors are still those of the small model.
-    let sizes = [("block_count", 81), ("embedding_length", 8192), ("feed_forward_length", 28_672)];
+    let sizes =
+        [("block_count", 256), ("embedding_length", 16_384), ("feed_forward_length", 65_536)];
     let heads = [("attention.head_count", 64), ("attention.head_count_kv", 8)];
     let set = |file: Specimen, (key, value)| file.with(&format!("llama.{key}"), count(value));
     assert_refused_unread(
         sizes.into_iter().chain(heads).fold(Specimen::new(Q8_0), set),
-        "could need a proof of",
+        "does not fit the machine",
     );
 }
 
@@ -165,15 +169,21 @@ fn a_model_that_saturates_however_it_is_scaled_is_refused_and_told_where() {
         (Format::RowScale, &[("output_norm", 2_000.0), ("token_embd", 400.0)]),
         (Format::RowScale, &[("blk.0.ffn_gate", 1e4)]),
     ];
-    for (expected, factors) in cases {
+    let in_blocks = [Format::Activation, Format::ResidualLength];
+    for ((expected, factors), in_blocks) in cases.into_iter().zip(in_blocks) {
         let file = scaled(factors);
-        match file.model().err() {
-            Some(Error::Refused { cause: Refusal::Saturated { format, .. }, .. }) => {
-                assert_eq!(format, expected);
+        // Blocks make a row's scale smaller, so there it is the row's result that does not fit.
+        for (suffix, expected) in [("+rows", expected), ("", in_blocks)] {
+            let (catalog, name) = file.named(suffix);
+            match catalog.model(&name).err() {
+                Some(Error::Refused { cause: Refusal::Saturated { format, .. }, .. }) => {
+                    assert_eq!(format, expected);
+                }
+                other => panic!("{expected}: {other:?}"),
             }
-            other => panic!("{expected}: {other:?}"),
+            // A second attempt finds nothing in the cache to slip by with.
+            assert_fails(catalog.model(&name), &format!("{expected} saturate"));
         }
-        // A second attempt finds nothing in the cache to slip by with.
-        assert_refused(file, &format!("{expected} saturate"));
+        assert_refused(file, &format!("{in_blocks} saturate"));
     }
 }

@@ -32,9 +32,9 @@ fn rope_factors_and_linear_scaling_both_divide_the_frequencies() {
 
 #[test]
 fn a_context_beyond_the_engines_is_shortened_for_model_and_tokenizer_alike() {
-    let file = Specimen::new(Q8_0).with("llama.context_length", count(131_072)).on_disk();
-    assert_eq!(file.model().unwrap().shape().context, tollgate_model::MAX_ATTENDED);
-    assert_eq!(file.tokenizer().unwrap().context() as usize, tollgate_model::MAX_ATTENDED);
+    let file = Specimen::new(Q8_0).with("llama.context_length", count(1 << 20)).on_disk();
+    assert_eq!(file.model().unwrap().shape().context, tollgate_vm::MAX_TOKENS);
+    assert_eq!(file.tokenizer().unwrap().context() as usize, tollgate_vm::MAX_TOKENS);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod chat;
 mod digest;
+mod experts;
 mod families;
 mod fidelity;
 mod folders;
@@ -9,6 +10,7 @@ mod hostile;
 mod hub;
 mod import;
 mod mock_hub;
+mod precision;
 mod saved;
 mod specimen;
 mod split;

@@ -53,7 +53,8 @@ impl Saved {
     /// Undoes what llama.cpp's converter does to the tensors, which must be in [`F32`].
     pub fn of(specimen: &Specimen, model_type: &str) -> Self {
         let is_gemma = model_type == "gemma3_text";
-        let is_permuted = ["llama", "mistral", "ministral3"].contains(&model_type);
+        let is_permuted =
+            ["llama", "mistral", "ministral3", "mixtral", "granitemoe"].contains(&model_type);
         let mut tensors = BTreeMap::new();
         for (name, tensor) in &specimen.tensors {
             let mut numbers =

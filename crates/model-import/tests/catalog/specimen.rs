@@ -182,6 +182,14 @@ impl OnDisk {
         Catalog::at(self.0.path().join("cache")).model(&ModelName::Gguf(self.path()))
     }
 
+    /// Its catalog, and its name with a `suffix`.
+    pub fn named(&self, suffix: &str) -> (Catalog, ModelName) {
+        (
+            Catalog::at(self.0.path().join("cache")),
+            format!("{}{suffix}", self.path().display()).into(),
+        )
+    }
+
     pub fn tokenizer(&self) -> Result<Tokenizer, Error> {
         Catalog::at(self.0.path().join("cache")).tokenizer(&ModelName::Gguf(self.path()))
     }

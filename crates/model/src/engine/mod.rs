@@ -125,7 +125,7 @@ impl Engine {
 
     /// The most threads that one batch of the model can keep busy.
     pub fn useful_threads(&self) -> usize {
-        self.model().weights().bytes().len().div_ceil(WEIGHT_BYTES_A_THREAD)
+        self.model().weights().active_bytes().div_ceil(WEIGHT_BYTES_A_THREAD)
     }
 
     /// The most of its [shared cores](Self::with_shared_cores) that one replay gets.

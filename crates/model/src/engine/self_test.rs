@@ -125,7 +125,7 @@ impl Engine {
         memory.cache =
             (0..=position).map(|row| self.read(run, row..row + 1, 0..shape.layers)).collect();
         let row = memory.cache[position].clone();
-        let is_large = model.weights().bytes().len() > REFERENCE_BYTES;
+        let is_large = model.weights().active_bytes() > REFERENCE_BYTES;
         let is_checked =
             |node: Node| by_reference && !(is_large && (1..shape.layers - 1).contains(&node.layer));
 

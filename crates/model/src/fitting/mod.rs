@@ -20,7 +20,8 @@ use crate::processor::Format;
 use crate::spec::fixed::{ACTIVATION_BITS, EXPONENT_BITS, NARROW_BITS};
 use crate::spec::graph::NodeKind;
 use crate::spec::ops::Op;
-use crate::spec::shape::Shape;
+use crate::spec::precision::Precision;
+use crate::spec::shape::{MAX_ATTENDED, Shape};
 use crate::weights::{Blueprint, ImportError, Log, Matrix, Scales, Source, Weights};
 
 /// Raise this when the same model and sample would get other scales.
@@ -61,7 +62,7 @@ impl Model {
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Self, S::Error> {
         Self::check_shape(&blueprint.shape).map_err(ImportError::from)?;
-        let import = |scales: &Scales| -> Result<Self, S::Error> {
+        let import = |blueprint: &Blueprint, scales: &Scales| -> Result<Self, S::Error> {
             let weights = Weights::import_rescaled(path, blueprint, scales, source, progress)?;
             Ok(Self::new(weights).map_err(ImportError::from)?)
         };
@@ -69,8 +70,12 @@ impl Model {
         let sample = if sample.is_empty() { &[0] } else { sample };
         let sample = &sample[..sample.len().min(blueprint.shape.context)];
         let mut scales = Scales::neutral(&blueprint.shape);
+        // Blocks would hide how large a column is within its rows, and are slower to make.
+        let context = blueprint.shape.context.min(MAX_ATTENDED);
+        let shape = Shape { precision: Precision::Rows, context, ..blueprint.shape };
+        let by_rows = Blueprint { shape, ..blueprint.clone() };
         for _ in 0..MOST_TRIALS {
-            let trial = Arc::new(import(&scales)?);
+            let trial = Arc::new(import(&by_rows, &scales)?);
             let profile = Profile::of(&trial, sample);
             let trial =
                 Trial { weights: trial.weights(), profile: &profile, positions: sample.len() };
@@ -79,7 +84,7 @@ impl Model {
                 break;
             }
         }
-        import(&scales)
+        import(blueprint, &scales)
     }
 }
 
@@ -108,6 +113,9 @@ impl Trial<'_> {
                 NodeKind::Rotate => (&mut layer.key_pairs, self.key_pairs(place, score_shift)),
                 NodeKind::Attend => (&mut layer.values, self.values(place)),
                 NodeKind::FeedNorm => (&mut layer.feed_input, self.input(place)),
+                NodeKind::Activate if shape.experts.is_some() => {
+                    (&mut layer.hidden, self.hidden_of_experts(place))
+                }
                 NodeKind::Activate => (&mut layer.hidden, self.input(place)),
                 NodeKind::OutputNorm => (&mut scales.output_input, self.input(place)),
                 _ => continue,
@@ -135,10 +143,14 @@ impl Trial<'_> {
 
     /// The matrix whose input the node at `place` makes.
     fn matrix_after(&self, place: usize) -> Matrix<'_> {
-        let Op::Project { matrix, .. } = &self.weights.ops()[place + 1] else {
-            unreachable!("an input is made for the next node");
-        };
-        self.weights.matrix(matrix)
+        match &self.weights.ops()[place + 1..] {
+            // The router has the same input, and far fewer rows.
+            [Op::Project { .. }, Op::Route, Op::ProjectExperts { matrix, .. }, ..]
+            | [Op::Project { matrix, .. } | Op::ProjectExperts { matrix, .. }, ..] => {
+                self.weights.matrix(matrix)
+            }
+            _ => unreachable!("an input is made for the next node"),
+        }
     }
 
     /// The columns of that matrix, pooled as [`Column::measure`] does.
@@ -150,7 +162,15 @@ impl Trial<'_> {
     /// Changes to the input that the node at `place` makes, which keep its mean magnitude if that is
     /// in [`USUAL_MEANS`]. The weights on both sides of it then keep their sizes too.
     fn input(&self, place: usize) -> Vec<Log> {
-        let changes = balance(&self.columns(place, |column| column));
+        self.at_usual_size(place, balance(&self.columns(place, |column| column)))
+    }
+
+    /// A sample wakes each expert too seldom to tell its channels apart, so all get the same change.
+    fn hidden_of_experts(&self, place: usize) -> Vec<Log> {
+        self.at_usual_size(place, vec![Log::default(); self.weights.shape().active_hidden()])
+    }
+
+    fn at_usual_size(&self, place: usize, changes: Vec<Log>) -> Vec<Log> {
         let channels = self.profile.vector(place, Format::Activation);
         let lead = changes.iter().copied().max().unwrap_or_default();
         let scaled = |(channel, &change): (&Channel, &Log)| {

@@ -65,11 +65,15 @@ impl Queries<'_> {
         let (tables, group) = (Tables::get(), self.shape.group());
         let window = self.shape.window(self.layer);
         let bits = self.shape.score_bits;
+        let dithered_from = self.shape.dithers().then_some(start);
         let rows = scores.row_mut(0).chunks_mut(padded).zip(weights.rows_mut(0..count));
         reciprocals.extend(rows.enumerate().map(|(query, (scores, weights))| {
             let position = self.slots[query / group].position;
             let visible = (position + 1).saturating_sub(window) - start..position + 1 - start;
-            vectorised!(self.isa, elementwise::softmax(tables, scores, bits, visible, weights))
+            vectorised!(
+                self.isa,
+                elementwise::softmax(tables, scores, bits, visible, dithered_from, weights)
+            )
         }));
     }
 

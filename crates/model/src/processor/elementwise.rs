@@ -21,7 +21,7 @@ pub enum Effect {
     Add,
 }
 
-/// The sum of up to 2^16 numbers, which is as many as a vector or a context has. It is kept as the sums
+/// The sum of up to 2^16 numbers, which is as many as a vector or a rounded softmax has. It is kept as the sums
 /// of their halves, since one 64-bit sum would halve the lanes of the whole loop that it is in.
 #[derive(Default)]
 struct Total {
@@ -47,15 +47,19 @@ impl Total {
 #[inline(always)]
 pub fn embed(embedding: Matrix, gains: &[i32], row: usize, residual: &mut [i32]) {
     let first = row / PANEL_ROWS * PANEL_ROWS;
-    let panel: &[ColumnPair<i8>] = embedding.slice(first..first + PANEL_ROWS).panels.as_chunks().0;
+    let own = embedding.slice(first..first + PANEL_ROWS);
+    let mut multipliers = own.multipliers.iter().skip(row - first).step_by(PANEL_ROWS);
+    let panel: &[ColumnPair<i8>] = own.panels.as_chunks().0;
     let (panel, scale) = (panel.as_chunks::<{ PANEL_ROWS / 2 }>().0, embedding.scales[row]);
     for (values, pairs) in residual.as_chunks_mut::<PANEL_ROWS>().0.iter_mut().zip(panel) {
         let mut weights = [0; PANEL_ROWS];
         for (weights, pair) in weights.as_chunks_mut::<2>().0.iter_mut().zip(pairs) {
             *weights = pair.as_chunks().0[row % PANEL_ROWS];
         }
-        for (value, weight) in values.iter_mut().zip(weights) {
-            *value = fixed::multiply(weight.into(), scale, SCALE_BITS - ACTIVATION_BITS);
+        let multiplier = multipliers.next().map_or(1, |&multiplier| i32::from(multiplier));
+        for (value, code) in values.iter_mut().zip(weights) {
+            let weight = i32::from(code).wrapping_mul(multiplier);
+            *value = fixed::multiply(weight, scale, SCALE_BITS - ACTIVATION_BITS);
         }
     }
     for (value, &gain) in residual.iter_mut().zip(gains) {
@@ -65,13 +69,21 @@ pub fn embed(embedding: Matrix, gains: &[i32], row: usize, residual: &mut [i32])
 
 /// Narrows `activations` into `input`, and returns the shift.
 #[inline(always)]
-pub fn narrow(activations: &[i32], input: &mut [i16]) -> u32 {
-    let (mut largest, mut sum) = (0, Total::default());
-    for value in activations {
-        largest = value.unsigned_abs().max(largest);
-        sum.add(value.unsigned_abs());
-    }
-    let shift = fixed::narrowing_shift(largest, sum.get());
+pub fn narrow(shape: &Shape, activations: &[i32], input: &mut [i16]) -> u32 {
+    let shift = if shape.precision.has_blocks() {
+        let mut squares = 0_u64;
+        for &value in activations {
+            squares = squares.wrapping_add(fixed::coarse_square(value));
+        }
+        fixed::length_shift(squares)
+    } else {
+        let (mut largest, mut sum) = (0, Total::default());
+        for value in activations {
+            largest = value.unsigned_abs().max(largest);
+            sum.add(value.unsigned_abs());
+        }
+        fixed::narrowing_shift(largest, sum.get())
+    };
     for (input, &value) in input.iter_mut().zip(activations) {
         *input = fixed::narrow(value, shift);
     }
@@ -148,7 +160,10 @@ pub fn rotations(weights: &Weights, position: usize, rotations: &mut [i32]) {
         let (tables, frequencies) = (Tables::get(), weights.frequencies(rope));
         let (cosines, sines) = rotations.split_at_mut(frequencies.len());
         for ((cosine, sine), &frequency) in cosines.iter_mut().zip(sines).zip(frequencies) {
-            (*cosine, *sine) = fixed::rotation(tables, position, frequency);
+            (*cosine, *sine) = match weights.shape().precision.has_blocks() {
+                true => fixed::fine_rotation(tables, position, frequency),
+                false => fixed::rotation(tables, position, frequency),
+            };
         }
     }
 }
@@ -202,13 +217,14 @@ fn rotate_heads(rotations: &[i32], from: &[i32], to: &mut [i16], bits: u32) {
 /// Turns `scores` into narrowed `weights`, and returns the reciprocal of their sum.
 ///
 /// Only the `visible` ones count; the others' weights are zero. Both slices are whole panels
-/// long, so no loop has a scalar tail.
+/// long, so no loop has a scalar tail. A model that dithers gives the position of the first score.
 #[inline(always)]
 pub fn softmax(
     tables: &Tables,
     scores: &mut [i32],
     bits: u32,
     visible: Range<usize>,
+    dithered_from: Option<usize>,
     weights: &mut [i16],
 ) -> i32 {
     let first = scores[visible.start];
@@ -223,9 +239,24 @@ pub fn softmax(
         *score = fixed::attention_weight(tables, *score, best, bits);
         sum.add(*score as u32);
     }
+    if let Some(first) = dithered_from {
+        return dither(scores, first, weights);
+    }
     let (shift, mut sum) = (fixed::attention_shift(sum.get()), 0_u32);
     for (weight, &wide) in weights.iter_mut().zip(&*scores) {
         *weight = fixed::narrow(wide, shift);
+        sum = sum.wrapping_add(*weight as u32);
+    }
+    fixed::attention_reciprocal(sum)
+}
+
+/// The end of [`softmax`], for more `wide` weights than a [`Total`] holds.
+#[inline(always)]
+fn dither(wide: &[i32], first_position: usize, weights: &mut [i16]) -> i32 {
+    let total = wide.iter().fold(0_u64, |total, &weight| total.wrapping_add(weight as u64));
+    let (shift, mut sum) = (fixed::attention_shift(total), 0_u32);
+    for (index, (weight, &wide)) in weights.iter_mut().zip(wide).enumerate() {
+        *weight = fixed::dither(wide, first_position.wrapping_add(index), shift);
         sum = sum.wrapping_add(*weight as u32);
     }
     fixed::attention_reciprocal(sum)

@@ -13,6 +13,7 @@ mod cache;
 mod elementwise;
 mod grid;
 mod lone;
+mod product;
 mod saturation;
 mod shares;
 mod threads;
@@ -78,7 +79,7 @@ impl Processor {
 
     /// Begins to take so many `slots` through the graph.
     fn begin_pass(&self, slots: usize) -> Pass<'_> {
-        self.threads.begin_pass(product_cycles(self.model.weights().bytes().len(), slots))
+        self.threads.begin_pass(product_cycles(self.model.weights().active_bytes(), slots))
     }
 
     /// Gives each slot a row of its run's cache. A cache that grows is copied to fresh memory, whose

@@ -141,7 +141,7 @@ impl Saturation {
                     self.count::<i32>(Format::Gain, weights.numbers(gains));
                     self.count(Format::RowScale, weights.matrix(matrix).scales);
                 }
-                Op::Project { matrix, .. } => {
+                Op::Project { matrix, .. } | Op::ProjectExperts { matrix, .. } => {
                     self.count(Format::RowScale, weights.matrix(matrix).scales)
                 }
                 Op::Normalise { gains } | Op::AddNormalised { gains } => {
@@ -154,6 +154,8 @@ impl Saturation {
                 Op::Rotate { .. }
                 | Op::Attend { .. }
                 | Op::Activate
+                | Op::Route
+                | Op::Mix
                 | Op::Steer
                 | Op::Truncate
                 | Op::Sample

@@ -89,15 +89,17 @@ fn changed(before: &Scratch, after: &Scratch) -> Scratch {
         query: start(&before.query, &after.query),
         product: start(&before.product, &after.product),
         logits: start(&before.logits, &after.logits),
+        routes: after.routes.clone(),
     }
 }
 
 fn overwrite(scratch: &mut Scratch, changes: &Scratch) {
-    let Scratch { residual, input, input_shift, query, product, logits } = changes;
+    let Scratch { residual, input, input_shift, query, product, logits, routes } = changes;
     scratch.residual[..residual.len()].copy_from_slice(residual);
     scratch.input[..input.len()].copy_from_slice(input);
     scratch.input_shift = *input_shift;
     scratch.query[..query.len()].copy_from_slice(query);
     scratch.product[..product.len()].copy_from_slice(product);
     scratch.logits[..logits.len()].copy_from_slice(logits);
+    scratch.routes.copy_from_slice(routes);
 }

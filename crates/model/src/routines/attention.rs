@@ -5,7 +5,7 @@ use tollgate_vm::{LANES, Op, Segment, Value};
 use super::Author;
 use super::fixed::Shift;
 use crate::spec::architecture::Windows;
-use crate::spec::fixed::{ACTIVATION_BITS, KEY_BITS, QUERY_BITS, VALUE_BITS};
+use crate::spec::fixed::{ACTIVATION_BITS, KEY_BITS, LEAST_ATTENTION_SUM, QUERY_BITS, VALUE_BITS};
 
 /// Emits a loop over the positions that the query sees.
 type Seen<'a> = &'a dyn Fn(&dyn Fn());
@@ -29,7 +29,10 @@ impl<'r> Author<'r> {
         let frequencies = self.code.address(Segment::Weights, self.weights.frequencies.start);
         self.when_local(|_| frequencies.increase(shape.padded_head() / 2 * size_of::<u32>()));
         self.code.repeat(shape.padded_head() / 2, || {
-            let rotation = self.fixed.rotation(frequencies.read::<u32>());
+            let rotation = match shape.precision.has_blocks() {
+                true => self.fixed.fine_rotation(frequencies.read::<u32>()),
+                false => self.fixed.rotation(frequencies.read::<u32>()),
+            };
             self.rotate_pair(shape.heads, [&product, &query], &rotation, QUERY_BITS);
             self.rotate_pair(shape.kv_heads, [&keys, &cached_keys], &rotation, KEY_BITS);
         });
@@ -123,8 +126,18 @@ impl<'r> Author<'r> {
     fn mix(&self, seen: Seen, values: Value<'r>, shift: Shift<'r>, sums: &Value<'r>) -> Value<'r> {
         let (list, total) = (self.scratch(&self.scratch.work), self.code.constant(0));
         let to_next_row = self.rest_of_row();
+        let first = || self.first_seen().unwrap_or_else(|| self.code.constant(0));
+        let dithered_position = self.shape.dithers().then(first);
         seen(&|| {
-            let (weight, sums) = (self.fixed.narrow(list.load::<i32>(0), &shift), sums.copy());
+            let weight = match &dithered_position {
+                Some(position) => {
+                    let weight = self.fixed.dither(list.load::<i32>(0), position, &shift);
+                    position.increase(1);
+                    weight
+                }
+                None => self.fixed.narrow(list.load::<i32>(0), &shift),
+            };
+            let sums = sums.copy();
             list.write::<i32>(0);
             total.increase(&weight);
             self.for_each_block(|| {
@@ -133,6 +146,9 @@ impl<'r> Author<'r> {
             });
             values.increase(&to_next_row);
         });
+        if self.shape.dithers() {
+            total.update(Op::Max, LEAST_ATTENTION_SUM);
+        }
         total
     }
 
@@ -158,7 +174,7 @@ impl<'r> Author<'r> {
 
     /// A pointer to the layer's keys at position 0.
     fn first_keys(&self) -> Value<'r> {
-        self.code.address(Segment::Cache, 0) + self.code.round() * self.cache.layer_bytes
+        self.first_row(0) + self.code.round() * self.cache.layer_bytes
     }
 
     /// The distance from the end of a head in one row to its start in the next.

@@ -7,8 +7,9 @@ use std::mem::offset_of;
 use tollgate_vm::{Op, Routine, Segment, Value};
 
 use crate::spec::fixed::{
-    ACTIVATION_BITS, ATTENTION_SUM_BITS, EXPONENT_BITS, GAIN_BITS, NARROW_BITS, NARROW_SUM_BITS,
-    RECIPROCAL_BITS, SCALE_BITS, SIGMOID_BITS, TABLE_BITS, VALUE_BITS,
+    ACTIVATION_BITS, ATTENTION_SUM_BITS, COARSE_BITS, EXPONENT_BITS, GAIN_BITS, GOLDEN_Q32,
+    NARROW_BITS, NARROW_SUM_BITS, RECIPROCAL_BITS, SCALE_BITS, SIGMOID_BITS, TABLE_BITS, TAU_Q28,
+    VALUE_BITS,
 };
 use crate::spec::tables::{EXP2_STEPS, SIGMOID_STEPS, SINE_STEPS, Tables};
 
@@ -62,6 +63,15 @@ impl<'r> Fixed<'r> {
         for_largest.max(self.bit_length(sum) - NARROW_SUM_BITS).max(0)
     }
 
+    pub fn coarse_square(&self, magnitude: Value<'r>) -> Value<'r> {
+        let coarse = (magnitude >> COARSE_BITS) + 1;
+        &coarse * &coarse
+    }
+
+    pub fn length_shift(&self, squares: &Value<'r>) -> Value<'r> {
+        (((self.bit_length(squares) + 1) >> 1) - (NARROW_BITS - COARSE_BITS)).max(0)
+    }
+
     pub fn product_shift(&self, input_shift: Value<'r>) -> Shift<'r> {
         self.shift((self.code.constant(SCALE_BITS.into()) - input_shift).max(0))
     }
@@ -93,6 +103,15 @@ impl<'r> Fixed<'r> {
         [sine(&(&step + SINE_STEPS / 4)), sine(&step)]
     }
 
+    pub fn fine_rotation(&self, frequency: Value<'r>) -> [Value<'r>; 2] {
+        let (above, shift) = (u32::BITS + SINE_STEPS.ilog2(), Shift::Known(TABLE_BITS));
+        let left_over = (&frequency * self.code.position()) << above >> above;
+        let radians = round_shift(left_over * TAU_Q28, &shift);
+        let [cosine, sine] = self.rotation(frequency);
+        let along = |slope: &Value<'r>| round_shift(&radians * slope, &shift);
+        [&cosine - along(&sine), &sine + along(&cosine)]
+    }
+
     pub fn rotate(
         &self,
         [x, y]: &[Value<'r>; 2],
@@ -114,6 +133,15 @@ impl<'r> Fixed<'r> {
 
     pub fn attention_shift(&self, sum: &Value<'r>) -> Shift<'r> {
         self.shift((self.bit_length(sum) - ATTENTION_SUM_BITS).max(TABLE_BITS - NARROW_BITS))
+    }
+
+    pub fn dither(&self, weight: Value<'r>, position: &Value<'r>, shift: &Shift<'r>) -> Value<'r> {
+        let fraction = ((position * GOLDEN_Q32) << 32).apply(Op::Srl, 32);
+        let exact = match shift {
+            Shift::Known(bits) => weight << 32 >> *bits,
+            Shift::Found { bits, .. } => weight << 32 >> bits,
+        };
+        (exact + fraction) >> 32
     }
 
     pub fn attention_reciprocal(&self, sum: Value<'r>) -> Value<'r> {

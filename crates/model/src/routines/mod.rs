@@ -5,6 +5,7 @@
 //! emitted code must compute, and tests hold the two to the same bytes.
 
 mod attention;
+mod experts;
 mod fixed;
 mod steering;
 mod tokens;
@@ -34,7 +35,7 @@ pub fn assemble(shape: &Shape) -> (Program, Graph) {
     };
     tollgate_vm::link(&[
         stage(1, &NodeKind::OPENING),
-        stage(shape.layers, LayerNodes::of(&shape.architecture).kinds()),
+        stage(shape.layers, LayerNodes::of(shape).kinds()),
         stage(1, &NodeKind::CLOSING),
     ])
 }
@@ -54,7 +55,7 @@ impl<'r> Author<'r> {
         if kind.serves_sampling() {
             self.halt_within_prompt();
         }
-        match kind.op(self.weights, 0) {
+        match kind.op(self.shape, self.weights, 0) {
             Op::Embed { matrix, gains } => self.embed(&matrix, &gains),
             Op::AdjustHeads { biases, gains } => self.adjust_heads(&biases, &gains),
             Op::AddNormalised { gains } => self.add_normalised(&gains),
@@ -67,6 +68,9 @@ impl<'r> Author<'r> {
             Op::Rotate { .. } => self.rotate(),
             Op::Attend { .. } => self.attend(),
             Op::Activate => self.activate(),
+            Op::Route => self.route(),
+            Op::ProjectExperts { matrix, spread } => self.project_experts(&matrix, &spread),
+            Op::Mix => self.mix_experts(),
             Op::Steer => self.steer(),
             Op::Truncate => self.truncate(),
             Op::Sample => self.sample(),
@@ -79,7 +83,13 @@ impl<'r> Author<'r> {
     fn weights(&self, region: &Range<usize>) -> Value<'r> {
         let first = &self.weights.layers[0];
         let layer_bytes = first.feed_post_norm.end - first.attention_norm.start;
-        self.code.address(Segment::Weights, region.start) + self.code.round() * layer_bytes
+        let start = Segment::Weights.address_within(region.start, self.weights.bytes);
+        self.code.constant(start as i64) + self.code.round() * layer_bytes
+    }
+
+    /// A pointer to byte number `offset` of the cache's first row.
+    fn first_row(&self, offset: usize) -> Value<'r> {
+        self.code.constant(Segment::Cache.address_within(offset, self.cache.bytes) as i64)
     }
 
     /// A pointer to `region` of scratch.

@@ -10,6 +10,7 @@ use super::Author;
 use super::fixed::Shift;
 use crate::spec::fixed::{ACTIVATION_BITS, EXPONENT_BITS, GAIN_BITS, SCALE_BITS};
 use crate::spec::layout::{MatrixLayout, PANEL_ROWS};
+use crate::spec::precision::BLOCK_COLUMNS;
 use crate::spec::sampling::{CUTOFF_BITS, RATE_AT_UNIT_TEMPERATURE, SPLITMIX, Sample};
 
 impl<'r> Author<'r> {
@@ -29,13 +30,20 @@ impl<'r> Author<'r> {
 
         let scale = (self.weights(&matrix.scales) + (&row << 2)).load::<i32>(0);
         let lane = &row & (PANEL_ROWS - 1);
+        let blocks = matrix.precision.multipliers(matrix.columns);
+        let multipliers = (blocks > 0)
+            .then(|| self.weights(&matrix.multipliers) + (&row - &lane) * blocks + &lane);
         let pairs = self.weights(&matrix.panels) + (row - &lane) * matrix.columns + (lane << 1);
         let residual = self.scratch(&self.scratch.residual);
         let shift = Shift::Known(SCALE_BITS - ACTIVATION_BITS);
         let gains = (!gains.is_empty()).then(|| self.weights(gains));
-        self.code.repeat(matrix.columns / 2, || {
+        let embed_pair = |multiplier: Option<&Value<'r>>| {
+            let weight = |column| match multiplier {
+                Some(multiplier) => pairs.load::<i8>(column) * multiplier,
+                None => pairs.load::<i8>(column),
+            };
             for column in 0..2 {
-                let value = self.fixed.multiply(&pairs.load::<i8>(column), &scale, &shift);
+                let value = self.fixed.multiply(&weight(column), &scale, &shift);
                 residual.write::<i32>(match &gains {
                     Some(gains) => {
                         self.fixed.multiply(&value, &gains.read::<i32>(), &Shift::Known(GAIN_BITS))
@@ -44,6 +52,14 @@ impl<'r> Author<'r> {
                 });
             }
             pairs.increase(2 * PANEL_ROWS);
+        };
+        let Some(multipliers) = multipliers else {
+            return self.code.repeat(matrix.columns / 2, || embed_pair(None));
+        };
+        self.code.repeat(blocks, || {
+            let multiplier = multipliers.load::<i8>(0);
+            self.code.repeat(BLOCK_COLUMNS / 2, || embed_pair(Some(&multiplier)));
+            multipliers.increase(PANEL_ROWS);
         });
     }
 
@@ -94,7 +110,7 @@ impl<'r> Author<'r> {
 
     /// A pointer to the position's [`Sample`].
     fn sample_in_row(&self) -> Value<'r> {
-        let first = self.code.address(Segment::Cache, self.cache.half_stride);
+        let first = self.first_row(self.cache.half_stride);
         first + self.code.position() * self.cache.row_stride
     }
 

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use tollgate_merkle::LEAF_BYTES;
 use tollgate_vm::{LANES, Op, Value};
 
 use super::Author;
 use crate::spec::layout::{MatrixLayout, PANEL_ROWS};
+use crate::spec::precision::{BLOCK_COLUMNS, Precision};
 
 /// The columns in one leaf of a panel, which one `mac8` takes.
 const TILE_COLUMNS: usize = 4;
@@ -15,12 +17,12 @@ const _: () = assert!(PANEL_ROWS == LANES, "a panel's sums must fill one leaf");
 impl<'r> Author<'r> {
     pub(super) fn project(&self, matrix: &MatrixLayout, into: &Range<usize>) {
         let results = self.scratch(into);
-        self.product(matrix, |result| results.write::<i32>(result));
+        self.product(matrix, None, |result| results.write::<i32>(result));
     }
 
     pub(super) fn project_into_residual(&self, matrix: &MatrixLayout) {
         let residual = self.scratch(&self.scratch.residual);
-        self.product(matrix, |change| {
+        self.product(matrix, None, |change| {
             residual.write::<i32>(self.fixed.saturate_i32(residual.load::<i32>(0) + change));
         });
     }
@@ -89,24 +91,32 @@ impl<'r> Author<'r> {
     }
 
     pub(super) fn activate(&self) {
-        let (len, gates) = (self.shape.padded_hidden(), self.scratch(&self.scratch.product));
+        let (len, gates) = (self.shape.active_hidden(), self.scratch(&self.scratch.product));
         let ups = &gates + len * size_of::<i32>();
         self.set_input(len, || self.fixed.swiglu(&gates.read::<i32>(), &ups.read::<i32>()));
     }
 
     /// Makes `len` activations from `next` the start of `product`, and narrows them into `input`.
     pub(super) fn set_input(&self, len: usize, next: impl Fn() -> Value<'r>) {
+        let has_blocks = self.shape.precision.has_blocks();
         let (largest, sum) = (self.code.constant(0), self.code.constant(0));
         let product = self.scratch(&self.scratch.product);
         self.code.repeat(len, || {
             let value = next();
             product.write::<i32>(&value);
             let magnitude = value.max(-&value);
-            largest.update(Op::Max, &magnitude);
-            sum.increase(magnitude);
+            if has_blocks {
+                sum.increase(self.fixed.coarse_square(magnitude));
+            } else {
+                largest.update(Op::Max, &magnitude);
+                sum.increase(magnitude);
+            }
         });
 
-        let bits = self.fixed.narrowing_shift(&largest, &sum);
+        let bits = match has_blocks {
+            true => self.fixed.length_shift(&sum),
+            false => self.fixed.narrowing_shift(&largest, &sum),
+        };
         self.scratch(&self.scratch.input_shift).store::<u32>(0, &bits);
         let shift = self.fixed.shift(bits);
         let product = self.scratch(&self.scratch.product);
@@ -116,18 +126,41 @@ impl<'r> Author<'r> {
         });
     }
 
-    /// Hands `take` each row of `matrix` times the input.
-    fn product(&self, matrix: &MatrixLayout, take: impl Fn(Value<'r>)) {
+    /// Hands `take` each row of `matrix` times the input. An `expert` has a first row, and a pointer to
+    /// its own input.
+    pub(super) fn product(
+        &self,
+        matrix: &MatrixLayout,
+        expert: Option<[&Value<'r>; 2]>,
+        take: impl Fn(Value<'r>),
+    ) {
         let input_shift = self.scratch(&self.scratch.input_shift).load::<u32>(0);
         let shift = self.fixed.product_shift(input_shift);
         let (tiles, scales) = (self.weights(&matrix.panels), self.weights(&matrix.scales));
         let (input, sums) = (self.scratch(&self.scratch.input), self.scratch(&self.scratch.work));
+        let precision = matrix.precision;
+        let blocks =
+            precision.has_blocks().then(|| (self.weights(&matrix.multipliers), &sums + LEAF_BYTES));
+        if let Some([first_row, own_input]) = expert {
+            tiles.increase(first_row * (matrix.columns / precision.codes_per_byte()));
+            scales.increase(first_row * size_of::<i32>());
+            if let Some((multipliers, _)) = &blocks {
+                multipliers.increase(first_row * precision.multipliers(matrix.columns));
+            }
+            input.set(own_input);
+        }
+        let mac = if precision == Precision::Nibbles { Op::Mac4 } else { Op::Mac8 };
         self.code.repeat(matrix.rows / PANEL_ROWS, || {
             let input = input.copy();
             // Columns are padded like rows, so the loop can be unrolled this far.
-            self.code.repeat(matrix.columns / PANEL_ROWS, || {
-                for _ in 0..PANEL_ROWS / TILE_COLUMNS {
-                    self.code.block(Op::Mac8, &sums, &tiles, &input);
+            self.code.repeat(matrix.columns / BLOCK_COLUMNS, || {
+                let into = blocks.as_ref().map_or(&sums, |(_, block_sums)| block_sums);
+                for _ in 0..BLOCK_COLUMNS / TILE_COLUMNS / precision.codes_per_byte() {
+                    self.code.block(mac, into, &tiles, &input);
+                }
+                if let Some((multipliers, block_sums)) = &blocks {
+                    self.code.block(Op::Fold8, &sums, multipliers, block_sums);
+                    self.clear(block_sums.copy(), 1);
                 }
             });
             let sum = sums.copy();

@@ -29,6 +29,17 @@ pub const EXPONENT_BITS: u32 = EXP2_STEPS.ilog2();
 pub const NARROW_BITS: u32 = 15;
 /// The sum of a narrowed vector's magnitudes, in bits. Times an `i8`, it still fits an `i32`.
 pub const NARROW_SUM_BITS: u32 = 23;
+/// The low bits of a magnitude that [`coarse_square`] leaves out.
+pub const COARSE_BITS: u32 = 8;
+/// The greatest Euclidean length of a row of weights in blocks. An input's is at most 2^15 + 2^7 with its
+/// rounding, so by the Cauchy-Schwarz inequality their product fits an `i32`.
+pub const MAX_ROW_LENGTH: u64 = 65_000;
+/// A whole turn in radians, times 2^28.
+pub const TAU_Q28: i64 = super::precise::TAU >> (super::precise::BITS - 28);
+/// The golden ratio's fraction, times 2^32. Its multiples are spread as evenly as any can be.
+pub const GOLDEN_Q32: u32 = 0x9e37_79b9;
+/// The least that a head's narrowed weights are taken to add up to.
+pub const LEAST_ATTENTION_SUM: u32 = 1 << 14;
 /// The sum of one head's attention weights, in bits. Times an `i16`, it about fits an `i32`.
 pub const ATTENTION_SUM_BITS: u32 = 16;
 /// The reciprocal of that sum.
@@ -75,6 +86,20 @@ pub fn narrowing_shift(largest: u32, sum: u64) -> u32 {
     for_largest.max(bit_length(sum).saturating_sub(NARROW_SUM_BITS))
 }
 
+/// A little more than `(value / 2^COARSE_BITS)^2`. The sum of 2^16 of them fits 63 bits.
+#[inline(always)]
+pub fn coarse_square(value: i32) -> u64 {
+    let coarse = u64::from((value.unsigned_abs() >> COARSE_BITS).wrapping_add(1));
+    coarse.wrapping_mul(coarse)
+}
+
+/// The least shift that brings a vector's Euclidean length under 2^15, given the sum of its
+/// [`coarse_square`]s. Weights in blocks are too large for [`narrowing_shift`]; see [`MAX_ROW_LENGTH`].
+#[inline(always)]
+pub fn length_shift(squares: u64) -> u32 {
+    bit_length(squares).div_ceil(2).saturating_sub(NARROW_BITS - COARSE_BITS)
+}
+
 /// The shift that turns a row's sum, times its scale, back into an activation.
 #[inline(always)]
 pub fn product_shift(input_shift: u32) -> u32 {
@@ -115,6 +140,18 @@ pub fn rotation(tables: &Tables, position: usize, frequency: u32) -> (i32, i32) 
     (tables.sine[(step + SINE_STEPS / 4) % SINE_STEPS], tables.sine[step % SINE_STEPS])
 }
 
+/// [`rotation`], carried along its tangent for the part of the angle that the table's step leaves over.
+/// That is 2,500 times as exact, which matters where a huge bias multiplies the error.
+#[inline(always)]
+pub fn fine_rotation(tables: &Tables, position: usize, frequency: u32) -> (i32, i32) {
+    let (cosine, sine) = rotation(tables, position, frequency);
+    let angle = frequency.wrapping_mul(position as u32).cast_signed();
+    let left_over = angle << SINE_STEPS.ilog2() >> SINE_STEPS.ilog2();
+    let radians = round_shift(i64::from(left_over) * TAU_Q28, TABLE_BITS);
+    let along = |slope: i32| round_shift(radians * i64::from(slope), TABLE_BITS) as i32;
+    (cosine - along(sine), sine + along(cosine))
+}
+
 /// Rotates a pair of activations, and narrows them to `bits` fractional bits.
 #[inline(always)]
 pub fn rotate((x, y): (i32, i32), (cosine, sine): (i32, i32), bits: u32) -> (i16, i16) {
@@ -145,11 +182,21 @@ pub fn attention_shift(sum: u64) -> u32 {
     bit_length(sum).saturating_sub(ATTENTION_SUM_BITS).max(TABLE_BITS - NARROW_BITS)
 }
 
-/// The reciprocal of the sum of narrowed attention weights, which within the longest context is
-/// at least 2^14.
+/// Narrows the attention weight of `position`, rounding up as often as its fraction says. So very many small
+/// weights keep their sum, where rounding to the nearest would lose them all.
+#[inline(always)]
+pub fn dither(weight: i32, position: usize, shift: u32) -> i16 {
+    let fraction = u64::from((position as u32).wrapping_mul(GOLDEN_Q32));
+    let exact = u64::from(weight as u32) << 32 >> shift;
+    // The exponential's first entry is far enough under 1 that this fits.
+    (exact.wrapping_add(fraction) >> 32) as i16
+}
+
+/// The reciprocal of the sum of narrowed attention weights. Rounded ones add up to at least
+/// [`LEAST_ATTENTION_SUM`]. Dithered ones fall short of it only if the scores were chosen to.
 #[inline(always)]
 pub fn attention_reciprocal(sum: u32) -> i32 {
-    ((1_u64 << RECIPROCAL_BITS) / u64::from(sum)) as i32
+    ((1_u64 << RECIPROCAL_BITS) / u64::from(sum.max(LEAST_ATTENTION_SUM))) as i32
 }
 
 /// A weighted sum of cached values as their weighted mean, an activation.

@@ -4,7 +4,6 @@ use std::fmt;
 
 use tollgate_vm::NodeIndex;
 
-use super::architecture::Architecture;
 use super::shape::Shape;
 
 /// A node's part in the model. [`Self::op`] says what it does.
@@ -30,12 +29,24 @@ pub enum NodeKind {
     FeedNorm,
     /// Projects to gates and their operands.
     GateUp,
+    /// Projects to a score for each expert.
+    Router,
+    /// Chooses the experts, and their shares.
+    Route,
+    /// Projects to each chosen expert's gates.
+    ExpertGate,
+    /// Projects to the operands of those.
+    ExpertUp,
     /// Multiplies each operand by its activated gate.
     Activate,
     /// Projects the hidden vector. Unless a post-norm follows, it adds it to the residual stream.
     Down,
     /// Normalises that projection, and adds it to the residual stream.
     FeedPostNorm,
+    /// Projects each chosen expert's hidden vector.
+    ExpertDown,
+    /// Adds each expert's share of that to the residual stream.
+    Mix,
     /// RMSNorm before the logits.
     OutputNorm,
     /// Projects to logits.
@@ -55,7 +66,7 @@ impl NodeKind {
     pub const OPENING: [Self; 1] = [Self::Embed];
 
     /// Every node that a layer may have, in order. [`LayerNodes`] says which a model's layers do have.
-    pub const LAYER: [Self; 12] = [
+    pub const LAYER: [Self; 18] = [
         Self::AttentionNorm,
         Self::Qkv,
         Self::AdjustHeads,
@@ -65,9 +76,15 @@ impl NodeKind {
         Self::AttentionPostNorm,
         Self::FeedNorm,
         Self::GateUp,
+        Self::Router,
+        Self::Route,
+        Self::ExpertGate,
+        Self::ExpertUp,
         Self::Activate,
         Self::Down,
         Self::FeedPostNorm,
+        Self::ExpertDown,
+        Self::Mix,
     ];
 
     /// A position's nodes after its layers.
@@ -99,6 +116,12 @@ impl NodeKind {
             Self::GateUp => "gate-up",
             Self::Activate => "activate",
             Self::Down => "down",
+            Self::Router => "router",
+            Self::Route => "route",
+            Self::ExpertGate => "expert-gate",
+            Self::ExpertUp => "expert-up",
+            Self::ExpertDown => "expert-down",
+            Self::Mix => "mix",
             Self::OutputNorm => "output-norm",
             Self::Logits => "logits",
             Self::Steer => "steer",
@@ -117,17 +140,20 @@ pub struct LayerNodes {
 }
 
 /// No two have the same length, so the judge's graph is enough to name a model's nodes.
-static EVERY_LAYER: [LayerNodes; 4] = [
-    LayerNodes::new(false, false),
-    LayerNodes::new(true, false),
-    LayerNodes::new(false, true),
-    LayerNodes::new(true, true),
+static EVERY_LAYER: [LayerNodes; 6] = [
+    LayerNodes::new(false, false, false),
+    LayerNodes::new(true, false, false),
+    LayerNodes::new(false, true, false),
+    LayerNodes::new(true, true, false),
+    LayerNodes::new(false, false, true),
+    LayerNodes::new(true, false, true),
 ];
 
 impl LayerNodes {
-    /// Those of `architecture`.
-    pub const fn of(architecture: &Architecture) -> &'static Self {
-        &EVERY_LAYER[architecture.adjusts_heads() as usize + 2 * architecture.post_norms as usize]
+    /// Those of `shape`.
+    pub const fn of(shape: &Shape) -> &'static Self {
+        let feed = if shape.experts.is_some() { 2 } else { shape.architecture.post_norms as usize };
+        &EVERY_LAYER[shape.architecture.adjusts_heads() as usize + 2 * feed]
     }
 
     /// Those of any architecture that has `len` in a layer.
@@ -140,7 +166,7 @@ impl LayerNodes {
         &self.kinds[..self.len]
     }
 
-    const fn new(adjusts_heads: bool, post_norms: bool) -> Self {
+    const fn new(adjusts_heads: bool, post_norms: bool, has_experts: bool) -> Self {
         let mut nodes = Self { kinds: NodeKind::LAYER, len: 0 };
         let mut place = 0;
         while place < NodeKind::LAYER.len() {
@@ -148,6 +174,13 @@ impl LayerNodes {
             nodes.len += match NodeKind::LAYER[place] {
                 NodeKind::AdjustHeads => adjusts_heads as usize,
                 NodeKind::AttentionPostNorm | NodeKind::FeedPostNorm => post_norms as usize,
+                NodeKind::GateUp | NodeKind::Down => !has_experts as usize,
+                NodeKind::Router
+                | NodeKind::Route
+                | NodeKind::ExpertGate
+                | NodeKind::ExpertUp
+                | NodeKind::ExpertDown
+                | NodeKind::Mix => has_experts as usize,
                 _ => 1,
             };
             place += 1;
@@ -193,12 +226,12 @@ impl Node {
 impl Shape {
     /// How many nodes each position has.
     pub const fn nodes_per_position(&self) -> usize {
-        Node::per_position(self.layers, LayerNodes::of(&self.architecture))
+        Node::per_position(self.layers, LayerNodes::of(self))
     }
 
     /// The node that runs from boundary `index` to the next.
     pub const fn node(&self, index: NodeIndex) -> Node {
-        Node::at(index, self.layers, LayerNodes::of(&self.architecture))
+        Node::at(index, self.layers, LayerNodes::of(self))
     }
 
     /// The boundary at which `position` begins.

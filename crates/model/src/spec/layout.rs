@@ -7,6 +7,8 @@ use std::ops::Range;
 use tollgate_merkle::LEAF_BYTES;
 
 use super::architecture::Architecture;
+use super::experts::Route;
+use super::precision::{BLOCK_COLUMNS, Precision};
 use super::sampling::Sample;
 pub use super::shape::PANEL_ROWS;
 use super::shape::Shape;
@@ -25,13 +27,19 @@ impl Regions {
         region
     }
 
-    fn matrix(&mut self, rows: usize, columns: usize) -> MatrixLayout {
-        let scales = self.take::<i32>(rows);
-        MatrixLayout { rows, columns, scales, panels: self.take::<i8>(rows * columns) }
+    fn matrix(&mut self, rows: usize, columns: usize, precision: Precision) -> MatrixLayout {
+        MatrixLayout {
+            rows,
+            columns,
+            precision,
+            scales: self.take::<i32>(rows),
+            multipliers: self.take::<i8>(precision.multipliers(rows * columns)),
+            panels: self.take::<i8>(rows * columns / precision.codes_per_byte()),
+        }
     }
 }
 
-/// A matrix of `i8` with an `i32` scale for each row.
+/// A matrix; see [`Precision`].
 ///
 /// Rows are stored in panels of [`PANEL_ROWS`], two columns at a time, so a leaf holds four
 /// columns of 32 rows. A product then keeps one sum in each vector lane and never adds across
@@ -42,9 +50,13 @@ pub struct MatrixLayout {
     pub rows: usize,
     /// A multiple of [`PANEL_ROWS`].
     pub columns: usize,
+    /// How its weights are kept.
+    pub precision: Precision,
     /// An `i32` for each row.
     pub scales: Range<usize>,
-    /// An `i8` for each weight; see [`panel_index`].
+    /// An `i8` for each block, if it has blocks; see [`multiplier_index`].
+    pub multipliers: Range<usize>,
+    /// A code for each weight; see [`panel_index`] and [`nibble_index`].
     pub panels: Range<usize>,
 }
 
@@ -52,6 +64,18 @@ pub struct MatrixLayout {
 pub const fn panel_index(columns: usize, row: usize, column: usize) -> usize {
     let panel = row / PANEL_ROWS * PANEL_ROWS * columns;
     panel + column / 2 * 2 * PANEL_ROWS + row % PANEL_ROWS * 2 + column % 2
+}
+
+/// The same for codes of 4 bits, counted from a byte's low half. A leaf holds eight columns, each row in turn
+/// as two 16-bit words: its even columns, and its odd ones. A shift of every word then gives two columns.
+pub const fn nibble_index(columns: usize, row: usize, column: usize) -> usize {
+    let panel = row / PANEL_ROWS * PANEL_ROWS * columns;
+    panel + column / 8 * 8 * PANEL_ROWS + row % PANEL_ROWS * 8 + column % 2 * 4 + column % 8 / 2
+}
+
+/// The place of a weight's multiplier. A panel's are stored block by block.
+pub const fn multiplier_index(columns: usize, row: usize, column: usize) -> usize {
+    (row / PANEL_ROWS * columns + column) / BLOCK_COLUMNS * PANEL_ROWS + row % PANEL_ROWS
 }
 
 /// One transformer block's weights. A region that the architecture has no use for is empty.
@@ -72,9 +96,11 @@ pub struct LayerLayout {
     pub attention_post_norm: Range<usize>,
     /// `i32` gains.
     pub feed_norm: Range<usize>,
-    /// All gate rows, then all up rows.
+    /// A row for each expert, which gives its score. It carries softmax's factor of log2(e).
+    pub router: MatrixLayout,
+    /// All gate rows, expert by expert, and then all up rows.
     pub gate_up: MatrixLayout,
-    /// From the hidden vector back to the residual stream.
+    /// From the hidden vector back to the residual stream, expert by expert.
     pub down: MatrixLayout,
     /// `i32` gains.
     pub feed_post_norm: Range<usize>,
@@ -117,27 +143,31 @@ impl WeightLayout {
         let preamble = regions.take::<u8>(LEAF_BYTES);
         let tables = regions.take::<Tables>(1);
         let frequencies = regions.take::<u32>(shape.ropes() * shape.padded_head() / 2);
-        let embedding = regions.matrix(shape.padded_vocabulary(), width);
+        let (precision, sensitive) = (shape.precision, shape.precision.of_sensitive_matrices());
+        let embedding = regions.matrix(shape.padded_vocabulary(), width, sensitive);
         let only_if = |is_needed: bool, count: usize| if is_needed { count } else { 0 };
         let embedding_gains = regions.take::<i32>(only_if(shape.tied_output, width));
         let Architecture { biases, head_norms, post_norms, .. } = shape.architecture;
+        let experts = shape.expert_count();
+        let router_rows = only_if(shape.experts.is_some(), experts.next_multiple_of(PANEL_ROWS));
         let layer = |_| LayerLayout {
             attention_norm: regions.take::<i32>(width),
-            qkv: regions.matrix(shape.qkv_width(), width),
+            qkv: regions.matrix(shape.qkv_width(), width, precision),
             biases: regions.take::<i32>(only_if(biases, shape.qkv_width())),
             head_norms: regions.take::<i32>(only_if(head_norms, 2 * shape.padded_head())),
-            attention_output: regions.matrix(width, shape.query_width()),
+            attention_output: regions.matrix(width, shape.query_width(), precision),
             attention_post_norm: regions.take::<i32>(only_if(post_norms, width)),
             feed_norm: regions.take::<i32>(width),
-            gate_up: regions.matrix(2 * hidden, width),
-            down: regions.matrix(width, hidden),
+            router: regions.matrix(router_rows, width, sensitive),
+            gate_up: regions.matrix(2 * experts * hidden, width, precision),
+            down: regions.matrix(experts * width, hidden, precision),
             feed_post_norm: regions.take::<i32>(only_if(post_norms, width)),
         };
         let layers = (0..shape.layers).map(layer).collect();
         let output_norm = regions.take::<i32>(width);
         let output = match shape.tied_output {
             true => embedding.clone(),
-            false => regions.matrix(shape.padded_vocabulary(), width),
+            false => regions.matrix(shape.padded_vocabulary(), width, sensitive),
         };
         let spellings = regions.take::<Spelling>(shape.vocabulary);
         let trie = regions.take::<u32>(trie_entries(shape.vocabulary));
@@ -216,6 +246,7 @@ pub struct ScratchLayout {
     pub query: Range<usize>,
     pub product: Range<usize>,
     pub logits: Range<usize>,
+    pub routes: Range<usize>,
     /// A VM routine's own: a few leaves, and an `i32` for each position, token or value of a byte. Zero between nodes.
     pub work: Range<usize>,
     /// The length of it all: whole leaves.
@@ -230,17 +261,17 @@ impl ScratchLayout {
 
     /// Lays out the scratch of `shape`.
     pub fn new(shape: &Shape) -> Self {
-        let (width, hidden) = (shape.padded_width(), shape.padded_hidden());
         let longest_list =
             shape.context.max(shape.vocabulary).max(256).next_multiple_of(PANEL_ROWS);
         let mut regions = Regions { end: 0 };
         Self {
-            residual: regions.take::<i32>(width),
-            input: regions.take::<i16>(width.max(hidden).max(shape.query_width())),
+            residual: regions.take::<i32>(shape.padded_width()),
+            input: regions.take::<i16>(shape.input_width()),
             input_shift: regions.take::<u32>(1),
             query: regions.take::<i16>(shape.query_width()),
-            product: regions.take::<i32>(width.max(2 * hidden).max(shape.qkv_width())),
+            product: regions.take::<i32>(shape.product_width()),
             logits: regions.take::<i32>(shape.padded_vocabulary()),
+            routes: regions.take::<Route>(shape.experts.map_or(0, |_| shape.active_experts())),
             work: regions.take::<i32>(Self::spare_leaves(shape) * PANEL_ROWS + longest_list),
             bytes: regions.end,
         }

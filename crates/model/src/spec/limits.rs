@@ -5,7 +5,10 @@ use tollgate_vm::MAX_TOKENS;
 
 use super::fixed::{EXPONENT_BITS, SCORE_BITS};
 use super::layout::{CacheLayout, WeightLayout};
-use super::shape::{MAX_ATTENDED, MAX_COLUMNS, MAX_LAYERS, MAX_VOCABULARY, Shape, ShapeError};
+use super::shape::{
+    MAX_ACTIVE_EXPERTS, MAX_ATTENDED, MAX_COLUMNS, MAX_EXPERTS, MAX_LAYERS, MAX_VOCABULARY, Shape,
+    ShapeError,
+};
 
 /// The most that the weights, or a full cache, may take.
 const MAX_SEGMENT_BYTES: usize = LEAF_BYTES << MAX_DEPTH;
@@ -24,8 +27,19 @@ impl Shape {
         within("head count", self.heads, MAX_COLUMNS / self.padded_head())?;
         within("key head count", self.kv_heads, self.heads)?;
         within("vocabulary", self.vocabulary, MAX_VOCABULARY)?;
-        let longest_context = if self.has_global_layer() { MAX_ATTENDED } else { MAX_TOKENS };
-        within("context", self.context, longest_context)?;
+        // Only a model with blocks has the finer sines and the dithering that a longer attention needs.
+        let is_short = self.has_global_layer() && !self.precision.has_blocks();
+        within("context", self.context, if is_short { MAX_ATTENDED } else { MAX_TOKENS })?;
+        within("expert count", self.expert_count(), MAX_EXPERTS)?;
+        let most_active = MAX_ACTIVE_EXPERTS.min(MAX_COLUMNS / self.padded_hidden());
+        within(
+            "count of active experts",
+            self.active_experts(),
+            most_active.min(self.expert_count()),
+        )?;
+        if self.experts.is_some() && self.architecture.post_norms {
+            return Err(ShapeError::ExpertsWithPostNorms);
+        }
         let finest = (SCORE_BITS - EXPONENT_BITS) as usize;
         within(
             "precision of scores",

@@ -6,6 +6,7 @@ use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use tollgate_vm::{Task, Token};
 
 use super::automaton::{START, State};
+use super::experts::Route;
 use super::layout::ScratchLayout;
 use super::sampling::Sample;
 use super::shape::Shape;
@@ -26,6 +27,8 @@ pub struct Scratch {
     pub product: Vec<i32>,
     /// An activation for each token.
     pub logits: Vec<i32>,
+    /// The experts that the layer uses. A dense model has none.
+    pub routes: Vec<Route>,
 }
 
 impl Scratch {
@@ -41,6 +44,7 @@ impl Scratch {
             query: zeros(&layout.query),
             product: zeros(&layout.product),
             logits: zeros(&layout.logits),
+            routes: zeros(&layout.routes),
         }
     }
 
@@ -52,6 +56,7 @@ impl Scratch {
         bytes[layout.query.clone()].copy_from_slice(cast_slice(&self.query));
         bytes[layout.product.clone()].copy_from_slice(cast_slice(&self.product));
         bytes[layout.logits.clone()].copy_from_slice(cast_slice(&self.logits));
+        bytes[layout.routes.clone()].copy_from_slice(cast_slice(&self.routes));
     }
 
     /// The inverse of [`Self::write`].
@@ -63,6 +68,7 @@ impl Scratch {
         cast_slice_mut(&mut scratch.query).copy_from_slice(&bytes[layout.query.clone()]);
         cast_slice_mut(&mut scratch.product).copy_from_slice(&bytes[layout.product.clone()]);
         cast_slice_mut(&mut scratch.logits).copy_from_slice(&bytes[layout.logits.clone()]);
+        cast_slice_mut(&mut scratch.routes).copy_from_slice(&bytes[layout.routes.clone()]);
         scratch
     }
 }

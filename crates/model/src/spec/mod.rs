@@ -5,6 +5,7 @@
 
 pub mod architecture;
 pub mod automaton;
+pub mod experts;
 pub mod fixed;
 pub mod graph;
 pub mod layout;
@@ -12,6 +13,7 @@ mod limits;
 pub mod memory;
 pub mod ops;
 pub(crate) mod precise;
+pub mod precision;
 pub mod reference;
 pub mod revision;
 pub mod sampling;

@@ -59,6 +59,17 @@ pub enum Op {
     },
     /// Makes the input from the product's gates and their operands.
     Activate,
+    /// [Chooses](super::experts::route) the experts by the scores at the start of the product.
+    Route,
+    /// Multiplies each chosen expert's rows of a matrix by the input, into the product.
+    ProjectExperts {
+        /// The weights of all experts.
+        matrix: MatrixLayout,
+        /// Which rows, which input and which part of the product each has.
+        spread: Spread,
+    },
+    /// [Adds](super::experts::mix) the experts' results in the product to the residual stream.
+    Mix,
     /// Takes the order's automaton past the last token, and [steers](super::steering::Steering::steer) the logits.
     Steer,
     /// [Truncates](super::steering::Steering::truncate) the logits.
@@ -67,6 +78,32 @@ pub enum Op {
     Sample,
     /// Applies the stop rule, and zeroes scratch.
     Finish,
+}
+
+/// How a projection is spread over experts. The expert of rank `r` is the one in route number `r`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spread {
+    /// The first row of expert 0.
+    pub first_row: usize,
+    /// How many rows an expert has.
+    pub rows: usize,
+    /// The distance between the inputs of two ranks, which is 0 if they share one.
+    pub input_stride: usize,
+    /// Where in the product the results of rank 0 go. The others' follow.
+    pub first_result: usize,
+}
+
+impl Spread {
+    /// The rows of `expert`.
+    pub fn rows_of(&self, expert: usize) -> Range<usize> {
+        let start = self.first_row + expert * self.rows;
+        start..start + self.rows
+    }
+
+    /// The part of the product that so many `ranks` fill.
+    pub fn results(&self, ranks: usize) -> Range<usize> {
+        self.first_result..self.first_result + ranks * self.rows
+    }
 }
 
 /// Where a matrix's result goes.
@@ -82,7 +119,7 @@ pub enum Target {
 
 impl NodeKind {
     /// The operation of this kind of node in `layer`.
-    pub fn op(self, weights: &WeightLayout, layer: usize) -> Op {
+    pub fn op(self, shape: &Shape, weights: &WeightLayout, layer: usize) -> Op {
         let block = &weights.layers[layer];
         let normalise = |gains: &Range<usize>| Op::Normalise { gains: gains.clone() };
         let project = |matrix: &MatrixLayout, into| Op::Project { matrix: matrix.clone(), into };
@@ -90,6 +127,10 @@ impl NodeKind {
             project(matrix, if post_norm.is_empty() { Target::Residual } else { Target::Product })
         };
         let post_norm = |gains: &Range<usize>| Op::AddNormalised { gains: gains.clone() };
+        let experts =
+            |matrix: &MatrixLayout, spread| Op::ProjectExperts { matrix: matrix.clone(), spread };
+        let hidden = shape.padded_hidden();
+        let gates = Spread { first_row: 0, rows: hidden, input_stride: 0, first_result: 0 };
         match self {
             Self::Embed => Op::Embed {
                 matrix: weights.embedding.clone(),
@@ -108,6 +149,18 @@ impl NodeKind {
             Self::AttentionPostNorm => post_norm(&block.attention_post_norm),
             Self::FeedNorm => normalise(&block.feed_norm),
             Self::GateUp => project(&block.gate_up, Target::Product),
+            Self::Router => project(&block.router, Target::Product),
+            Self::Route => Op::Route,
+            Self::ExpertGate => experts(&block.gate_up, gates),
+            Self::ExpertUp => {
+                let (first_row, first_result) = (block.gate_up.rows / 2, shape.active_hidden());
+                experts(&block.gate_up, Spread { first_row, first_result, ..gates })
+            }
+            Self::ExpertDown => {
+                let rows = shape.padded_width();
+                experts(&block.down, Spread { rows, input_stride: hidden, ..gates })
+            }
+            Self::Mix => Op::Mix,
             Self::Activate => Op::Activate,
             Self::Down => project_back(&block.down, &block.feed_post_norm),
             Self::FeedPostNorm => post_norm(&block.feed_post_norm),
@@ -125,7 +178,7 @@ impl Op {
     /// The operation of each of a position's nodes, in order.
     pub fn list(shape: &Shape, weights: &WeightLayout) -> Vec<Self> {
         let nodes = (0..shape.first_node(1).0).map(|index| shape.node(NodeIndex(index)));
-        nodes.map(|node| node.kind.op(weights, node.layer)).collect()
+        nodes.map(|node| node.kind.op(shape, weights, node.layer)).collect()
     }
 
     /// The layer of the cache that it reads or writes, if any.
@@ -134,6 +187,7 @@ impl Op {
             Self::Rotate { layer } | Self::Attend { layer } => Some(layer),
             Self::Embed { .. } | Self::Normalise { .. } | Self::Project { .. } => None,
             Self::AdjustHeads { .. } | Self::AddNormalised { .. } => None,
+            Self::Route | Self::ProjectExperts { .. } | Self::Mix => None,
             Self::Activate | Self::Steer | Self::Truncate | Self::Sample | Self::Finish => None,
         }
     }

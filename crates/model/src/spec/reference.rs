@@ -3,12 +3,13 @@
 use tollgate_vm::NodeIndex;
 
 use super::automaton::START;
+use super::experts;
 use super::fixed::{
     self, ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
 };
 use super::layout::ScratchLayout;
 use super::memory::{Memory, Scratch};
-use super::ops::{Op, Target};
+use super::ops::{Op, Spread, Target};
 use super::sampling::{self, Sample};
 use super::shape::Shape;
 use super::steering::{Context, Steering};
@@ -45,9 +46,14 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
             rotate(weights, node.position, *layer, scratch, &mut cache[node.position]);
         }
         Op::Attend { layer } => {
-            attend(shape, *layer, &cache[shape.first_seen(*layer, node.position)..], scratch);
+            attend(shape, *layer, cache, shape.first_seen(*layer, node.position), scratch);
         }
         Op::Activate => activate(shape, scratch),
+        Op::Route => experts::route(&scratch.product[..shape.expert_count()], &mut scratch.routes),
+        Op::ProjectExperts { matrix, spread } => {
+            project_experts(shape, weights.matrix(matrix), spread, scratch);
+        }
+        Op::Mix => experts::mix(&scratch.routes, &scratch.product, &mut scratch.residual),
         Op::Steer => {
             if let Some(steering) = Steering::new(steering, shape.revision) {
                 let spellings = weights.spellings();
@@ -87,10 +93,13 @@ fn embed(embedding: Matrix, gains: &[i32], row: usize, scratch: &mut Scratch) {
 }
 
 /// Makes `activations` the start of `product`, and narrows them into `input`.
-fn set_input(activations: &[i32], scratch: &mut Scratch) {
+fn set_input(shape: &Shape, activations: &[i32], scratch: &mut Scratch) {
     let magnitudes = || activations.iter().map(|value| value.unsigned_abs());
     let largest = magnitudes().fold(0, u32::max);
-    scratch.input_shift = fixed::narrowing_shift(largest, magnitudes().map(u64::from).sum());
+    scratch.input_shift = match shape.precision.has_blocks() {
+        true => fixed::length_shift(activations.iter().copied().map(fixed::coarse_square).sum()),
+        false => fixed::narrowing_shift(largest, magnitudes().map(u64::from).sum()),
+    };
     for (i, &value) in activations.iter().enumerate() {
         scratch.product[i] = value;
         scratch.input[i] = fixed::narrow(value, scratch.input_shift);
@@ -102,10 +111,10 @@ fn dot(pairs: impl Iterator<Item = (i16, i16)>) -> i32 {
     pairs.fold(0, |sum, (a, b)| sum.wrapping_add(i32::from(a) * i32::from(b)))
 }
 
-/// `matrix` times the input.
-fn product(matrix: Matrix, scratch: &Scratch) -> Vec<i32> {
+/// `matrix` times the input from its number `first` on.
+fn product(matrix: Matrix, scratch: &Scratch, first: usize) -> Vec<i32> {
     let row = |row| {
-        let term = |column| (matrix.weight(row, column).into(), scratch.input[column]);
+        let term = |column| (matrix.weight(row, column), scratch.input[first + column]);
         let sum = dot((0..matrix.columns).map(term));
         fixed::multiply(sum, matrix.scales[row], fixed::product_shift(scratch.input_shift))
     };
@@ -113,13 +122,22 @@ fn product(matrix: Matrix, scratch: &Scratch) -> Vec<i32> {
 }
 
 fn project(matrix: Matrix, into: Target, scratch: &mut Scratch) {
-    for (i, result) in product(matrix, scratch).into_iter().enumerate() {
+    for (i, result) in product(matrix, scratch, 0).into_iter().enumerate() {
         match into {
             Target::Product => scratch.product[i] = result,
             Target::Residual => scratch.residual[i] = scratch.residual[i].saturating_add(result),
             Target::Logits => scratch.logits[i] = result,
         }
     }
+}
+
+fn project_experts(shape: &Shape, matrix: Matrix, spread: &Spread, scratch: &mut Scratch) {
+    let mut results = Vec::new();
+    for (rank, route) in scratch.routes.iter().enumerate() {
+        let own = matrix.slice(spread.rows_of(route.expert_among(shape.expert_count())));
+        results.extend(product(own, scratch, rank * spread.input_stride));
+    }
+    scratch.product[spread.results(shape.active_experts())].copy_from_slice(&results);
 }
 
 /// RMSNorm of as many `values` as there are gains, of which `width` are not padding.
@@ -132,7 +150,7 @@ fn rms_norm(values: &[i32], gains: &[i32], width: usize, epsilon_q32: u32) -> Ve
 }
 
 fn normalise(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
-    set_input(&rms_norm(&scratch.residual, gains, shape.width, shape.epsilon_q32), scratch);
+    set_input(shape, &rms_norm(&scratch.residual, gains, shape.width, shape.epsilon_q32), scratch);
 }
 
 fn add_normalised(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
@@ -163,11 +181,12 @@ fn rotate(
 ) {
     let shape = weights.shape();
     let (head, kv_width) = (shape.padded_head(), shape.kv_width());
+    let rotation =
+        if shape.precision.has_blocks() { fixed::fine_rotation } else { fixed::rotation };
     let rotate_heads = |from: &[i32], to: &mut [i16], bits| {
         for (from, to) in from.chunks(head).zip(to.chunks_mut(head)) {
             for (i, &frequency) in weights.frequencies(shape.rope(layer)).iter().enumerate() {
-                let (j, rotation) =
-                    (i + head / 2, fixed::rotation(Tables::get(), position, frequency));
+                let (j, rotation) = (i + head / 2, rotation(Tables::get(), position, frequency));
                 (to[i], to[j]) = fixed::rotate((from[i], from[j]), rotation, bits);
             }
         }
@@ -182,35 +201,41 @@ fn rotate(
     }
 }
 
-/// `cache` is the rows that the query sees.
-fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], scratch: &mut Scratch) {
+/// The query sees the rows of `cache` from the `first` on.
+fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], first: usize, scratch: &mut Scratch) {
+    let cache = &cache[first..];
     let size = shape.padded_head();
     let mut means = Vec::new();
     for (head, query) in scratch.query.chunks(size).enumerate() {
         let key = layer * 2 * shape.kv_width() + head / shape.group() * size;
         let value = key + shape.kv_width();
         let score = |row: &Vec<i16>| dot((0..size).map(|i| (query[i], row[key + i])));
-        let weights = softmax(&cache.iter().map(score).collect::<Vec<_>>(), shape.score_bits);
+        let weights = softmax(shape, &cache.iter().map(score).collect::<Vec<_>>(), first);
         let reciprocal = fixed::attention_reciprocal(weights.iter().map(|&w| w as u32).sum());
         for i in 0..size {
             let sum = dot(weights.iter().zip(cache).map(|(&weight, row)| (weight, row[value + i])));
             means.push(fixed::attention_mean(sum, reciprocal));
         }
     }
-    set_input(&means, scratch);
+    set_input(shape, &means, scratch);
 }
 
 /// Weights in proportion to `2^score`, not yet divided by their sum.
-fn softmax(scores: &[i32], bits: u32) -> Vec<i16> {
+fn softmax(shape: &Shape, scores: &[i32], first_position: usize) -> Vec<i16> {
+    let bits = shape.score_bits;
     let best = scores.iter().copied().fold(i32::MIN, i32::max);
     let weights =
         || scores.iter().map(|&score| fixed::attention_weight(Tables::get(), score, best, bits));
     let shift = fixed::attention_shift(weights().map(|weight| weight as u64).sum());
-    weights().map(|weight| fixed::narrow(weight, shift)).collect()
+    let narrow = |(weight, position)| match shape.dithers() {
+        true => fixed::dither(weight, position, shift),
+        false => fixed::narrow(weight, shift),
+    };
+    weights().zip(first_position..).map(narrow).collect()
 }
 
 fn activate(shape: &Shape, scratch: &mut Scratch) {
-    let (gates, ups) = scratch.product.split_at(shape.padded_hidden());
+    let (gates, ups) = scratch.product.split_at(shape.active_hidden());
     let activated = |i| fixed::swiglu(Tables::of(shape.architecture.activation), gates[i], ups[i]);
-    set_input(&(0..gates.len()).map(activated).collect::<Vec<_>>(), scratch);
+    set_input(shape, &(0..gates.len()).map(activated).collect::<Vec<_>>(), scratch);
 }

@@ -1,17 +1,19 @@
 //! The dimensions of a model.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_vm::Token;
+use tollgate_vm::{MAX_TOKENS, Token};
 
 use super::architecture::{Architecture, Windows};
+use super::experts::Experts;
 use super::fixed::SCORE_BITS;
+use super::precision::Precision;
 use super::revision::Revision;
 
 /// The rows of a matrix that are stored together, and the multiple that vectors are padded to.
 pub const PANEL_ROWS: usize = 32;
 
-/// The most positions that one query may see. Attention shares 16 bits of weight among them, and beyond
-/// this an even share would round to nothing. Only a model without global layers has a longer context.
+/// The most positions that one query may see if its weights are rounded. Attention shares 16 bits of weight
+/// among them, and beyond this an even share would round to nothing; see [`Shape::dithers`].
 pub const MAX_ATTENDED: usize = 1 << 15;
 
 /// The largest vocabulary, which is Gemma 3's. Sampling's sums fit 64 bits only because a token's weight
@@ -22,6 +24,8 @@ pub const MAX_VOCABULARY: usize = (1 << 18) + 64;
 pub(crate) const MAX_COLUMNS: usize = 1 << 16;
 
 pub(super) const MAX_LAYERS: usize = 256;
+pub(super) const MAX_EXPERTS: usize = 1024;
+pub(super) const MAX_ACTIVE_EXPERTS: usize = 32;
 
 /// The dimensions of a transformer as its authors state them, and all else that its program depends on.
 ///
@@ -54,8 +58,12 @@ pub struct Shape {
     pub tied_output: bool,
     /// What each layer is made of.
     pub architecture: Architecture,
-    /// Which routines run it. Files store the fields in this order, and then zeros.
+    /// Which routines steer it.
     pub revision: Revision,
+    /// How its weights are kept.
+    pub precision: Precision,
+    /// Whether its feed-forward networks are mixtures. Files store the fields in this order, and then zeros.
+    pub experts: Option<Experts>,
 }
 
 /// A shape that the engine cannot run.
@@ -68,6 +76,8 @@ pub enum ShapeError {
     UnevenGroups { heads: usize, kv_heads: usize },
     #[error("heads of size {0} cannot be rotated in pairs; use a model with an even head size")]
     OddHeadSize(usize),
+    #[error("a mixture of experts cannot have post-norms; use another model")]
+    ExpertsWithPostNorms,
     #[error("the model does not fit the machine's address space; use a smaller one")]
     TooLarge,
     #[error(
@@ -94,6 +104,8 @@ impl Shape {
         tied_output: false,
         architecture: Architecture::LLAMA,
         revision: Revision::First,
+        precision: Precision::Rows,
+        experts: None,
     };
 
     /// The built-in `micro`: one narrow local layer, so that a position costs the same however long the
@@ -129,6 +141,8 @@ impl Shape {
         tied_output: false,
         architecture: Architecture::LLAMA,
         revision: Revision::First,
+        precision: Precision::Rows,
+        experts: None,
     };
 
     /// The residual stream's stored length.
@@ -139,6 +153,39 @@ impl Shape {
     /// The hidden vector's stored length.
     pub const fn padded_hidden(&self) -> usize {
         self.hidden.next_multiple_of(PANEL_ROWS)
+    }
+
+    /// How many feed-forward networks a layer has.
+    pub const fn expert_count(&self) -> usize {
+        match self.experts {
+            Some(experts) => experts.count as usize,
+            None => 1,
+        }
+    }
+
+    /// How many of them a position uses.
+    pub const fn active_experts(&self) -> usize {
+        match self.experts {
+            Some(experts) => experts.active as usize,
+            None => 1,
+        }
+    }
+
+    /// The stored length of all their hidden vectors.
+    pub const fn active_hidden(&self) -> usize {
+        self.active_experts() * self.padded_hidden()
+    }
+
+    /// The longest vector that a node narrows into the input.
+    pub fn input_width(&self) -> usize {
+        self.padded_width().max(self.active_hidden()).max(self.query_width())
+    }
+
+    /// The most that a node writes of the product.
+    pub fn product_width(&self) -> usize {
+        let results = self.active_experts() * self.padded_width();
+        let scores = self.expert_count().next_multiple_of(PANEL_ROWS);
+        results.max(scores).max(2 * self.active_hidden()).max(self.qkv_width())
     }
 
     /// One head's stored length.
@@ -195,7 +242,7 @@ impl Shape {
 
     /// The most positions that a query of `layer` sees.
     pub fn window(&self, layer: usize) -> usize {
-        self.windows_at(layer).map_or(MAX_ATTENDED, |windows| windows.positions)
+        self.windows_at(layer).map_or(MAX_TOKENS, |windows| windows.positions)
     }
 
     /// The earliest position that a query of `layer` at `position` sees.
@@ -206,6 +253,11 @@ impl Shape {
     /// Whether any layer sees every position.
     pub fn has_global_layer(&self) -> bool {
         (0..self.layers).any(|layer| self.windows_at(layer).is_none())
+    }
+
+    /// Whether a query may see so many positions that its weights are [dithered](super::fixed::dither).
+    pub fn dithers(&self) -> bool {
+        self.context > MAX_ATTENDED && self.has_global_layer()
     }
 
     fn windows_at(&self, layer: usize) -> Option<Windows> {

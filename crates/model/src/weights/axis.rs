@@ -16,6 +16,7 @@ pub struct Entry {
 
 impl Entry {
     /// `value` times the entry's factor, saturating.
+    #[inline]
     pub fn scale(self, value: i64) -> i64 {
         if self.factor_q32 == ONE {
             return value;

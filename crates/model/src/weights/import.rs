@@ -8,10 +8,12 @@ use tollgate_merkle::LEAF_BYTES;
 
 use super::axis::Axis;
 use super::format::{ImportError, preamble};
+use super::quantise::Panel;
 use super::scales::{Log, Scales};
 use super::source::{Blueprint, LayerTensor, SOURCE_BITS, Source, Tensor};
-use crate::spec::fixed::{ACTIVATION_BITS, GAIN_BITS, SCALE_BITS, round_shift, saturate_i32};
-use crate::spec::layout::{PANEL_ROWS, WeightLayout, panel_index};
+use crate::spec::fixed::{ACTIVATION_BITS, GAIN_BITS, round_shift, saturate_i32};
+use crate::spec::layout::{PANEL_ROWS, WeightLayout};
+use crate::spec::precision::Precision;
 use crate::spec::spellings;
 use crate::spec::tables::{LOG2_E_Q32, Tables};
 
@@ -42,12 +44,12 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         let stream = width.times(scales.stream).times_q32(blueprint.embedding_factor_q32);
         let output_columns = width.over_each(&scales.output_input);
         if shape.tied_output {
-            self.write_matrix(&[(Tensor::Embedding, &tokens)], &output_columns)?;
+            self.write_sensitive(Tensor::Embedding, &tokens, &output_columns)?;
             let gains = stream.times_each(&scales.output_input);
             let ones = vec![1 << SOURCE_BITS; shape.width];
             self.write(cast_slice(&fixed_point(&ones, &gains, GAIN_BITS)))?;
         } else {
-            self.write_matrix(&[(Tensor::Embedding, &tokens)], &stream)?;
+            self.write_sensitive(Tensor::Embedding, &tokens, &stream)?;
         }
         for layer in 0..shape.layers {
             (self.progress)(self.written as u64, total as u64);
@@ -56,7 +58,7 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         }
         self.write_gains(Tensor::OutputNorm, &width.times_each(&scales.output_input))?;
         if !shape.tied_output {
-            self.write_matrix(&[(Tensor::Output, &tokens)], &output_columns)?;
+            self.write_sensitive(Tensor::Output, &tokens, &output_columns)?;
         }
         let (by_token, trie) = spellings::tabulate(&blueprint.spellings, shape.vocabulary);
         self.write(cast_slice(&by_token))?;
@@ -102,7 +104,7 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         if shape.architecture.head_norms {
             self.write_vector(&[(of(QueryNorm), &query), (of(KeyNorm), &key)], GAIN_BITS)?;
         }
-        self.write_way_back(of(AttentionOutput), &means, of(AttentionPostNorm))
+        self.write_way_back(of(AttentionOutput), 1, &means, of(AttentionPostNorm))
     }
 
     fn write_feed_forward(&mut self, layer: usize) -> Result<(), S::Error> {
@@ -111,24 +113,28 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         let of = |tensor| Tensor::Layer(layer, tensor);
         let (width, hidden) = (Axis::padded(shape.width), Axis::padded(shape.hidden));
         self.write_gains(of(FeedNorm), &width.times_each(&scales.feed_input))?;
-        self.write_matrix(
-            &[(of(Gate), &hidden), (of(Up), &hidden.times_each(&scales.hidden))],
-            &width.over_each(&scales.feed_input),
-        )?;
-        self.write_way_back(of(Down), &hidden.over_each(&scales.hidden), of(FeedPostNorm))
+        let (experts, input) = (shape.expert_count(), width.over_each(&scales.feed_input));
+        if shape.experts.is_some() {
+            self.write_sensitive(of(Router), &Axis::padded(experts).times_q32(LOG2_E_Q32), &input)?;
+        }
+        let (gates, ups) =
+            (hidden.heads(experts), hidden.times_each(&scales.hidden).heads(experts));
+        self.write_matrix(&[(of(Gate), &gates), (of(Up), &ups)], &input)?;
+        self.write_way_back(of(Down), experts, &hidden.over_each(&scales.hidden), of(FeedPostNorm))
     }
 
-    /// Writes a matrix that leads back to the residual stream, and its post-norm if there is one.
+    /// Writes `count` matrices that lead back to the residual stream as one, and its post-norm if there is one.
     fn write_way_back(
         &mut self,
         matrix: Tensor,
+        count: usize,
         columns: &Axis,
         post_norm: Tensor,
     ) -> Result<(), S::Error> {
         let width = Axis::padded(self.blueprint.shape.width);
         let stream = width.times(self.scales.stream);
         if !self.blueprint.shape.architecture.post_norms {
-            return self.write_matrix(&[(matrix, &stream)], columns);
+            return self.write_matrix(&[(matrix, &stream.heads(count))], columns);
         }
         self.write_matrix(&[(matrix, &width.times(self.scales.inner))], columns)?;
         self.write_gains(post_norm, &stream)
@@ -149,18 +155,34 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         self.write(cast_slice(&vector))
     }
 
-    /// Writes the rows of several tensors as one matrix.
     fn write_matrix(&mut self, parts: &[(Tensor, &Axis)], columns: &Axis) -> Result<(), S::Error> {
+        self.write_quantised(parts, columns, self.blueprint.shape.precision)
+    }
+
+    fn write_sensitive(
+        &mut self,
+        tensor: Tensor,
+        rows: &Axis,
+        columns: &Axis,
+    ) -> Result<(), S::Error> {
+        let precision = self.blueprint.shape.precision.of_sensitive_matrices();
+        self.write_quantised(&[(tensor, rows)], columns, precision)
+    }
+
+    /// Writes the rows of several tensors as one matrix.
+    fn write_quantised(
+        &mut self,
+        parts: &[(Tensor, &Axis)],
+        columns: &Axis,
+        precision: Precision,
+    ) -> Result<(), S::Error> {
         let panels: Vec<_> = parts
             .iter()
             .flat_map(|&(tensor, rows)| rows.0.chunks(PANEL_ROWS).map(move |rows| (tensor, rows)))
             .collect();
         let (source, width) = (self.source, columns.0.len());
-        let mut scales = vec![0; panels.len() * PANEL_ROWS];
-        let mut weights = vec![0; scales.len() * width];
-        let outputs = scales.par_chunks_mut(PANEL_ROWS);
-        let outputs = outputs.zip(weights.par_chunks_mut(PANEL_ROWS * width));
-        outputs.zip(panels).try_for_each(|((scales, weights), (tensor, rows))| {
+        let quantised = panels.into_par_iter().map(|(tensor, rows)| {
+            let mut panel = Panel::zero(width, precision);
             let mut values = vec![0; columns.source_len()];
             let mut stored = vec![0; width];
             for (place, row) in rows.iter().enumerate() {
@@ -169,24 +191,29 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
                 for (stored, column) in stored.iter_mut().zip(&columns.0) {
                     *stored = column.source.map_or(0, |from| row.scale(column.scale(values[from])));
                 }
-                scales[place] = quantise(&mut stored);
-                for (column, &weight) in stored.iter().enumerate() {
-                    weights[panel_index(width, place, column)] = weight as i8;
-                }
+                panel.set_row(place, &mut stored);
             }
-            Ok::<(), S::Error>(())
-        })?;
-        self.write(cast_slice::<i32, u8>(&scales))?;
-        self.write(cast_slice::<i8, u8>(&weights))
+            Ok(panel)
+        });
+        let panels = quantised.collect::<Result<Vec<_>, S::Error>>()?;
+        self.write_pieces(panels.iter().map(|panel| cast_slice(&panel.scales)))?;
+        self.write_pieces(panels.iter().map(|panel| cast_slice(&panel.multipliers)))?;
+        self.write_pieces(panels.iter().map(|panel| cast_slice(&panel.codes)))
     }
 
     fn write(&mut self, region: &[u8]) -> Result<(), S::Error> {
-        let length = region.len().next_multiple_of(LEAF_BYTES);
-        self.sink.write_all(region).map_err(ImportError::from)?;
-        self.sink
-            .write_all(&[0; LEAF_BYTES][..length - region.len()])
-            .map_err(ImportError::from)?;
-        self.written += length;
+        self.write_pieces([region].into_iter())
+    }
+
+    /// Writes one region, and fills its last leaf with zeros.
+    fn write_pieces<'p>(&mut self, pieces: impl Iterator<Item = &'p [u8]>) -> Result<(), S::Error> {
+        for piece in pieces {
+            self.sink.write_all(piece).map_err(ImportError::from)?;
+            self.written += piece.len();
+        }
+        let padding = self.written.next_multiple_of(LEAF_BYTES) - self.written;
+        self.sink.write_all(&[0; LEAF_BYTES][..padding]).map_err(ImportError::from)?;
+        self.written += padding;
         Ok(())
     }
 }
@@ -203,20 +230,4 @@ fn query_factor_q32(blueprint: &Blueprint) -> u64 {
     let root_q32 = ((blueprint.score_divisor.max(1) as u128) << 64).isqrt();
     let factor = u128::from(LOG2_E_Q32) * u128::from(blueprint.score_factor_q32) / root_q32;
     u64::try_from(factor).unwrap_or(u64::MAX)
-}
-
-/// Turns a row into multiples of a scale, from -127 to 127, and returns the scale.
-fn quantise(values: &mut [i64]) -> i32 {
-    const RECIPROCAL_BITS: u32 = 55;
-    const LIMIT: i64 = i8::MAX as i64;
-    let finer = SOURCE_BITS - SCALE_BITS;
-    let largest = values.iter().map(|value| value.unsigned_abs()).fold(0, u64::max);
-    let scale = largest.div_ceil((LIMIT as u64) << finer).clamp(1, i32::MAX as u64) as i32;
-    let unit = i64::from(scale) << finer;
-    let reciprocal = (1 << RECIPROCAL_BITS) / unit;
-    for value in values {
-        *value =
-            round_shift((*value).clamp(-LIMIT * unit, LIMIT * unit) * reciprocal, RECIPROCAL_BITS);
-    }
-    scale
 }

@@ -4,6 +4,8 @@ mod axis;
 mod file;
 mod format;
 mod import;
+mod matrix;
+mod quantise;
 mod rope;
 mod scales;
 mod seeded;
@@ -17,11 +19,12 @@ use tollgate_merkle::{Root, Tree};
 use tollgate_vm::NodeIndex;
 
 pub use self::format::{FORMAT, ImportError};
+pub use self::matrix::Matrix;
 pub use self::rope::{Rope, Yarn};
 pub(crate) use self::scales::{Log, Scales};
 pub use self::seeded::seeded_spelling;
 pub use self::source::{Blueprint, LayerTensor, Pairing, Source, Tensor};
-use crate::spec::layout::{MatrixLayout, WeightLayout, panel_index};
+use crate::spec::layout::{MatrixLayout, WeightLayout};
 use crate::spec::ops::Op;
 use crate::spec::shape::Shape;
 use crate::spec::spellings::Spellings;
@@ -34,36 +37,6 @@ pub struct Weights {
     ops: Vec<Op>,
     map: Mmap,
     tree: Tree,
-}
-
-/// One matrix; see [`MatrixLayout`].
-#[derive(Clone, Copy)]
-pub struct Matrix<'a> {
-    /// The length of a row.
-    pub columns: usize,
-    /// What one unit of each row is worth.
-    pub scales: &'a [i32],
-    /// The weights; see [`panel_index`].
-    pub panels: &'a [i8],
-}
-
-impl Matrix<'_> {
-    /// The number of rows.
-    pub fn rows(&self) -> usize {
-        self.scales.len()
-    }
-
-    /// One weight, in units of its row's scale.
-    #[inline(always)]
-    pub fn weight(&self, row: usize, column: usize) -> i8 {
-        self.panels[panel_index(self.columns, row, column)]
-    }
-
-    /// The matrix of some whole panels' rows.
-    pub fn slice(self, rows: Range<usize>) -> Self {
-        let panels = &self.panels[rows.start * self.columns..rows.end * self.columns];
-        Self { columns: self.columns, scales: &self.scales[rows], panels }
-    }
 }
 
 impl Weights {
@@ -90,6 +63,15 @@ impl Weights {
     /// The segment, less the zeros that fill its tree.
     pub fn bytes(&self) -> &[u8] {
         &self.map[..self.layout.bytes]
+    }
+
+    /// About how many of those bytes one position reads: all but those of the experts that it does not use.
+    pub fn active_bytes(&self) -> usize {
+        let (shape, layer) = (&self.shape, &self.layout.layers[0]);
+        let of_an_expert =
+            (layer.down.panels.end - layer.gate_up.scales.start) / shape.expert_count();
+        self.layout.bytes
+            - shape.layers * (shape.expert_count() - shape.active_experts()) * of_an_expert
     }
 
     /// The tree over [`Self::bytes`].
@@ -127,6 +109,7 @@ impl Weights {
     /// One of the layout's matrices.
     pub fn matrix(&self, layout: &MatrixLayout) -> Matrix<'_> {
         let (scales, panels) = (self.numbers(&layout.scales), self.numbers(&layout.panels));
-        Matrix { columns: layout.columns, scales, panels }
+        let multipliers = self.numbers(&layout.multipliers);
+        Matrix { columns: layout.columns, precision: layout.precision, scales, multipliers, panels }
     }
 }

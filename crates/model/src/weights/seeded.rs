@@ -78,6 +78,8 @@ impl Source for Seeded {
                     AttentionNorm | FeedNorm | QueryNorm | KeyNorm | AttentionPostNorm
                     | FeedPostNorm => (number, ONE, ONE / 4),
                     QueryBias | KeyBias | ValueBias => (number, 0, ONE),
+                    // Its number would otherwise be that of the next layer's first tensor.
+                    Router => (number << 32, 0, 2 * keeping_size),
                     // Sharp and loud attention, or the prompt would average away to nothing.
                     Query | Value => (number, 0, 2 * keeping_size),
                     Key | AttentionOutput | Gate | Up | Down => (number, 0, keeping_size),

@@ -65,6 +65,8 @@ pub enum Tensor {
 }
 
 /// A tensor of one transformer block. Those after `Down` are asked for only if the architecture has them.
+///
+/// In a mixture, `Gate`, `Up` and `Down` each have the rows of every expert in turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub enum LayerTensor {
@@ -84,6 +86,7 @@ pub enum LayerTensor {
     KeyNorm,
     AttentionPostNorm,
     FeedPostNorm,
+    Router,
 }
 
 /// Where a model's numbers come from. Rows are asked for from many threads.

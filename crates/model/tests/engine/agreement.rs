@@ -5,8 +5,10 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
-use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape};
-use tollgate_vm::{NodeIndex, Sampling};
+use tollgate_model::{
+    Boundary, Engine, Experts, Kernels, Memory, Model, Precision, Run, Scratch, Shape,
+};
+use tollgate_vm::{MAX_TOKENS, NodeIndex, Sampling};
 
 use crate::cases::{
     self, Recipe, boundary, by_reference, cache_root, finished, hostile_bytes, prompt, recipes,
@@ -14,7 +16,7 @@ use crate::cases::{
 };
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(48))]
+    #![proptest_config(ProptestConfig::with_cases(96))]
 
     #[test]
     fn every_node_agrees_with_the_reference_whatever_memory_holds(
@@ -79,8 +81,15 @@ fn wide_hostile_models_agree_with_the_reference_in_large_batches() {
     let (width, hidden, heads, kv_heads, head_size) = (600, 70, 2, 1, 96);
     let shape = Shape { width, hidden, heads, kv_heads, head_size, ..Shape::TINY };
     let other = Shape { architecture: cases::EVERYTHING, head_size: 256, ..shape };
-    for (shape, seed, hostile) in
-        [(shape, 0, false), (shape, 1, true), (other, 0, false), (other, 1, true)]
+    let blocks = Shape { precision: Precision::Blocks, context: MAX_TOKENS, ..shape };
+    let mixture = Shape {
+        precision: Precision::Nibbles,
+        experts: Some(Experts { count: 3, active: 2 }),
+        ..shape
+    };
+    for (shape, seed, hostile) in [shape, other, blocks, mixture]
+        .into_iter()
+        .flat_map(|shape| [(shape, 0, false), (shape, 1, true)])
     {
         let (model, tokens) = (Recipe { shape, seed, hostile }.model(), prompt(seed, 290, 256));
         let task = task(&tokens, Sampling::GREEDY, 2);

@@ -8,7 +8,8 @@ use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{
-    Activation, Architecture, Blueprint, Revision, Shape, Source, Tensor, Weights, Windows,
+    Activation, Architecture, Blueprint, Experts, MAX_ATTENDED, Precision, Revision, Shape, Source,
+    Tensor, Weights, Windows,
 };
 use tollgate_model::{Boundary, Engine, ImportError, Kernels, Memory, Model, Rope, Run};
 use tollgate_vm::{NodeIndex, Salt, Sampling, Task, Token, tokens_root};
@@ -164,6 +165,8 @@ fn shapes() -> impl Strategy<Value = Shape> {
                     tied_output,
                     architecture,
                     revision,
+                    precision: Precision::Rows,
+                    experts: None,
                 }
             },
         )
@@ -201,7 +204,33 @@ impl Recipe {
     }
 }
 
+/// Any model at all.
 pub fn recipes() -> impl Strategy<Value = Recipe> {
+    prop_oneof![row_recipes(), mixed_recipes(&Precision::ALL)]
+}
+
+/// Models of these `precisions`. Most are mixtures of experts, and some have a context that makes them dither.
+pub fn mixed_recipes(precisions: &'static [Precision]) -> impl Strategy<Value = Recipe> {
+    let experts = (prop_oneof![3 => 1_u32..7, 1 => 31_u32..36], 1_u32..5)
+        .prop_map(|(count, active)| Experts { count, active: active.min(count) });
+    let parts = (
+        row_recipes(),
+        prop::sample::select(precisions),
+        prop::option::weighted(0.6, experts),
+        any::<bool>(),
+    );
+    parts.prop_map(|(recipe, precision, experts, is_long)| {
+        let mut shape = Shape { precision, experts, ..recipe.shape };
+        shape.architecture.post_norms &= experts.is_none();
+        if is_long && precision.has_blocks() {
+            shape.context = MAX_ATTENDED + 1;
+        }
+        Recipe { shape, ..recipe }
+    })
+}
+
+/// Dense models without blocks.
+pub fn row_recipes() -> impl Strategy<Value = Recipe> {
     (shapes(), any::<(u64, bool)>()).prop_map(|(shape, (seed, hostile))| Recipe {
         shape,
         seed,

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod arithmetic;
+mod blocks;
 mod cases;
 mod devices;
 mod faulty;
@@ -17,5 +18,6 @@ mod runs;
 mod sampling;
 mod scoring;
 mod seeded;
+mod sizes;
 mod steering;
 mod threads;

@@ -10,7 +10,9 @@ use tollgate_merkle::{LEAF_BYTES, Leaf, Tree, leaf_at, root_of};
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::spec::steering::{Settings, Steering};
-use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape, Weights};
+use tollgate_model::{
+    Boundary, Engine, Experts, Kernels, Memory, Model, Precision, Run, Scratch, Shape, Weights,
+};
 use tollgate_model_import::Catalog;
 use tollgate_vm::{
     MAX_PROOF_BYTES, MAX_TOKENS, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, Task,
@@ -235,6 +237,42 @@ fn every_instruction_of_every_kind_of_node_can_be_proved_and_a_whole_run_agrees(
 }
 
 #[test]
+fn every_instruction_of_a_mixture_in_blocks_can_be_proved_at_the_longest_context() {
+    let experts = Some(Experts { count: 5, active: 2 });
+    let shape = Shape { experts, layers: 1, heads: 1, width: 64, hidden: 64, ..Shape::TINY };
+    for (precision, context) in [(Precision::Blocks, MAX_TOKENS), (Precision::Nibbles, 256)] {
+        let model = || {
+            Model::new(Weights::seeded(Shape { precision, context, ..shape }, 0).unwrap()).unwrap()
+        };
+        compare_whole_run(model(), &prompt(1, 40, 256), 5);
+        compare_and_prove_at_full_context(model());
+    }
+}
+
+/// Its cache, like Llama-3.3-70B's, is larger than the near addresses can span.
+#[test]
+fn a_model_with_far_addresses_agrees_and_can_be_proved() {
+    let shape = Shape {
+        layers: 2,
+        width: 32,
+        hidden: 32,
+        heads: 257,
+        kv_heads: 257,
+        head_size: 128,
+        precision: Precision::Blocks,
+        context: MAX_TOKENS,
+        ..Shape::TINY
+    };
+    let model = Model::new(Weights::seeded(shape, 0).unwrap()).unwrap();
+    assert!(model.cache_layout().bytes > 1 << 36);
+    let tokens = prompt(1, 2, 256);
+    let mut run = Run::new(&model, task(&tokens, NUCLEUS, 2), tokens).unwrap();
+    let engine = Engine::new(Arc::new(model), Kernels::best(), 1);
+    compare_position(&engine, &mut run, None);
+    compare_position(&engine, &mut run, Some(&mut Census::default()));
+}
+
+#[test]
 #[ignore = "needs HF_TOKEN or TOLLGATE_GEMMA3"]
 fn every_node_of_a_whole_gemma3_run_leaves_the_engine_s_bytes() {
     let tokenizer = Catalog::from_env().tokenizer(&"gemma3".parse().unwrap()).unwrap();
@@ -272,7 +310,7 @@ fn every_instruction_of_7b_shape_can_be_proved_at_full_context() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
+    #![proptest_config(ProptestConfig::with_cases(128))]
 
     #[test]
     fn every_routine_agrees_with_the_reference_whatever_memory_holds(
@@ -317,9 +355,9 @@ proptest! {
         seed: u64,
     ) {
         // Only the vocabulary matters here.
-        let Shape { vocabulary, context, revision, .. } = recipe.shape;
+        let Shape { vocabulary, context, revision, precision, .. } = recipe.shape;
         let state = if revision.has_counter() { count << 16 | state } else { state };
-        let shape = Shape { layers: 1, width: 1, hidden: 1, heads: 1, vocabulary, context, revision, ..Shape::TINY };
+        let shape = Shape { layers: 1, width: 1, hidden: 1, heads: 1, vocabulary, context, revision, precision, ..Shape::TINY };
         let model = Recipe { shape, ..recipe }.model();
         let range = [4, vocabulary + 2, u32::MAX as usize][seed as usize % 3];
         let mut tokens = prompt(seed, prompt_len + sampled, range);

@@ -131,13 +131,7 @@ impl Wishes {
     /// The plan for the cluster in `dir`.
     pub fn plan(&self, dir: &Path) -> anyhow::Result<Plan> {
         // Nodes must start from any directory.
-        let model = match self.model.clone() {
-            Some(ModelName::LegacyGguf(path)) => {
-                Some(ModelName::LegacyGguf(std::path::absolute(path)?))
-            }
-            Some(ModelName::Gguf(path)) => Some(ModelName::Gguf(std::path::absolute(path)?)),
-            model => model,
-        };
+        let model = self.model.as_ref().map(ModelName::absolute).transpose()?;
         let new = Plan {
             format: Format::First,
             model: model.clone().unwrap_or(ModelName::Tiny),

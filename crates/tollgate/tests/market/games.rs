@@ -24,10 +24,11 @@ fn with_smollm2_every_lie_is_caught_and_a_falsely_challenged_answer_becomes_fina
     {
         return crate::skip(&error.to_string());
     }
-    catches_every_lie("smollm2", "The capital of France is Paris. It is a city known");
+    catches_every_lie("smollm2", "The capital of France is Paris.");
+    catches_every_lie("smollm2+rows", "The capital of France is Paris. It is a city known");
 }
 
-/// This model's answer ends with a stop token, where the other's reaches its length limit.
+/// This model's answer ends with a stop token, where that of `smollm2+rows` reaches its length limit.
 #[test]
 fn with_the_old_smollm2_every_lie_is_caught_too() {
     match crate::pip::SMOLLM2.fetch(Catalog::from_env().cache().unwrap()) {

@@ -110,9 +110,10 @@ impl Routine {
         self.count(pass.base, pass.base);
     }
 
-    /// Emits `mac8`, `dot16` or `axpy16`.
+    /// Emits `mac8`, `mac4`, `fold8`, `dot16` or `axpy16`.
     pub fn block(&self, op: Op, rd: &Value<'_>, rs1: &Value<'_>, rs2: &Value<'_>) {
-        assert!(matches!(op, Op::Mac8 | Op::Dot16 | Op::Axpy16), "{op:?} takes no three blocks");
+        let is_block = matches!(op, Op::Mac8 | Op::Mac4 | Op::Fold8 | Op::Dot16 | Op::Axpy16);
+        assert!(is_block, "{op:?} takes no three blocks");
         self.emit(op, rd.register, rs1.register, rs2.register, 0);
     }
 

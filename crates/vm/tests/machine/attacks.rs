@@ -14,6 +14,10 @@ const WEIGHTS: u64 = Segment::Weights.address(0);
 /// The size of [`Rig::of`]'s scratch.
 const SCRATCH_BYTES: u64 = (LEAF_BYTES as u64) << 8;
 
+fn far(segment: Segment) -> u64 {
+    segment.address_within(0, usize::MAX)
+}
+
 /// Proves and checks one step, and says whether it changed anything.
 fn moves(rig: &Rig, prover: &mut Prover) -> bool {
     let (before, proof, after) = rig.prove(prover);
@@ -65,6 +69,12 @@ fn a_trap_can_be_proved_and_never_passes_for_a_halt() {
         ("a store to the prompt", store, [Segment::Prompt.address(0), 1, 0]),
         ("a block across two leaves", mac8, [SCRATCH, WEIGHTS + 64, SCRATCH]),
         ("a block whose last operand is bad", mac8, [WEIGHTS, WEIGHTS, SCRATCH]),
+        (
+            "a load from beyond a segment's far end",
+            load,
+            [far(Segment::Scratch) + SCRATCH_BYTES, 0, 0],
+        ),
+        ("a load from between the near addresses and the far ones", load, [1 << 39, 0, 0]),
     ];
     for (name, word, registers) in traps {
         let (rig, mut prover) = (Rig::of(&[word]), prover(&registers));
@@ -202,4 +212,26 @@ fn the_frame_binds_every_part_of_the_task_and_the_output() {
             assert!(roots.insert(image.final_root(&task, len, root, empty(8))));
         }
     }
+}
+
+#[test]
+fn no_step_opens_three_paths_in_the_deepest_segments() {
+    let (cache, weights) = (far(Segment::Cache), far(Segment::Weights));
+    let last_leaf = (LEAF_BYTES as u64) * u64::from(u32::MAX);
+    for op in [Op::Mac8, Op::Mac4, Op::Fold8, Op::Axpy16] {
+        let rig = Rig::with_scratch(
+            Program::new(&[word(op, [1, 2, 3], 0)]),
+            vec![[1; LEAF_BYTES]],
+            32,
+            16,
+        );
+        assert!(rig.image.is_valid());
+        for sums in [SCRATCH, cache] {
+            let start = || prover(&[sums, weights + last_leaf, weights]);
+            assert_eq!(moves(&rig, &mut start()), sums == SCRATCH, "{op:?}");
+            assert!(rig.prove(&mut start()).1.len() <= rig.image.max_proof_bytes());
+        }
+    }
+    let depths = Depths { program: 0, weights: 33, cache: 0, scratch: 0 };
+    assert!(!Image { root: empty(0), depths }.is_valid());
 }

@@ -16,7 +16,7 @@ use tollgate_vm::{Instruction, Op, Segment};
 use crate::rig::{Rig, extreme, prover, word};
 
 const QEMU: &str = "qemu-riscv64";
-const OURS: [Op; 5] = [Op::Mac8, Op::Dot16, Op::Axpy16, Op::Clear, Op::Halt];
+const OURS: [Op; 7] = [Op::Mac8, Op::Mac4, Op::Fold8, Op::Dot16, Op::Axpy16, Op::Clear, Op::Halt];
 const ECALL: u32 = 0x73;
 const READ: i32 = 63;
 const WRITE: i32 = 64;

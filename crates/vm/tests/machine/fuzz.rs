@@ -22,7 +22,7 @@ fn register() -> impl Strategy<Value = u64> {
 
 /// Mostly legal, with small offsets and few registers, so that operands often coincide.
 fn word() -> impl Strategy<Value = u32> {
-    let blocks = select(vec![Op::Mac8, Op::Dot16, Op::Axpy16, Op::Clear]);
+    let blocks = select(vec![Op::Mac8, Op::Mac4, Op::Fold8, Op::Dot16, Op::Axpy16, Op::Clear]);
     let op = prop_oneof![3 => select(Op::ALL), 1 => blocks];
     let legal = (op, any::<u32>(), 0..3).prop_map(|(op, bits, offset)| {
         let wild = Instruction::with_operands(op, bits & 0x0073_8380);

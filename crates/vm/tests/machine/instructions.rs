@@ -30,6 +30,27 @@ proptest! {
     }
 
     #[test]
+    fn mac4_adds_a_tile_of_nibbles_times_eight_numbers(sums: [i32; LANES], tile: [u8; 128], x in lanes()) {
+        let row = |row: usize| {
+            let nibble = |column: usize| tile[4 * row + column % 2 * 2 + column / 4] >> (column / 2 % 2 * 4) & 15;
+            (0..8).map(|column| (i64::from(nibble(column) ^ 8) - 8) * i64::from(x[column])).sum::<i64>()
+        };
+        let expected = std::array::from_fn(|at| (i64::from(sums[at]) + row(at)) as i32);
+        let leaves = [cast_slice(&sums), &tile[..], cast_slice(&x)];
+        let after = block(Op::Mac4, [SCRATCH, SCRATCH + 128, SCRATCH + 256], &leaves);
+        prop_assert_eq!(after, ([SCRATCH, SCRATCH + 256, SCRATCH + 272], expected));
+    }
+
+    #[test]
+    fn fold8_adds_each_term_times_its_own_byte(sums: [i32; LANES], bytes: [i8; 128], terms: [i32; LANES]) {
+        let exact = |at: usize| i64::from(sums[at]) + i64::from(bytes[at]) * i64::from(terms[at]);
+        let expected = std::array::from_fn(|at| exact(at) as i32);
+        let leaves = [cast_slice(&sums), cast_slice(&bytes), cast_slice(&terms)];
+        let after = block(Op::Fold8, [SCRATCH, SCRATCH + 128, SCRATCH + 256], &leaves);
+        prop_assert_eq!(after, ([SCRATCH, SCRATCH + 160, SCRATCH + 256], expected));
+    }
+
+    #[test]
     fn mac8_adds_a_tile_times_four_numbers(sums: [i32; LANES], tile: [i8; 128], x in lanes()) {
         let row = |row: usize| {
             let weight = |column: usize| i64::from(tile[column / 2 * 64 + row * 2 + column % 2]);

@@ -17,8 +17,11 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(program: Program, weights: Vec<Leaf>, depth: u8) -> Self {
-        let depths =
-            Depths { program: program.depth(), weights: depth, cache: depth, scratch: depth };
+        Self::with_scratch(program, weights, depth, depth)
+    }
+
+    pub fn with_scratch(program: Program, weights: Vec<Leaf>, depth: u8, scratch: u8) -> Self {
+        let depths = Depths { program: program.depth(), weights: depth, cache: depth, scratch };
         let weights_tree = Tree::new(weights.as_flattened(), depth, 0);
         let image = Image::new(depths, program.root(), weights_tree.root());
         Self { image, program, weights, weights_tree, cache_tree: Tree::new(&[], depth, 0) }

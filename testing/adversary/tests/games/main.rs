@@ -2,6 +2,7 @@
 
 mod attacks;
 mod edits;
+mod formats;
 mod lies;
 mod outlook;
 mod plays;

@@ -14,7 +14,7 @@ const CONTEXT: u32 = 2048;
 impl Workload {
     pub(super) fn check(&self) -> Result<()> {
         let is_built_in = !matches!(
-            self.model,
+            self.model.source(),
             ModelName::Gguf(_) | ModelName::LegacyGguf(_) | ModelName::Hub(_)
         );
         ensure!(

@@ -106,7 +106,7 @@ impl Batch<'_, '_> {
             {
                 newest.attend(number, head, group);
             }
-            *shift = vectorised!(isa, elementwise::narrow(means, input));
+            *shift = vectorised!(isa, elementwise::narrow(shape, means, input));
         });
     }
 }

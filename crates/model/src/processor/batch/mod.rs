@@ -2,6 +2,7 @@
 //!
 //! The caller's thread walks the graph, and hands each node out to the helpers in pieces.
 
+mod experts;
 mod heads;
 mod projection;
 mod scratch;
@@ -109,6 +110,11 @@ impl<'a, 'b> Batch<'a, 'b> {
             Op::Rotate { layer } => self.rotate(*layer),
             Op::Attend { layer } => self.attend(*layer),
             Op::Activate => self.activate(),
+            Op::Route => self.route(),
+            Op::ProjectExperts { matrix, spread } => {
+                self.project_experts(weights.matrix(matrix), spread)
+            }
+            Op::Mix => self.mix(),
             Op::Steer | Op::Truncate | Op::Sample | Op::Finish => {
                 unreachable!("{op:?} needs no batch")
             }

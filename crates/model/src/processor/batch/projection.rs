@@ -8,6 +8,7 @@ use tollgate_kernels::{Isa, Vectors, product_cycles, vectorised};
 use super::{Batch, Grids};
 use crate::processor::elementwise::{self, Effect};
 use crate::processor::grid::{Block, Grid, cut};
+use crate::processor::product;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
 use crate::weights::Matrix;
@@ -72,17 +73,17 @@ impl Batch<'_, '_> {
 }
 
 /// What all the blocks of one product have in common.
-struct Projection<'a> {
-    isa: Isa,
-    matrix: Matrix<'a>,
-    input: &'a Grid<i16>,
-    input_shift: &'a [u32],
-    effect: Effect,
+pub(super) struct Projection<'a> {
+    pub isa: Isa,
+    pub matrix: Matrix<'a>,
+    pub input: &'a Grid<i16>,
+    pub input_shift: &'a [u32],
+    pub effect: Effect,
 }
 
 impl Projection<'_> {
     /// A block's rows are slots, and its columns are rows of the matrix.
-    fn fill(&self, block: &mut Block<i32>) {
+    pub fn fill(&self, block: &mut Block<i32>) {
         thread_local!(static SUMS: Cell<Grid<i32>> = Cell::default());
         let mut sums = SUMS.take();
         let vectors = Vectors {
@@ -98,7 +99,7 @@ impl Projection<'_> {
         for rows in cut(block.columns.clone(), panels.div_ceil(pieces) * PANEL_ROWS) {
             let (start, matrix) = (rows.start - block.columns.start, self.matrix.slice(rows));
             sums.reshape(1, vectors.count * matrix.rows());
-            self.isa.multiply(matrix.panels.as_chunks().0, vectors, sums.row_mut(0));
+            product::multiply(self.isa, matrix, vectors, sums.row_mut(0));
             let sums = sums.row(0).chunks_exact(matrix.rows());
             vectorised!(self.isa, {
                 for ((sums, &shift), part) in sums.zip(shifts).zip(&mut block.parts) {

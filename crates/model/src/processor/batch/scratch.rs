@@ -5,11 +5,12 @@ use std::cell::Cell;
 use crate::model::Model;
 use crate::processor::grid::Grid;
 use crate::processor::{Slot, elementwise};
+use crate::spec::experts::Route;
 use crate::spec::memory::Scratch;
 
 /// One cache line between two slots' inputs. Many models' widths are powers of two, and the inputs that a
 /// kernel reads together would then all compete for the same few sets of the processor's caches.
-const INPUT_PADDING: usize = 32;
+pub const INPUT_PADDING: usize = 32;
 
 /// Each slot's [`Scratch`], and what saves it work.
 #[derive(Default)]
@@ -20,6 +21,8 @@ pub struct Grids {
     pub query: Grid<i16>,
     pub product: Grid<i32>,
     pub logits: Grid<i32>,
+    /// Each slot's in turn.
+    pub routes: Vec<Route>,
     /// RoPE's cosines and sines, which heads and layers share.
     pub rotations: Grid<i32>,
     /// One layer's keys and values, on their way to the cache.
@@ -39,6 +42,7 @@ impl Grids {
         grids.query.reshape(count, shape.query_width());
         grids.product.reshape(count, layout.product.len() / size_of::<i32>());
         grids.logits.reshape(samplers, shape.padded_vocabulary());
+        grids.routes.resize(count * layout.routes.len() / size_of::<Route>(), Route::default());
         grids.cached.reshape(count, 2 * shape.kv_width());
         grids.rotations.reshape(count, shape.ropes() * shape.padded_head());
         for (slot, row) in slots.iter().zip(grids.rotations.rows_mut(0..count)) {
@@ -60,6 +64,7 @@ impl Grids {
         self.query.row_mut(0).copy_from_slice(&scratch.query);
         self.product.row_mut(0).copy_from_slice(&scratch.product);
         self.logits.row_mut(0).copy_from_slice(&scratch.logits);
+        self.routes.copy_from_slice(&scratch.routes);
     }
 
     /// The inverse of [`Self::load`].
@@ -71,5 +76,6 @@ impl Grids {
         scratch.query.copy_from_slice(self.query.row(0));
         scratch.product.copy_from_slice(self.product.row(0));
         scratch.logits.copy_from_slice(self.logits.row(0));
+        scratch.routes.copy_from_slice(&self.routes);
     }
 }

@@ -34,6 +34,7 @@ impl Batch<'_, '_> {
         let (shape, grids) = (self.weights.shape(), &self.grids);
         let activations = match op {
             Op::Embed { .. }
+            | Op::Mix
             | Op::AddNormalised { .. }
             | Op::Project { into: Target::Residual, .. } => {
                 return observer.see(place, Format::Residual, grids.residual.row(slot));
@@ -52,7 +53,10 @@ impl Batch<'_, '_> {
             Op::Project { matrix, into: Target::Product } => matrix.rows,
             Op::AdjustHeads { .. } => shape.qkv_width(),
             Op::Attend { .. } => shape.query_width(),
+            Op::Activate if shape.experts.is_some() => shape.active_hidden(),
             Op::Activate => shape.hidden,
+            Op::Route => return,
+            Op::ProjectExperts { spread, .. } => spread.results(shape.active_experts()).end,
             Op::Steer | Op::Truncate | Op::Sample | Op::Finish => 0,
         };
         observer.see(place, Format::Activation, &grids.product.row(slot)[..activations]);

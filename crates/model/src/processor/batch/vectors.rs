@@ -38,7 +38,7 @@ impl Batch<'_, '_> {
     }
 
     pub(super) fn activate(&mut self) {
-        let (hidden, tables) = (self.weights.shape().padded_hidden(), self.weights.tables());
+        let (hidden, tables) = (self.weights.shape().active_hidden(), self.weights.tables());
         self.set_inputs(
             hidden,
             #[inline(always)]
@@ -53,14 +53,14 @@ impl Batch<'_, '_> {
     /// activations at the start of the product, and narrows those into its input.
     #[inline(always)]
     pub(super) fn set_inputs(&mut self, length: usize, make: impl Fn(&[i32], &mut [i32]) + Sync) {
-        let (isa, live) = (self.isa, self.live);
+        let (isa, shape, live) = (self.isa, self.weights.shape(), self.live);
         let Grids { residual, input, input_shift, product, .. } = &mut self.grids;
         let rows = product.rows_mut(0..live).zip(input.rows_mut(0..live)).zip(input_shift);
         self.pass.for_each(live * length * 2, rows.enumerate(), |(slot, row)| {
             let ((product, input), shift) = row;
             *shift = vectorised!(isa, {
                 make(residual.row(slot), product);
-                elementwise::narrow(&product[..length], input)
+                elementwise::narrow(shape, &product[..length], input)
             });
         });
     }

@@ -1,11 +1,15 @@
 //! The narrowed vector that one thread multiplies its pieces of a matrix by.
 
+use std::ops::Range;
+
 use tollgate_kernels::{Isa, Vectors, vectorised};
 
 use super::exchange::Member;
 use crate::processor::elementwise::{self, Effect};
 use crate::processor::grid::Grid;
+use crate::processor::product;
 use crate::spec::layout::PANEL_ROWS;
+use crate::spec::shape::Shape;
 use crate::spec::tables::Tables;
 use crate::weights::Matrix;
 
@@ -22,9 +26,10 @@ pub struct Input {
 }
 
 impl Input {
-    pub fn set(&mut self, isa: Isa, activations: &[i32]) {
+    pub fn set(&mut self, isa: Isa, shape: &Shape, activations: &[i32]) {
         self.values.reshape(1, activations.len());
-        self.shift = vectorised!(isa, elementwise::narrow(activations, self.values.row_mut(0)));
+        self.shift =
+            vectorised!(isa, elementwise::narrow(shape, activations, self.values.row_mut(0)));
     }
 
     /// Contributes to the product with `matrix`, a few panels at a time if there are plenty.
@@ -36,22 +41,47 @@ impl Input {
         effect: Effect,
         results: &mut [i32],
     ) {
-        let panels = matrix.rows() / PANEL_ROWS / (member.threads() * PIECES_PER_THREAD);
-        // An even number are read two at a time.
-        let length = (panels.min(MAX_PANELS) / 2 * 2).max(1) * PANEL_ROWS;
-        let mut sums = [0; MAX_PANELS * PANEL_ROWS];
+        let length = piece_rows(member, matrix.rows());
         member.contribute(results, length, |rows, results| {
-            let (piece, sums) = (matrix.slice(rows), &mut sums[..results.len()]);
-            isa.multiply(piece.panels.as_chunks().0, self.vector(), sums);
-            vectorised!(isa, elementwise::scale(sums, piece.scales, self.shift, effect, results));
+            self.multiply(isa, matrix.slice(rows), 0, effect, results);
         });
+    }
+
+    /// Contributes to the products of some `experts`, each with its own part of the vector.
+    pub fn project_each(&self, isa: Isa, member: &Member, experts: &[Matrix], results: &mut [i32]) {
+        let each = experts[0].rows();
+        // No piece may span two experts.
+        let lengths = (PANEL_ROWS..=piece_rows(member, results.len())).step_by(PANEL_ROWS);
+        let length =
+            lengths.filter(|&length| each.is_multiple_of(length)).fold(PANEL_ROWS, usize::max);
+        member.contribute(results, length, |rows, results| {
+            let (rank, piece) = piece_among(experts, rows);
+            self.multiply(isa, piece, rank * piece.columns, Effect::Replace, results);
+        });
+    }
+
+    fn multiply(
+        &self,
+        isa: Isa,
+        piece: Matrix,
+        first_column: usize,
+        effect: Effect,
+        results: &mut [i32],
+    ) {
+        let sums = &mut [0; MAX_PANELS * PANEL_ROWS][..results.len()];
+        product::multiply(isa, piece, self.vector(first_column, piece.columns), sums);
+        vectorised!(isa, elementwise::scale(sums, piece.scales, self.shift, effect, results));
     }
 
     /// Leaves in `gates` the activation of a panel of gates and the panel of their operands.
     pub fn activate(&self, isa: Isa, tables: &Tables, gate: Matrix, up: Matrix, gates: &mut [i32]) {
         let [mut gate_sums, mut up_sums, mut ups] = [[0; PANEL_ROWS]; 3];
-        let panels = [gate, up].map(|matrix| matrix.panels.as_chunks().0);
-        isa.multiply_twins(panels, self.vector(), [&mut gate_sums, &mut up_sums]);
+        product::multiply_twins(
+            isa,
+            [gate, up],
+            self.vector(0, gate.columns),
+            [&mut gate_sums, &mut up_sums],
+        );
         vectorised!(isa, {
             elementwise::scale(&gate_sums, gate.scales, self.shift, Effect::Replace, gates);
             elementwise::scale(&up_sums, up.scales, self.shift, Effect::Replace, &mut ups);
@@ -59,8 +89,21 @@ impl Input {
         });
     }
 
-    fn vector(&self) -> Vectors<'_> {
-        let values = self.values.row(0);
+    fn vector(&self, first: usize, columns: usize) -> Vectors<'_> {
+        let values = &self.values.row(0)[first..][..columns];
         Vectors { values, stride: values.len(), count: 1, columns: values.len() }
     }
+}
+
+/// The rows in a piece of a product that has so many in all.
+fn piece_rows(member: &Member, rows: usize) -> usize {
+    let panels = rows / PANEL_ROWS / (member.threads() * PIECES_PER_THREAD);
+    // An even number are read two at a time.
+    (panels.min(MAX_PANELS) / 2 * 2).max(1) * PANEL_ROWS
+}
+
+/// Which of `experts` has these `rows`, counted through them all, and its matrix of them.
+pub fn piece_among<'a>(experts: &[Matrix<'a>], rows: Range<usize>) -> (usize, Matrix<'a>) {
+    let (rank, start) = (rows.start / experts[0].rows(), rows.start % experts[0].rows());
+    (rank, experts[rank].slice(start..start + rows.len()))
 }

@@ -14,7 +14,7 @@ use std::sync::{Mutex, PoisonError};
 use tollgate_kernels::{Isa, vectorised};
 
 use self::exchange::{Exchange, Member};
-use self::input::Input;
+use self::input::{Input, piece_among};
 pub use self::plan::Plan;
 use self::plan::Step;
 use super::attention::Newest;
@@ -24,8 +24,9 @@ use super::grid::Grid;
 use super::threads::Pass;
 use super::{Processor, Slot};
 use crate::backend::Sampler;
-use crate::spec::layout::PANEL_ROWS;
-use crate::spec::ops::Target;
+use crate::spec::experts::{self, Route};
+use crate::spec::layout::{MatrixLayout, PANEL_ROWS};
+use crate::spec::ops::{Spread, Target};
 use crate::spec::sampling::Sample;
 use crate::weights::{Matrix, Weights};
 
@@ -99,8 +100,9 @@ impl Walk<'_> {
                     self.rotate_and_attend(layer, &heads[layer * kv_heads..][..kv_heads], ahead)?;
                 }
                 Step::ProjectAndActivate { gate, up } => {
-                    self.project_and_activate(gate, up, ahead)?;
+                    self.project_and_activate(&[gate], &[up], ahead)?;
                 }
+                Step::Experts(matrices) => self.consult_experts(matrices, ahead)?,
             }
         }
         Some(())
@@ -108,9 +110,9 @@ impl Walk<'_> {
 
     fn embed(&mut self, embedding: Matrix, gains: &[i32]) {
         let (weights, shape, rows) = (self.weights, self.weights.shape(), &mut self.rows);
-        let longest = shape.qkv_width().max(shape.padded_width()).max(shape.padded_hidden());
+
         rows.residual.reshape(1, shape.padded_width());
-        rows.product.reshape(1, longest);
+        rows.product.reshape(1, shape.product_width());
         rows.logits.reshape(1, shape.padded_vocabulary());
         rows.rotations.reshape(1, shape.ropes() * shape.padded_head());
         elementwise::rotations(weights, self.slot.position, rows.rotations.row_mut(0));
@@ -126,7 +128,7 @@ impl Walk<'_> {
         let Rows { residual, input, product, .. } = &mut self.rows;
         let (shape, normalised) = (self.weights.shape(), &mut product.row_mut(0)[..gains.len()]);
         vectorised!(self.isa, elementwise::normalise(shape, residual.row(0), gains, normalised));
-        input.set(self.isa, normalised);
+        input.set(self.isa, shape, normalised);
     }
 
     fn adjust_heads(&mut self, biases: &[i32], gains: &[i32]) {
@@ -181,20 +183,48 @@ impl Walk<'_> {
             newest.attend(number, &mut head, means);
         });
         self.member.collect(means, ahead)?;
-        self.rows.input.set(isa, means);
+        self.rows.input.set(isa, shape, means);
+        Some(())
+    }
+
+    fn consult_experts(
+        &mut self,
+        matrices: [(&MatrixLayout, &Spread); 3],
+        ahead: &[Matrix],
+    ) -> Option<()> {
+        let (weights, shape) = (self.weights, self.weights.shape());
+        let mut routes = vec![Route::default(); shape.active_experts()];
+        experts::route(&self.rows.product.row(0)[..shape.expert_count()], &mut routes);
+        let [gates, ups, downs] = matrices.map(|(matrix, spread)| {
+            let own =
+                |route: &Route| weights.matrix(matrix).slice(spread.rows_of(route.expert as usize));
+            Vec::from_iter(routes.iter().map(own))
+        });
+        self.project_and_activate(&gates, &ups, &[])?;
+        let Rows { residual, input, product, .. } = &mut self.rows;
+        let results = &mut product.row_mut(0)[..routes.len() * shape.padded_width()];
+        input.project_each(self.isa, &self.member, &downs, results);
+        self.member.collect(results, ahead)?;
+        vectorised!(self.isa, experts::mix(&routes, results, residual.row_mut(0)));
         Some(())
     }
 
     /// A piece is some gates and their operands, so only half as many numbers change hands.
-    fn project_and_activate(&mut self, gate: Matrix, up: Matrix, ahead: &[Matrix]) -> Option<()> {
+    fn project_and_activate(
+        &mut self,
+        gates: &[Matrix],
+        ups: &[Matrix],
+        ahead: &[Matrix],
+    ) -> Option<()> {
         let (isa, Rows { input, product, .. }) = (self.isa, &mut self.rows);
         let tables = self.weights.tables();
-        let activations = &mut product.row_mut(0)[..gate.rows()];
+        let activations = &mut product.row_mut(0)[..gates.len() * gates[0].rows()];
         self.member.contribute(activations, PANEL_ROWS, |rows, activations| {
-            input.activate(isa, tables, gate.slice(rows.clone()), up.slice(rows), activations);
+            let [gate, up] = [gates, ups].map(|experts| piece_among(experts, rows.clone()).1);
+            input.activate(isa, tables, gate, up, activations);
         });
         self.member.collect(activations, ahead)?;
-        input.set(isa, activations);
+        input.set(isa, self.weights.shape(), activations);
         Some(())
     }
 }

@@ -1,19 +1,33 @@
 //! A position's nodes, fused into the steps after which the threads meet.
 
-use crate::spec::ops::{Op, Target};
+use crate::spec::layout::MatrixLayout;
+use crate::spec::ops::{Op, Spread, Target};
 use crate::spec::shape::Shape;
 use crate::weights::{Matrix, Weights};
 
-/// One node or two.
+/// One node, or a few.
 #[derive(Clone, Copy)]
 pub enum Step<'a> {
-    Embed { matrix: Matrix<'a>, gains: &'a [i32] },
-    AdjustHeads { biases: &'a [i32], gains: &'a [i32] },
+    Embed {
+        matrix: Matrix<'a>,
+        gains: &'a [i32],
+    },
+    AdjustHeads {
+        biases: &'a [i32],
+        gains: &'a [i32],
+    },
     AddNormalised(&'a [i32]),
     Normalise(&'a [i32]),
     Project(Matrix<'a>, Target),
-    RotateAndAttend { layer: usize },
-    ProjectAndActivate { gate: Matrix<'a>, up: Matrix<'a> },
+    RotateAndAttend {
+        layer: usize,
+    },
+    ProjectAndActivate {
+        gate: Matrix<'a>,
+        up: Matrix<'a>,
+    },
+    /// All from the choice of experts to their mix, with their gates, operands and ways back. It has two meetings.
+    Experts([(&'a MatrixLayout, &'a Spread); 3]),
 }
 
 /// The steps up to the logits.
@@ -35,7 +49,7 @@ impl<'a> Plan<'a> {
                 Step::Project(matrix, _) => plan.matrices.push(matrix),
                 Step::ProjectAndActivate { gate, up } => plan.matrices.extend([gate, up]),
                 Step::Embed { .. } | Step::Normalise(_) | Step::RotateAndAttend { .. } => {}
-                Step::AdjustHeads { .. } | Step::AddNormalised(_) => {}
+                Step::AdjustHeads { .. } | Step::AddNormalised(_) | Step::Experts(_) => {}
             }
             plan.steps.push((step, plan.matrices.len()));
             ops = &ops[nodes..];
@@ -50,19 +64,23 @@ impl<'a> Plan<'a> {
 
     /// How many results each step has that the threads share.
     pub fn shared_results(&self, shape: &Shape) -> impl Iterator<Item = usize> {
-        self.steps().filter_map(|(step, _)| match step {
-            Step::Embed { .. } | Step::Normalise(_) => None,
-            Step::AdjustHeads { .. } | Step::AddNormalised(_) => None,
-            Step::Project(matrix, _) => Some(matrix.rows()),
-            Step::RotateAndAttend { .. } => Some(shape.query_width()),
-            Step::ProjectAndActivate { gate, .. } => Some(gate.rows()),
-        })
+        let of_steps = self.steps().flat_map(|(step, _)| match step {
+            Step::Embed { .. } | Step::Normalise(_) => [0, 0],
+            Step::AdjustHeads { .. } | Step::AddNormalised(_) => [0, 0],
+            Step::Project(matrix, _) => [matrix.rows(), 0],
+            Step::RotateAndAttend { .. } => [shape.query_width(), 0],
+            Step::ProjectAndActivate { gate, .. } => [gate.rows(), 0],
+            Step::Experts(_) => {
+                [shape.active_hidden(), shape.active_experts() * shape.padded_width()]
+            }
+        });
+        of_steps.filter(|&results| results > 0)
     }
 }
 
 impl<'a> Step<'a> {
     /// The step that `ops` begin with, and how many of them it covers.
-    fn first_of(weights: &'a Weights, ops: &[Op]) -> Option<(Self, usize)> {
+    fn first_of(weights: &'a Weights, ops: &'a [Op]) -> Option<(Self, usize)> {
         Some(match ops {
             [Op::Embed { matrix, gains }, ..] => {
                 (Self::Embed { matrix: weights.matrix(matrix), gains: weights.numbers(gains) }, 1)
@@ -82,6 +100,15 @@ impl<'a> Step<'a> {
             [Op::Rotate { layer }, Op::Attend { layer: read }, ..] if read == layer => {
                 (Self::RotateAndAttend { layer: *layer }, 2)
             }
+            [
+                Op::Route,
+                Op::ProjectExperts { matrix: gate, spread: gates },
+                Op::ProjectExperts { matrix: up, spread: ups },
+                Op::Activate,
+                Op::ProjectExperts { matrix: down, spread: downs },
+                Op::Mix,
+                ..,
+            ] => (Self::Experts([(gate, gates), (up, ups), (down, downs)]), 6),
             _ => return None,
         })
     }
