@@ -15,7 +15,7 @@ use tollgate_protocol::{
 use super::cost::Cost;
 use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening};
 use super::evidence::{Evidence, Lookout};
-use super::outcome::{PAUSE, rank, retry_after, service};
+use super::outcome::{PAUSE, least_pause, rank, retry_after, service};
 use super::queue::Place;
 use super::received::Received;
 use super::unclaimed::{Excerpts, Hold, OrderFile};
@@ -232,10 +232,8 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// Pauses before another round, unless none is worth it or the time since it `started` would be up.
     async fn back_off(&self, failures: &[Failure], started: Instant) -> bool {
-        // At a fixed pace, the buyers who pile up in an overload would soon keep the servers
-        // busy with nothing but declining them.
         let pause = failures.iter().filter_map(retry_after).min();
-        let pause = pause.map(|pause| pause.max(started.elapsed() / 2));
+        let pause = pause.map(|pause| pause.max(least_pause(self.evidence.id, started.elapsed())));
         let pause = pause.filter(|&pause| started.elapsed() + pause <= self.purchase.retry_for);
         OptionFuture::from(pause.map(sleep)).await.is_some()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::Decline;
+use tollgate_protocol::{AnswerId, Decline};
 
 use super::{Bought, Failure, Service};
 
@@ -48,5 +48,32 @@ pub fn rank(failure: &Failure) -> u8 {
         Failure::Declined(Decline::TooLarge(_)) => 5,
         Failure::Declined(_) => 3,
         _ => 4,
+    }
+}
+
+/// The least pause of a purchase that has `waited` so long. At a fixed pace, the buyers who pile up in an overload
+/// would keep the servers busy declining them. With equal pauses, they would come back in waves.
+pub fn least_pause(id: AnswerId, waited: Duration) -> Duration {
+    const LONGEST: Duration = Duration::from_secs(20);
+    let draw = blake3::hash(&tollgate_protocol::encode(&(id, waited.as_millis()))).as_bytes()[0];
+    (waited / 2).min(LONGEST) * (257 + u32::from(draw)) / 512
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buyers_who_arrive_together_do_not_come_back_in_waves() {
+        let mut tries_by_second = [0; 240];
+        for buyer in 0..2000_u32 {
+            let id = AnswerId(blake3::hash(&buyer.to_le_bytes()).into());
+            let mut waited = Duration::from_secs(1);
+            while let Some(tries) = tries_by_second.get_mut(waited.as_secs() as usize) {
+                *tries += 1;
+                waited += least_pause(id, waited);
+            }
+        }
+        assert!(tries_by_second[60..].iter().all(|tries| (65..270).contains(tries)));
     }
 }
