@@ -82,6 +82,7 @@ and [rejoining](rejoining.md).
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [histories](histories.md) | One signed order for founding, restore and salvage, in place of five mechanisms |
 | [upgrades](upgrades.md) | One backup by the old binary with its clock stopped, a new hash chain, kills, and every stored file |
+| [upgrade-from-the-oldest](upgrade-from-the-oldest.md) | Models that nothing can run any more, one shared key, earlier receipts, and retries whose id has changed |
 | [upgrade-onto-the-tree](upgrade-onto-the-tree.md) | Old games as dead assertions, open ones started again through the rules, and old parties refused |
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |

@@ -82,3 +82,11 @@ It held. The unsafe code was read line by line, and nothing was changed.
 - The explorer's tests pass on this layer.
 
 `spoil` and `a_write_that_finds_no_room` assert what they did.
+
+## On the shipped binary
+
+Four tests now restore a judge of real processes: `restored_mirrors`, and `an_upgraded_mirror_stops`. The mirror runs through the restore, is down for it, is down for two, or has only an upgrade's unsigned state.
+It stops each time, is not ready, and stays stopped after a restart. They found nothing to fix.
+
+A head takes a second, so 8,192 of them take over two hours, and that wait has still not been run. Two restores from fresh backups give the mirror the same view: no head contradicts its own, and no entries lead to the new epoch.
+It stops with `restored` and no evidence, and skips nothing.

@@ -45,8 +45,8 @@ One run each at `6040f371` with `--history`, in the test profile, on a machine t
 - **X45.** A server lowers its declared speed only if a plain one-token order shows that it must. A speed that is too high for long or steered orders therefore stays, and those are refused for good. [Since fixed](bug-X45-idle-and-full.md).
 - **X46.** A keyless retry pays again for each record that a gateway's log has lost. Only a flipped bit gets a warning. [Since fixed](gateway-log.md#damage-x46).
 - A funded key can lend about 65 free answers at each server to keys with no funds, every ten minutes. [Since fixed](one-trip.md#who-vouches-for-an-order).
-- Two stolen replicas' keys can forge a receipt in the earlier format, which `tollgate verify` accepts.
-- A keyed retry with structured output gets a 422 across the upgrade. It names the answer, and pays once.
+- Two stolen replicas' keys can forge a receipt in the earlier format, which `tollgate verify` accepts. [Since fixed](upgrade-from-the-oldest.md#earlier-receipts).
+- A keyed retry with structured output gets a 422 across the upgrade. It names the answer, and pays once. [Since fixed](upgrade-from-the-oldest.md#retries).
 
 ## A wrong guess in the upgrade
 

@@ -84,7 +84,7 @@ Each had 100 + 28 tokens, and the backup 1.2 GB. Five replicas were upgraded as 
 Its manifests name no tokenizer, and no gateway sells such a model. So the operator may register one again, once, to add that.
 Besides its fixture, a judge of that release with 34,000 open games on one answer was upgraded, and a mirror then read every game from the new rows.
 
-`81b9cd0` (rules 10) is not converted, and is refused by name. Its weights have another format, its orders no steering, and its cluster file no key for each replica, so its pending answers could not be disputed under these rules.
+`81b9cd0` (rules 10) was first refused, and [is now converted](upgrade-from-the-oldest.md).
 
 ## Every stored file
 

@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use serde_json::Value;
 pub use tollgate_model::Revision;
 use tollgate_model::fixed::ACTIVATION_BITS;
-use tollgate_model::spec::automaton::START;
+use tollgate_model::spec::automaton::{DEAD, START};
 use tollgate_model::spec::steering::{MAX_BIASES, Settings, Steering};
 use tollgate_vm::Token;
 
@@ -191,6 +191,21 @@ pub fn fits(steering: &[u32], text: impl IntoIterator<Item = u8>) -> bool {
                 .accepts(text.into_iter().fold(START, |state, byte| automaton.step(state, byte)))
         },
     )
+}
+
+/// Whether two `steerings` differ at most in their automata, and those treat `text` alike: both allow it as
+/// a start, and both or neither as a whole output.
+pub fn agree_on(steerings: [&[u32]; 2], text: &[u8]) -> bool {
+    const SETTINGS_WORDS: usize = size_of::<Settings>() / size_of::<u32>();
+    const BIASES_AT: usize = std::mem::offset_of!(Settings, biases) / size_of::<u32>();
+    let [one, other] = steerings.map(|words| {
+        let steering = Steering::new(words, Revision::LATEST)?;
+        let automaton = steering.automaton()?;
+        let before_automaton = words.get(..SETTINGS_WORDS + 2 * words[BIASES_AT] as usize)?;
+        let end = automaton.read(START, text);
+        (end != DEAD).then(|| (before_automaton, automaton.accepts(end)))
+    });
+    one.is_some() && one == other
 }
 
 fn activation(value: f64) -> i32 {

@@ -1,6 +1,7 @@
 //! Disputes as people see them: names for what the judge knows by number, and evidence that can be
 //! kept in a file and checked with no judge at hand. Nothing here decides a verdict.
 
+pub mod earlier_receipts;
 mod hex_value;
 mod legend;
 mod receipt;
@@ -9,7 +10,7 @@ mod step;
 use tollgate_protocol::{By, Credits, GameView, Side, Status};
 
 pub use crate::legend::{Legend, Scale};
-pub use crate::receipt::{BadReceipt, SavedReceipt};
+pub use crate::receipt::{BadReceipt, SavedReceipt, Vouched};
 pub use crate::step::{BadStep, Operand, Ruling, SavedStep};
 
 /// Why an answer is final or overturned, and what that means for the money.

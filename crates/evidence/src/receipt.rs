@@ -35,9 +35,10 @@ struct Fields {
 #[derive(Debug)]
 enum Signatures {
     Certified(CertifiedReceipt),
-    /// What the first release saved: the receipt as one replica signed it, and then as a second did. No
-    /// certified receipt has the length of either.
-    Separate(Vec<Signed<Receipt>>),
+    /// What the last release saved: the receipt as one replica signed it, and then as a second did.
+    Two(Box<[Signed<Receipt>; 2]>),
+    /// What those before it saved. No certified receipt has the length of either.
+    One(Signed<Receipt>),
 }
 
 impl BorshDeserialize for Signatures {
@@ -45,33 +46,34 @@ impl BorshDeserialize for Signatures {
         let mut bytes = vec![];
         reader.read_to_end(&mut bytes)?;
         (borsh::from_slice(&bytes).map(Self::Certified))
-            .or_else(|_| borsh::from_slice::<[_; 2]>(&bytes).map(|it| Self::Separate(it.into())))
-            .or_else(|_| borsh::from_slice(&bytes).map(|it| Self::Separate(vec![it])))
+            .or_else(|_| borsh::from_slice(&bytes).map(Self::Two))
+            .or_else(|_| borsh::from_slice(&bytes).map(Self::One))
     }
 }
 
 impl Signatures {
-    /// The receipt, if every signature on it is a replica's.
+    /// The receipt, if its signatures are such as some release has saved.
     fn receipt(&self, genesis: &Genesis) -> Option<&Receipt> {
         match self {
             Self::Certified(receipt) => receipt.holds(genesis).then_some(&receipt.body),
-            Self::Separate(all) => {
-                all.iter().all(|it| genesis.replica_that_signed(it).is_some()).then(|| &all[0].body)
+            Self::Two(both) => {
+                let [a, b] = both.each_ref().map(|it| genesis.replica_that_signed(it));
+                (a? != b? && both[0].body == both[1].body).then_some(&both[0].body)
             }
+            // The key that the oldest release's replicas shared is no longer in the cluster file.
+            Self::One(signed) => signed.verify(genesis.cluster).is_ok().then_some(&signed.body),
         }
     }
+}
 
-    /// Fails if they are for another server than the one `stated`, or one key could have made them all.
-    fn check_signers(&self, stated: Option<PartyKey>) -> Result<(), BadReceipt> {
-        match self {
-            Self::Certified(it) if stated.is_none_or(|server| server == it.server) => Ok(()),
-            Self::Certified(_) => Err(BadReceipt::Altered),
-            Self::Separate(all) => match &all[..] {
-                [a, b] if a.signer != b.signer && a.body == b.body => Ok(()),
-                _ => Err(BadReceipt::OneSigner),
-            },
-        }
-    }
+/// An unaltered receipt, and what its signatures are worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vouched<'a> {
+    /// Three replicas have signed it, so the judge has the claim.
+    ByQuorum(&'a Receipt),
+    /// It is in the format of an earlier release, which two stolen keys can forge. It shows nothing unless
+    /// it is among the [`earlier_receipts`](crate::earlier_receipts), or three replicas sign it now.
+    ByTooFew(&'a Receipt),
 }
 
 /// Why a saved receipt shows nothing.
@@ -83,12 +85,6 @@ pub enum BadReceipt {
     /// It is forged, or from another cluster.
     #[error("the judge of this cluster did not sign it; is it from another cluster?")]
     Signature,
-    /// It is unaltered, but one stolen key could have made it. Early releases saved only such receipts.
-    #[error(
-        "only one replica has signed it. That signature holds for its id, root, price and tokens, \
-         but a proof takes two; ask the judge with `answer`"
-    )]
-    OneSigner,
     /// What people read in the file is not what was signed.
     #[error(
         "the judge signed another id, server, root, price, window or output than the file states"
@@ -97,8 +93,13 @@ pub enum BadReceipt {
 }
 
 impl SavedReceipt {
+    /// Whether it shows its tokens with no salt. No gateway of this release makes such a purchase.
+    pub fn is_unsalted(&self) -> bool {
+        self.receipt.tokens.is_some() && self.receipt.output_key.is_none()
+    }
+
     /// What the replicas of the cluster with this `genesis` signed.
-    pub fn check(&self, genesis: &Genesis) -> Result<&Receipt, BadReceipt> {
+    pub fn check(&self, genesis: &Genesis) -> Result<Vouched<'_>, BadReceipt> {
         let Fields {
             server,
             tokens,
@@ -121,12 +122,18 @@ impl SavedReceipt {
         {
             return Err(BadReceipt::Altered);
         }
-        signatures.check_signers(*server).map(|()| body)
+        match signatures {
+            Signatures::Certified(it) if server.is_some_and(|server| server != it.server) => {
+                Err(BadReceipt::Altered)
+            }
+            Signatures::Certified(_) => Ok(Vouched::ByQuorum(body)),
+            Signatures::Two(_) | Signatures::One(_) => Ok(Vouched::ByTooFew(body)),
+        }
     }
 }
 
 #[test]
-fn a_saved_receipt_needs_three_signatures_or_two_if_the_first_release_saved_it() {
+fn a_saved_receipt_needs_three_signatures_to_show_anything_by_itself() {
     use tollgate_protocol::{AnswerNo, ClusterId, Identity, encode};
 
     let keys = [1, 2, 3, 4, 5, 6].map(|it| Identity::from_secret([it; 32]));
@@ -163,13 +170,14 @@ fn a_saved_receipt_needs_three_signatures_or_two_if_the_first_release_saved_it()
             window_closes_at_ms: time,
             signed,
         };
-        SavedReceipt { id, receipt }.check(&genesis).map(drop)
+        let saved = SavedReceipt { id, receipt };
+        saved.check(&genesis).map(|it| matches!(it, Vouched::ByQuorum(_)))
     };
     let certified = |signers: [usize; 3], server| {
         let signers = signers.map(|it| &keys[it]);
         encode(&CertifiedReceipt::signed_by(signers, genesis.cluster, receipt(7), server))
     };
-    assert_eq!(check_bytes(&certified([0, 1, 2], server), &output), Ok(()));
+    assert_eq!(check_bytes(&certified([0, 1, 2], server), &output), Ok(true));
     assert_eq!(check_bytes(&certified([0, 1, 2], server), &[1]), Err(BadReceipt::Altered));
     assert_eq!(
         check_bytes(&certified([0, 1, 2], keys[0].key()), &output),
@@ -183,13 +191,13 @@ fn a_saved_receipt_needs_three_signatures_or_two_if_the_first_release_saved_it()
         check_bytes(&Vec::from_iter(signatures.iter().flat_map(sign)), tokens)
     };
     let check = |signatures: &[(usize, u32)]| check_with(signatures, &output);
-    assert_eq!(check(&[(0, 7), (3, 7)]), Ok(()));
+    assert_eq!(check(&[(0, 7), (3, 7)]), Ok(false));
     for tokens in [&[][..], &output[..6], &[7, 6, 5, 4, 3, 2, 1], &[1, 2, 3, 4, 5, 6, 7, 0]] {
         assert_eq!(check_with(&[(0, 7), (3, 7)], tokens), Err(BadReceipt::Altered));
     }
-    for one_key in [&[(0, 7)][..], &[(0, 7), (0, 7)], &[(0, 7), (3, 8)]] {
-        assert_eq!(check(one_key), Err(BadReceipt::OneSigner));
-        assert_eq!(check_with(one_key, &output[..6]), Err(BadReceipt::Altered));
+    assert_eq!(check(&[(0, 7)]), Ok(false));
+    assert_eq!(check_with(&[(0, 7)], &output[..6]), Err(BadReceipt::Altered));
+    for second in [(0, 7), (3, 8), (5, 7)] {
+        assert_eq!(check(&[(0, 7), second]), Err(BadReceipt::Signature));
     }
-    assert_eq!(check(&[(0, 7), (5, 7)]), Err(BadReceipt::Signature));
 }

@@ -78,6 +78,14 @@ impl FloorSpeed {
 }
 
 impl Manifest {
+    /// What an upgrade adds to the name of a model that only an earlier release can run.
+    pub const RETIRED: &str = "@retired";
+
+    /// If it is retired, the name that it had. The model that now has that name has the same tokenizer.
+    pub fn former_name(&self) -> Option<&str> {
+        self.name.strip_suffix(Self::RETIRED).filter(|_| self.tokenizer.is_none())
+    }
+
     /// The root by which orders name the model.
     pub fn root(&self) -> Root {
         self.image.root

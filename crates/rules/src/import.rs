@@ -90,6 +90,11 @@ pub struct EarlierPayout {
     pub is_complete: bool,
 }
 
+/// The receipt of the answer in this row of [`Table::Answers`](crate::Table::Answers).
+pub fn receipt_in_row(row: &[u8]) -> std::io::Result<tollgate_protocol::Receipt> {
+    borsh::from_slice(row).map(|answer: crate::answer::Answer| answer.receipt())
+}
+
 /// The claim above the earlier rounds.
 const CLAIM: AssertionNo = AssertionNo(0);
 

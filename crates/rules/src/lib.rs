@@ -75,7 +75,7 @@ use tollgate_protocol::{
     SignedDigest, Status, TrafficClass, Transaction, Verifier, all_valid,
 };
 
-pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound};
+pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound, receipt_in_row};
 pub use crate::outlook::Outlook;
 use crate::paging::DisputeCache;
 pub use crate::paging::{FORMAT, GENESIS, GRACE, Observer, PREFETCHED_CHECKS, check_genesis};

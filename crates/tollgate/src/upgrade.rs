@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde::Serialize;
-use tollgate_upgrade::{Converted, Replica, Report, Upgrade};
+use tollgate_upgrade::{ClusterFile, Converted, Replica, Report, Upgrade};
 use tollgate_wire::{Founding, ReplicaSecrets};
 
 use crate::output::{Output, span};
@@ -42,6 +42,10 @@ pub struct Args {
     #[arg(long, requires = "old_binary", conflicts_with = "data")]
     accept_loss: bool,
 
+    /// From 81b9cd0, whose answers no later release can check: pay for those that are still in their window
+    #[arg(long)]
+    close_windows: bool,
+
     /// Put the old files back, for the old program to run on. It is refused once the new judge has served
     #[arg(long)]
     undo: bool,
@@ -61,8 +65,15 @@ struct Outcome {
     report: Option<Report>,
 }
 
+#[derive(Serialize)]
+struct NewClusterFile {
+    changed: bool,
+    old_file: PathBuf,
+}
+
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { dir, old_binary, backup, data, secrets, bind, accept_loss, undo } = args;
+    let Args { dir, old_binary, backup, data, secrets, bind, accept_loss, close_windows, undo } =
+        args;
     let mut upgrade = match data {
         Some(data) => {
             let replica = secrets.map(|secrets| {
@@ -72,8 +83,19 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
             Upgrade::of_host(&dir, &data, replica.transpose()?)?
         }
         None => {
+            let is_local_market = Plan::read(&dir)?.is_some();
+            let cluster_file = ClusterFile { dir: &dir };
+            if !is_local_market && undo && cluster_file.undo()? {
+                return output.print(&Undone { undone: vec![dir] });
+            }
+            if !is_local_market
+                && !undo
+                && let Some(old_file) = cluster_file.upgrade()?
+            {
+                return output.print(&NewClusterFile { changed: true, old_file });
+            }
             ensure!(
-                Plan::read(&dir)?.is_some(),
+                is_local_market,
                 "{} is not a directory of `tollgate up`. On a host of a real judge, name the data \
                  directory with --data, and a replica's key file with --secrets",
                 dir.display()
@@ -86,6 +108,9 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     }
     if accept_loss {
         upgrade = upgrade.accept_loss(Founding::operator_path(&dir));
+    }
+    if close_windows {
+        upgrade = upgrade.close_windows();
     }
     let report = upgrade.run(old_binary.as_deref(), backup.as_deref())?;
     output.print(&Outcome { changed: report.is_some(), report })
@@ -101,19 +126,32 @@ impl fmt::Display for Undone {
     }
 }
 
+impl fmt::Display for NewClusterFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "cluster.toml now has a key for each replica. Give it to every host and party, and then \
+             upgrade each replica.\nThe old one is {}.",
+            self.old_file.display()
+        )
+    }
+}
+
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(Report { backup, old_files }) = &self.report else {
             return write!(f, "There is nothing to upgrade.");
         };
         match backup {
-            Some(Converted { file, index, chain, grace_ms, .. }) => writeln!(
+            Some(Converted { file, index, chain, grace_ms, receipts, .. }) => writeln!(
                 f,
                 "Upgraded from {}, the state at entry {index}.\n\
                  The new chain begins with {chain}, on every host.\n\
-                 Once the judge serves again, log time stands still for {}.",
+                 Once the judge serves again, log time stands still for {}.\n\
+                 Publish {} with cluster.toml, so that earlier receipts can be verified offline.",
                 file.display(),
-                span(*grace_ms)
+                span(*grace_ms),
+                receipts.display()
             )?,
             None => writeln!(
                 f,

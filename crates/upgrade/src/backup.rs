@@ -10,6 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use prost::Message;
+use tollgate_judge_state::Position;
 use tollgate_protocol::ClusterId;
 use tollgate_wire::Row;
 
@@ -57,6 +58,7 @@ pub struct BackupRows {
     hasher: blake3::Hasher,
     part: std::vec::IntoIter<PartRow>,
     has_ended: bool,
+    position: Option<Position>,
 }
 
 impl BackupRows {
@@ -71,7 +73,14 @@ impl BackupRows {
             hasher: blake3::Hasher::new(),
             part: Vec::new().into_iter(),
             has_ended: false,
+            position: None,
         })
+    }
+
+    /// The last entry that the rows reflect. It is at the end of the file.
+    pub fn into_position(mut self) -> io::Result<Position> {
+        while self.next_row()?.is_some() {}
+        self.position.ok_or_else(damaged)
     }
 
     fn read_part(&mut self) -> io::Result<Part> {
@@ -95,6 +104,8 @@ impl BackupRows {
             }
             let part = self.read_part().inspect_err(|_| self.has_ended = true)?;
             self.has_ended = part.end.is_some();
+            let position = part.end.and_then(|end| end.position);
+            self.position = position.map(|EndPosition { term, index }| Position { term, index });
             self.part = part.rows.into_iter();
         }
     }

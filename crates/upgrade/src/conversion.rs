@@ -12,6 +12,7 @@ use tollgate_protocol::{Genesis, Head, encode};
 use tollgate_rules::{FORMAT, GENESIS, GRACE, check_genesis};
 
 use crate::backup::{BackupRows, damaged};
+use crate::steps::rules_10::{self, Unsettled};
 use crate::steps::{Payloads, State};
 
 /// The grace is the cluster's allowance, but at most this. No answer becomes final while it lasts.
@@ -82,7 +83,8 @@ impl Conversion {
     /// Whether the judge has had an account, or more log time than slips through while it is closed.
     pub fn has_served(&self) -> io::Result<bool> {
         let first = self.state.rows()?.nth(self.state.singles.len()).transpose()?;
-        Ok(first.is_some() || self.head().now.0 > STRAY_TICKS_MS)
+        let can_stop_its_clock = self.old_rules > rules_10::VERSION;
+        Ok(first.is_some() || can_stop_its_clock && self.head().now.0 > STRAY_TICKS_MS)
     }
 
     /// The whole first state.
@@ -116,12 +118,25 @@ fn read(path: &Path) -> io::Result<State> {
     State::new(move || Ok(Box::new(BackupRows::open(&path)?)))
 }
 
-fn convert(path: &Path, genesis: &Genesis) -> io::Result<Converted> {
+fn read_own(path: &Path, genesis: &Genesis) -> io::Result<State> {
     if BackupRows::open(path)?.cluster != genesis.cluster {
         return Err(io::Error::other("it is a backup of another cluster"));
     }
-    let state = read(path)?;
+    read(path)
+}
+
+/// What is undecided in the backup at `path`, if only the release that wrote it can replay its answers.
+pub fn unsettled(path: &Path, genesis: &Genesis) -> io::Result<Option<Unsettled>> {
+    let state = read_own(path, genesis)?;
+    (rules_version(&state) == Some(rules_10::VERSION)).then(|| Unsettled::of(&state)).transpose()
+}
+
+fn convert(path: &Path, genesis: &Genesis) -> io::Result<Converted> {
+    let mut state = read_own(path, genesis)?;
     let old_rules = rules_version(&state).ok_or_else(damaged)?;
+    if old_rules == rules_10::VERSION {
+        rules_10::complete(&mut state, genesis, BackupRows::open(path)?.into_position()?)?;
+    }
     let mut state = state.migrate(old_rules)?;
 
     check_genesis(&state.singles[GENESIS], genesis).map_err(io::Error::other)?;

@@ -21,7 +21,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
 
-const OLDEST_FORMAT: u32 = 2;
+/// That of the oldest release.
+pub const OLDEST_FORMAT: u32 = 1;
 const MARK: &str = "format-";
 const SEAL: &str = "-upgrading-from-";
 const KEPT: &str = "-kept-for-undo";
@@ -29,6 +30,7 @@ const UNDOING: &str = "-undoing";
 const DRAFT: &str = "upgrade-draft";
 const WHOLE: &str = "upgrade-whole";
 const MOVING: &str = "upgrade-moving";
+const IN_USE: &str = "a process is running on it; stop that first";
 /// A process that has been killed may take a moment to let go of its locks.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -98,11 +100,15 @@ impl DataDirectory {
 
     /// Takes the lock that a running replica or mirror holds. There is none once the old files have moved.
     pub fn lock_old_state(&self) -> anyhow::Result<Option<File>> {
+        // The oldest release locks only its log. So does whoever reads that, so this lock is not kept.
+        if let Ok(log) = File::open(self.path.join("log/LOCK")) {
+            lock(&log).context(IN_USE)?;
+        }
         let state = match File::open(self.path.join("state")) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             state => state?,
         };
-        lock(&state).context("a process is running on it; stop that first")?;
+        lock(&state).context(IN_USE)?;
         Ok(Some(state))
     }
 

@@ -4,7 +4,7 @@
 //! binary must make the backup, and it has no switch for either condition. But its leader keeps dialling
 //! its own port for parties, and stops the clock while that fails. So each replica is given the loopback
 //! network's broadcast address for that port. Linux lets a TCP socket bind to it, and refuses every
-//! connection to it.
+//! connection to it. The oldest release has no such probe, and its clock runs on.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tollgate_devnet::{Node, Role, Supervisor};
-use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
+use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId, shared_key};
 
 const POLL: Duration = Duration::from_millis(50);
 /// A new leader has stopped its clock within this time.
@@ -73,7 +73,10 @@ impl OldJudge {
             at.http = on_host(&at.http, host)?;
         }
         let cluster_file = Founding::cluster_path(&folder);
-        cluster.write(&cluster_file)?;
+        match replicas.iter().find(|it| shared_key::is_of_file(&it.secrets)) {
+            Some(replica) => shared_key::write_cluster(&cluster, &replica.secrets, &cluster_file)?,
+            None => cluster.write(&cluster_file)?,
+        }
 
         let binary = binary.display().to_string();
         let mut supervisor = Supervisor::new(work.join("logs"))?;

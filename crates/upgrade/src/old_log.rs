@@ -22,6 +22,8 @@ pub struct OldLog {
     pub last: Position,
     /// Only a replica's has a vote.
     pub has_vote: bool,
+    /// That of its data directory.
+    pub format: u32,
     files: Files,
 }
 
@@ -44,7 +46,7 @@ impl OldLog {
             let state = log.state();
             let files = Files::Present(log.into());
             let has_vote = state.vote.is_some();
-            return Ok(Self { purged: state.purged, last: state.last, has_vote, files });
+            return Ok(Self { purged: state.purged, last: state.last, has_vote, format, files });
         }
         std::fs::create_dir_all(folder)?;
         let log = RaftLog::<Format2>::open(Arc::new(Config::new(folder.display())))?;
@@ -53,6 +55,7 @@ impl OldLog {
             purged: state.purged().map(|it| it.0).unwrap_or_default(),
             last: state.last().map(|it| it.0).unwrap_or_default(),
             has_vote: state.vote().is_some(),
+            format,
             files: Files::Format2(log.into()),
         })
     }
@@ -70,7 +73,7 @@ impl OldLog {
     }
 }
 
-/// A frozen copy of the log's records in format 2. Nothing is ever appended in it.
+/// A frozen copy of the log's records in formats 1 and 2. Nothing is ever appended in it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Format2;
 

@@ -10,17 +10,20 @@ use std::time::SystemTime;
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::Serialize;
 use tollgate_devnet::{Ports, Role};
+use tollgate_evidence::earlier_receipts;
 use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
 use tollgate_protocol::REPLICAS;
 use tollgate_rules::FORMAT;
 use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
 
-use crate::conversion::Conversion;
-use crate::directory::{DataDirectory, Stage, UNDO_WAS_CUT_SHORT, lock};
+use crate::cluster_file::ClusterFile;
+use crate::conversion::{Conversion, unsettled};
+use crate::directory::{DataDirectory, OLDEST_FORMAT, Stage, UNDO_WAS_CUT_SHORT, lock};
 use crate::mirror::OldMirror;
 use crate::old_judge::{OldJudge, Replica};
 use crate::old_log::OldLog;
-use crate::replica;
+use crate::old_market::{OldMarket, checked_before};
+use crate::{receipts, replica};
 
 /// The replica whose host takes the backup. If two hosts took one each, the judge would split.
 const TAKER: ReplicaId = 0;
@@ -33,6 +36,9 @@ const TOO_FEW_WHOLE: &str = "fewer than three disks are whole. A copy counts as 
 /// What there is to upgrade on this machine.
 pub struct Upgrade {
     cluster: Cluster,
+    /// The directory of a local market, or else the one data directory.
+    home: PathBuf,
+    is_local_market: bool,
     /// Holds the backup, unless that is named, and the old binary's logs.
     work: PathBuf,
     replicas: Vec<Replica>,
@@ -40,6 +46,7 @@ pub struct Upgrade {
     directories: Vec<DataDirectory>,
     /// The operator's key file, if the old judge may be salvaged with it.
     salvage_key: Option<PathBuf>,
+    closes_windows: bool,
     _lock: File,
     _ports: Option<Ports>,
 }
@@ -66,12 +73,14 @@ pub struct Converted {
     pub chain: String,
     /// For how long log time stands still once the judge serves.
     pub grace_ms: u64,
+    /// The list with which `tollgate verify` checks receipts from before the upgrade.
+    pub receipts: PathBuf,
 }
 
 impl Upgrade {
     /// The five replicas and the mirror of the market that `tollgate up` has left in `dir`.
     pub fn of_local_market(dir: &Path) -> anyhow::Result<Self> {
-        let mut cluster = Cluster::read(&Founding::cluster_path(dir))?;
+        let mut cluster = ClusterFile { dir }.read()?;
         let market_lock = File::create(dir.join("lock"))?;
         lock(&market_lock).ok().with_context(|| {
             format!("the market in {} is running, or being upgraded; stop it", dir.display())
@@ -93,10 +102,13 @@ impl Upgrade {
             [data(Role::Mirror, 0)].into_iter().chain(replicas.iter().map(|it| it.data.clone()));
         Ok(Self {
             cluster,
+            home: dir.to_owned(),
+            is_local_market: true,
             work: work_folder(dir),
             directories: paths.map(|path| DataDirectory { path }).collect(),
             replicas,
             salvage_key: None,
+            closes_windows: false,
             _lock: market_lock,
             _ports: Some(ports),
         })
@@ -105,6 +117,11 @@ impl Upgrade {
     /// One data directory of a judge that runs on several hosts. It is a mirror's unless `replica` is given.
     /// The cluster file is in `dir`.
     pub fn of_host(dir: &Path, data: &Path, replica: Option<Replica>) -> anyhow::Result<Self> {
+        ensure!(
+            !ClusterFile { dir }.is_old(),
+            "cluster.toml has no key for each replica yet. Run `tollgate upgrade --dir DIR` on the \
+             operator's directory, and give every host the new file"
+        );
         let in_data = || format!("cannot upgrade {}", data.display());
         let data_lock = File::open(data).with_context(in_data)?;
         lock(&data_lock).ok().context("another upgrade is running on it").with_context(in_data)?;
@@ -112,10 +129,13 @@ impl Upgrade {
             tollgate_wire::Directory::open(&Founding::cluster_path(dir), [data.into()]);
         Ok(Self {
             cluster: remembered?.cluster(),
+            home: data.to_owned(),
+            is_local_market: false,
             work: work_folder(data),
             replicas: replica.into_iter().collect(),
             directories: vec![DataDirectory { path: data.to_owned() }],
             salvage_key: None,
+            closes_windows: false,
             _lock: data_lock,
             _ports: None,
         })
@@ -124,6 +144,11 @@ impl Upgrade {
     /// Goes on from the longest log if too few disks are whole, as in a copy of a market.
     pub fn accept_loss(self, operator_key: PathBuf) -> Self {
         Self { salvage_key: Some(operator_key), ..self }
+    }
+
+    /// Pays for the oldest release's pending answers, though no watcher is known to have checked them.
+    pub fn close_windows(self) -> Self {
+        Self { closes_windows: true, ..self }
     }
 
     /// Does the upgrade, or the rest of one that was cut short. Returns none if nothing is left to do.
@@ -142,6 +167,7 @@ impl Upgrade {
         let is_blank_replica = stages == [Stage::Unused] && old_binary.is_some();
         let due = self.due()?;
         if due.is_empty() && !is_blank_replica {
+            self.upgrade_cluster_file()?;
             return Ok(None);
         }
         for data in &due {
@@ -179,6 +205,8 @@ impl Upgrade {
         }
         let chain = conversion.head().log.to_string();
         due.iter().try_for_each(|data| about(data, data.seal(&chain[..16])))?;
+        self.upgrade_cluster_file()?;
+        receipts::list(&conversion, self.cluster.genesis.cluster, &self.home)?;
         due.iter().try_for_each(|data| about(data, self.convert(data, Some(&conversion))))?;
         let converted = Converted {
             file: backup,
@@ -186,6 +214,7 @@ impl Upgrade {
             old_rules: conversion.old_rules,
             chain,
             grace_ms: conversion.grace_ms(),
+            receipts: self.home.join(earlier_receipts::FILE),
         };
         let old_files = due.iter().map(|data| data.old_files()).collect();
         Ok(Some(Report { backup: Some(converted), old_files }))
@@ -209,11 +238,65 @@ impl Upgrade {
             };
             about_undo(data, data.undo(is_replaced))?;
         }
-        // The next upgrade must take a backup of its own.
+        if self.is_local_market && self.is_of_oldest_release() {
+            ClusterFile { dir: &self.home }.undo()?;
+        }
+        // The next upgrade must take a backup of its own, and make a list of its own.
+        if self.home.join(earlier_receipts::FILE).try_exists()? {
+            fs::remove_file(self.home.join(earlier_receipts::FILE))?;
+        }
         if self.work.join(BACKUP).try_exists()? {
             fs::rename(self.work.join(BACKUP), self.work.join("undone.backup"))?;
         }
         Ok(due.iter().map(|(data, ..)| data.path.clone()).collect())
+    }
+
+    fn upgrade_cluster_file(&self) -> anyhow::Result<()> {
+        if self.is_local_market {
+            ClusterFile { dir: &self.home }.upgrade()?;
+        }
+        Ok(())
+    }
+
+    fn is_of_oldest_release(&self) -> bool {
+        let oldest = Stage::Old { format: OLDEST_FORMAT };
+        self.directories.iter().any(|data| data.stage().is_ok_and(|stage| stage == oldest))
+    }
+
+    /// What the oldest release must yet do before its `backup` can be converted, if anything.
+    fn find_unsettled(&self, backup: &Path) -> anyhow::Result<Option<String>> {
+        let genesis = &self.cluster.genesis;
+        let Some(left) = unsettled(backup, genesis)? else { return Ok(None) };
+        if left.disputes > 0 {
+            return Ok(Some(format!(
+                "answers in dispute: {}. Only the old release's parties can play those games",
+                left.disputes
+            )));
+        }
+        let is_checked =
+            self.is_local_market && checked_before(&self.home, genesis.cluster) == left.claimed;
+        Ok((left.pending > 0 && !is_checked && !self.closes_windows).then(|| {
+            format!(
+                "pending answers: {}. Only the old release's watchers can check those. Their \
+                 windows must close first, unless --close-windows pays for them as they are",
+                left.pending
+            )
+        }))
+    }
+
+    /// Runs the oldest release's local market until nothing is [unsettled](Self::find_unsettled).
+    fn play_out(&self, old_binary: &Path) -> anyhow::Result<()> {
+        eprintln!("running the old market once more, closed to buyers, to end its games");
+        let mut told = None;
+        OldMarket::start(old_binary, &self.home, &self.work)?.play_until(|backup| {
+            let left = self.find_unsettled(backup)?;
+            if let Some(why) = left.as_ref().filter(|_| left != told) {
+                eprintln!("waiting for {why}");
+            }
+            told = left;
+            Ok(told.is_none())
+        })?;
+        self.directories.iter().try_for_each(|data| about(data, data.lock_old_state().map(drop)))
     }
 
     /// Fails if `data` may hold anything that its old files lack. Returns their format.
@@ -313,6 +396,16 @@ impl Upgrade {
         )
     }
 
+    fn open_backup(&self, path: &Path) -> anyhow::Result<Conversion> {
+        if let Some(why) = self.find_unsettled(path)? {
+            bail!(
+                "it has {why}. Nothing has been converted. Run the old market with its gateways \
+                 stopped, and then upgrade again"
+            );
+        }
+        Ok(Conversion::open(path, &self.cluster.genesis)?)
+    }
+
     /// Reads the backup at `path`. With an `old_binary`, it first takes one or waits for one, if need be.
     fn obtain_backup(
         &self,
@@ -321,7 +414,7 @@ impl Upgrade {
         due: &[&DataDirectory],
     ) -> anyhow::Result<Conversion> {
         let open = || {
-            let conversion = Conversion::open(path, &self.cluster.genesis);
+            let conversion = self.open_backup(path);
             conversion.with_context(|| format!("cannot use the backup {}", path.display()))
         };
         let Some(old_binary) = old_binary else {
@@ -341,8 +434,12 @@ impl Upgrade {
                 None => return Ok(found),
                 Some(loss) => eprintln!("{} is too old: {loss}", path.display()),
             },
+            Err(_) if is_taker && matches!(self.find_unsettled(path), Ok(Some(_))) => {}
             Err(error) if is_taker && path.exists() => return Err(error),
             Err(_) => last_seen = None,
+        }
+        if self.is_local_market && self.is_of_oldest_release() {
+            self.play_out(old_binary)?;
         }
         let mut judge =
             OldJudge::start(old_binary, self.cluster.clone(), &self.replicas, &self.work)?;

@@ -7,6 +7,7 @@ use borsh::BorshDeserialize;
 use tollgate_judge_state::Position;
 
 use crate::conversion::{Conversion, STRAY_TICKS_MS};
+use crate::directory::OLDEST_FORMAT;
 use crate::old_log::OldLog;
 
 /// A frozen copy of what an old log entry may hold besides acts. Acts fail to decode.
@@ -63,7 +64,8 @@ pub fn find_loss(log: &OldLog, backup: Position) -> anyhow::Result<Option<String
                 Err(_) => return Ok(Some(format!("it holds later acts, at {}", entry.position))),
             }
         }
-        if ticked_ms > STRAY_TICKS_MS {
+        // The oldest release cannot stop its clock. Its backup is converted only if nothing there has a deadline.
+        if ticked_ms > STRAY_TICKS_MS && log.format > OLDEST_FORMAT {
             return Ok(Some(format!("log time has gone on, at {}", entry.position)));
         }
     }

@@ -45,6 +45,11 @@ pub(crate) fn read<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, Fi
     table.try_into().map_err(malformed)
 }
 
+/// The version that the file at `path` states, if it can be read.
+pub(crate) fn version(path: &Path) -> Option<i64> {
+    read_text(path).ok()?.parse::<toml::Table>().ok()?.get("version")?.as_integer()
+}
+
 /// The text of a file that a person may have saved, without any byte-order mark.
 pub fn read_text(path: &Path) -> io::Result<String> {
     decode_text(fs::read(path)?)

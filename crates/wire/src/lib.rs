@@ -26,6 +26,7 @@ mod relocation;
 mod remote;
 mod secrets;
 mod service;
+pub mod shared_key;
 mod socket;
 mod ticket;
 mod tls;

@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Identity, PartyKey};
 
-use crate::{FileError, ReplicaId, file};
+use crate::{FileError, ReplicaId, file, shared_key};
 
 /// Bytes from the operating system that nobody can guess.
 pub fn random<const N: usize>() -> [u8; N] {
@@ -66,6 +66,9 @@ impl file::Versioned for ReplicaSecrets {
 impl ReplicaSecrets {
     /// Reads a replica's key file, unless others can read it too.
     pub fn read(path: &Path) -> Result<Self, FileError> {
+        if shared_key::is_of_file(path) {
+            return shared_key::read_secrets(path);
+        }
         file::read_secret(path)
     }
 

@@ -138,9 +138,19 @@ impl<'a, R: Route> Buying<'a, R> {
     /// A purchase that was made before an upgrade to salts has another id, and the same nonce. So it cannot
     /// be paid twice, and a server names it. A retry that no server answers must look for it itself.
     async fn or_unsalted(&mut self, failure: Failure, is_retry: bool) -> Result<Bought, Failure> {
-        let id = self.buyer.unsalted_id(self.purchase);
         let may_be_untold = failure == Failure::Unserved || self.last_expiry == LogTime(0);
-        if failure != (Failure::Spent { by: id }) && !(is_retry && may_be_untold) {
+        let spent_on = match failure {
+            Failure::Spent { by } => Some(by),
+            _ if is_retry && may_be_untold => {
+                let user = self.purchase.user.key();
+                self.patiently(self.buyer.client.agreed_spending(user, self.evidence.id)).await?
+            }
+            _ => None,
+        };
+        let Some(id) = spent_on.filter(|&id| id != self.evidence.id) else { return Err(failure) };
+        if id != self.buyer.unsalted_id(self.purchase)
+            && !self.patiently(self.buyer.was_bought_as(self.purchase, id)).await?
+        {
             return Err(failure);
         }
         self.task.salt = Salt::NONE;

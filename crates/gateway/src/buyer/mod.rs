@@ -8,6 +8,7 @@ mod abandoned;
 mod audit;
 mod buying;
 mod cost;
+mod earlier;
 mod early_end;
 mod evidence;
 mod outcome;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tollgate_client::Client;
+use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{
     AnswerId, AuditView, CertifiedReceipt, ClusterId, Decline, Identity, Logprob, Manifest,
     OutputKey, PartyKey, Receipt, Salt, Sampling, Task, Token, WantedLogprobs,
@@ -46,6 +48,7 @@ pub struct Buyer {
     client: Client,
     sellers: Arc<dyn Sellers>,
     manifest: Arc<Manifest>,
+    tokenizer: Option<Arc<Tokenizer>>,
     audits: Arc<AuditFeed>,
     unclaimed: Arc<Unclaimed>,
     abandoned: Arc<Abandoned>,
@@ -184,8 +187,17 @@ impl<R> Purchase<R> {
 impl Buyer {
     /// A buyer of the model that `manifest` describes.
     pub fn new(client: Client, sellers: Arc<dyn Sellers>, manifest: Manifest) -> Self {
-        let (audits, unclaimed, abandoned, queue) = Default::default();
-        Self { client, sellers, manifest: Arc::new(manifest), audits, unclaimed, abandoned, queue }
+        let (tokenizer, audits, unclaimed, abandoned, queue) = Default::default();
+        Self {
+            client,
+            sellers,
+            manifest: Arc::new(manifest),
+            tokenizer,
+            audits,
+            unclaimed,
+            abandoned,
+            queue,
+        }
     }
 
     /// The same buyer, but its purchases wait up to `longest_wait` while their servers are full with other orders.
@@ -193,10 +205,15 @@ impl Buyer {
         Self { queue: Queue::new(longest_wait).into(), ..self }
     }
 
+    /// The same buyer, which can also hold an answer from before an upgrade against a retry's schema.
+    pub fn with_tokenizer(self, tokenizer: Arc<Tokenizer>) -> Self {
+        Self { tokenizer: Some(tokenizer), ..self }
+    }
+
     /// A buyer of another model, with a queue of its own. The two keep their signed tokens together.
     pub fn for_model(&self, manifest: Manifest) -> Self {
         let queue = Queue::new(self.queue.longest_wait).into();
-        Self { manifest: manifest.into(), queue, ..self.clone() }
+        Self { manifest: manifest.into(), tokenizer: None, queue, ..self.clone() }
     }
 
     /// From now on keeps in `folder` the signed tokens of answers that have no claim yet. It also holds

@@ -56,7 +56,12 @@ pub async fn content(
         )
     };
     let Transcript { task, prompt, output, .. } = transcript.ok_or_else(gone)?;
-    let model = gateway.models.iter().find(|model| model.manifest().root() == view.model);
+    let mut model = gateway.models.iter().find(|model| model.manifest().root() == view.model);
+    if model.is_none() {
+        let registered = ask(&gateway, buyer.key(), gateway.client.models()).await?;
+        let manifest = registered.iter().find(|it| it.root() == view.model);
+        model = manifest.and_then(|it| gateway.models.named(it.former_name()?).ok());
+    }
     let text = |tokens| model.and_then(|model| model.tokenizer.decode(tokens).ok());
     Ok(Json(json!({
         "id": view.receipt.id,

@@ -51,9 +51,10 @@ impl Models {
         let open = async |ModelConfig { manifest, tokenizer, ceiling }| {
             let seed = blake3::keyed_hash(&seed, manifest.name.as_bytes()).into();
             let revision = tollgate_party::startup::revision(&manifest);
-            let buyer = buyer.for_model(manifest);
+            let tokenizer = Arc::new(tokenizer);
+            let buyer = buyer.for_model(manifest).with_tokenizer(tokenizer.clone());
             let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
-            Arc::new(Model { buyer, tokenizer: tokenizer.into(), revision, directory })
+            Arc::new(Model { buyer, tokenizer, revision, directory })
         };
         Self(join_all(configs.into_iter().map(open)).await)
     }

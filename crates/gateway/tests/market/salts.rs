@@ -1,8 +1,10 @@
 //! What the salt of a purchase hides, and purchases from before there were salts.
 
 use futures::StreamExt;
+use tollgate_constraints::{Constraint, Preferences};
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
 use tollgate_model::Replay;
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_player_runtime::PlayerRuntime;
 use tollgate_protocol::{AnswerId, AnswerRef, Delivery, PassLock, Salt, encode};
 use tollgate_vm::tokens_root;
@@ -119,4 +121,47 @@ async fn a_retry_of_a_purchase_from_before_salts_gets_its_answer_and_pays_once()
     let another = Purchase { prompt: vec![9], servers: upgraded, ..first };
     assert_eq!(square.buyer.buy_again(another).await, Err(Failure::Spent { by: id }));
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
+}
+
+fn constrained(square: &Square, regex: &str, top_k: i64) -> Vec<u32> {
+    let constraint = Some(Constraint::Regex(regex.to_owned()));
+    let preferences = Preferences { constraint, top_k, ..Preferences::default() };
+    let revision = tollgate_party::startup::revision(&square.manifest);
+    preferences.compile(1 << 16, square.manifest.vocabulary, revision).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_an_answer_from_before_an_upgrade_that_fits_it_though_its_automaton_is_new() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let first = purchase(&user, &[&square.plain_server("plain").await]);
+    let old_words = constrained(&square, "[a-c]{400}", 0);
+    let input = [&PROMPT[..], &old_words].concat();
+    let order = square.order(&user, &first.servers[0], |order| {
+        order.nonce = first.nonce;
+        order.task.steering_len = old_words.len() as u32;
+        order.task.prompt_root = tokens_root(&input);
+    });
+    let sent: Vec<_> = square.seller(&first.servers[0]).sell(order, input).collect().await;
+    let Some(Delivery::Receipt(receipt)) = sent.last() else { panic!("{sent:?}") };
+    let balance = square.funds(&user).await.balance;
+
+    let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
+    let buyer = square.buyer.clone().with_tokenizer(tokenizer.into());
+    let servers = vec![square.server("upgraded", |_| {}).await];
+    let retry = async |servers: &[_], steering| {
+        let purchase = Purchase { servers: servers.to_vec(), steering, ..first.clone() };
+        buyer.buy_again(purchase).await.map(|bought| bought.receipt.id)
+    };
+    let new_words = constrained(&square, "[a-c]{400}|z", 0);
+    assert_ne!(new_words, old_words);
+    for servers in [&servers[..], &[]] {
+        assert_eq!(retry(servers, new_words.clone()).await, Ok(receipt.body.id));
+    }
+    let others = [("[x-z]{400}", 0), ("[a-c]*", 0), ("[a-c]{400}", 2)];
+    let others = others.map(|(regex, top_k)| constrained(&square, regex, top_k));
+    for steering in others.into_iter().chain([vec![]]) {
+        assert_eq!(retry(&servers, steering).await, Err(Failure::Spent { by: receipt.body.id }));
+    }
+    assert_eq!(square.funds(&user).await.balance, balance);
 }

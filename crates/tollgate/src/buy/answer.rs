@@ -133,7 +133,9 @@ impl Report {
         let page = patiently(client, reading).await?;
         let transcript = page.as_ref().ok().and_then(|page| page.items.first());
         let tokenizer = catalog.tokenizer(&name).ok();
-        let tokenizer = tokenizer.filter(|it| Some(it.digest()) == manifest.tokenizer);
+        let tokenizer = tokenizer.filter(|it| {
+            Some(it.digest()) == manifest.tokenizer || manifest.former_name().is_some()
+        });
         let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();
         let offer =
             patiently(client, client.account(view.server)).await?.and_then(|account| account.offer);

@@ -5,15 +5,16 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use serde_json::Value;
-use tollgate_evidence::{Ruling, SavedReceipt, SavedStep};
-use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime};
+use tollgate_evidence::{Ruling, SavedReceipt, SavedStep, Vouched, earlier_receipts};
+use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, Credits, LogTime, Receipt};
 use tollgate_wire::{Cluster, Founding, decode_text};
 
-use super::Place;
+use super::{Place, look_up};
 use crate::output::harmless;
+use crate::patience::patiently;
 
 /// Room for a completion with the longest text.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -67,7 +68,10 @@ fn step(saved: SavedStep) -> anyhow::Result<Finding> {
 fn receipt(saved: &SavedReceipt, place: &Place) -> anyhow::Result<Finding> {
     let cluster = Cluster::read(&Founding::cluster_path(&place.dir))
         .context("the replicas' keys are in the cluster file; name the --dir that holds it")?;
-    let receipt = saved.check(&cluster.genesis)?;
+    let receipt = match saved.check(&cluster.genesis)? {
+        Vouched::ByQuorum(receipt) => receipt,
+        Vouched::ByTooFew(receipt) => confirm(saved, receipt, &cluster, place).map(|()| receipt)?,
+    };
     Ok(Finding::Receipt {
         id: receipt.id,
         number: receipt.answer,
@@ -76,6 +80,42 @@ fn receipt(saved: &SavedReceipt, place: &Place) -> anyhow::Result<Finding> {
         output_root: receipt.output_root.to_string(),
         price: receipt.price,
         window_closes_at_ms: receipt.window_closes_at,
+    })
+}
+
+/// Fails unless something besides its own signatures shows that the judge gave `receipt` before its upgrade.
+fn confirm(
+    saved: &SavedReceipt,
+    receipt: &Receipt,
+    cluster: &Cluster,
+    place: &Place,
+) -> anyhow::Result<()> {
+    let path = place.dir.join(earlier_receipts::FILE);
+    if path.try_exists()? {
+        let is_listed = File::open(&path)
+            .and_then(|list| earlier_receipts::contains(list, cluster.genesis.cluster, receipt))
+            .with_context(|| format!("cannot use {}", path.display()))?;
+        ensure!(
+            is_listed,
+            "fewer than three replicas have signed it, and by {} the market had no such purchase at its upgrade",
+            path.display()
+        );
+        return Ok(());
+    }
+    let certified = place.visit(async |client| {
+        let (view, manifest) = look_up(client, AnswerRef::Id(receipt.id)).await?;
+        // The oldest release saved no tokens, but only it has sold a retired model.
+        let is_earlier = saved.is_unsalted() || manifest.former_name().is_some();
+        ensure!(is_earlier, "no earlier release has sold this answer");
+        let certified = patiently(client, client.certify(receipt, view.server)).await?;
+        certified.context("the judge has another receipt for this answer")
+    });
+    certified.map(drop).with_context(|| {
+        format!(
+            "fewer than three replicas have signed it, so it needs the upgraded judge, or the \
+             operator's file {}",
+            path.display()
+        )
     })
 }
 

@@ -68,8 +68,12 @@ impl Place {
     /// Where this machine should find the model that the judge calls by `manifest`'s name.
     fn model(&self, manifest: &Manifest) -> ModelName {
         let local = Plan::read(&self.dir).ok().flatten().map(|plan| plan.model);
-        let local = local.filter(|model| model.title() == manifest.name);
-        crate::party::name_among(&local.unwrap_or(manifest.name.clone().into()), [manifest])
+        let title = manifest.former_name().unwrap_or(&manifest.name);
+        let name = local.filter(|model| model.title() == title).unwrap_or(title.to_owned().into());
+        match manifest.former_name() {
+            Some(_) => name.before_the_hub(),
+            None => crate::party::name_among(&name, [manifest]),
+        }
     }
 }
 

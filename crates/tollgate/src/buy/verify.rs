@@ -92,6 +92,12 @@ async fn verify(
     output: Output,
 ) -> anyhow::Result<Report> {
     let (view, manifest) = look_up(client, AnswerRef::Id(id)).await?;
+    ensure!(
+        manifest.former_name().is_none(),
+        "the answer is {}, and only the release that sold it can run {}",
+        view.status,
+        manifest.name
+    );
     let transcript =
         patiently(client, client.agreed_transcript(view.receipt.answer, None)).await??;
     let transcript =

@@ -32,6 +32,7 @@ mod refunds;
 mod repricing;
 #[path = "../../../gateway/tests/market/resent.rs"]
 mod resent;
+mod restored_mirrors;
 mod restores;
 mod sdks;
 mod seats;

@@ -12,14 +12,14 @@ use tollgate_devnet::Ports;
 use crate::local::{Local, eventually, get, tollgate};
 use crate::monitoring::level;
 
-const MIRROR: &str = "mirror-0";
+pub const MIRROR: &str = "mirror-0";
 
-fn status(local: &Local, node: &str) -> Option<Value> {
+pub fn status(local: &Local, node: &str) -> Option<Value> {
     serde_json::from_str(&get(&format!("{}/v1/status", local.node(node).http))?.1).ok()
 }
 
 /// Waits until `mirror` has verified all that the judge has done so far, and has found nothing wrong.
-fn catch_up(local: &Local, mirror: &str) -> Value {
+pub fn catch_up(local: &Local, mirror: &str) -> Value {
     let applied = eventually("a replica answers", || status(local, "judge-4")?["applied"].as_u64());
     eventually("the mirror has caught up", || {
         let status = status(local, mirror)?;
@@ -41,7 +41,7 @@ pub fn copy(from: &Path, to: &Path) {
 }
 
 /// Starts the mirror again without waiting for it to be ready, which it may never be.
-fn start_mirror(local: &mut Local, more: &[&str]) {
+pub fn start_mirror(local: &mut Local, more: &[&str]) {
     let mut node = local.node(MIRROR).clone();
     node.argv.extend(more.iter().map(|&word| word.to_owned()));
     local.restarted.start(node).unwrap();

@@ -4,18 +4,24 @@
 mod fixtures;
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Instant;
 
 use serde_json::Value;
 use tollgate_client::Client;
-use tollgate_protocol::Credits;
-use tollgate_wire::{Cluster, Founding, read_key};
+use tollgate_protocol::{Credits, Receipt, encode};
+use tollgate_wire::{Cluster, Founding, ReplicaSecrets, read_key};
 
 use self::fixtures::Fixture;
 use crate::evidence::verify;
 use crate::explorer::shown;
 use crate::local::{Local, agent, eventually, get, tollgate};
+use crate::mirrors::start_mirror;
+use crate::restored_mirrors::stopped_for_good;
+use crate::restores::restore;
+
+const NOT_LISTED: &str = "no such purchase at its upgrade";
 
 fn upgrade(fixture: &Fixture) -> Command {
     let mut command = tollgate(&fixture.path("market"), "upgrade");
@@ -57,7 +63,8 @@ fn complete(local: &Local, body: &str, key: Option<&str>) -> String {
 async fn assert_money_adds_up(local: &Local, spent: u64) {
     let client = Client::connect(&Cluster::read(&Founding::cluster_path(local.dir)).unwrap());
     let mut held = Credits::ZERO;
-    for name in ["user", "server-0", "cheater-0", "watcher-0"] {
+    let second_watcher = local.dir.join("watcher-1.key").exists().then_some("watcher-1");
+    for name in ["user", "server-0", "cheater-0", "watcher-0"].into_iter().chain(second_watcher) {
         let key = read_key(&local.dir.join(format!("{name}.key"))).unwrap().key();
         let funds = client.account(key).await.unwrap().funds;
         held = held + funds.balance + funds.escrowed + funds.stake + funds.locked;
@@ -78,6 +85,17 @@ fn assert_overturned_with_its_history(local: &Local, answer: &Value) {
     // Only the mirror's archive keeps the roots of a game that is over, and the times of its moves.
     let first_round = history["earlier_story"].get(0).unwrap_or(&history["story"][0]);
     assert!(first_round["roots"].is_array() && !first_round["at"].is_null(), "{history}");
+}
+
+fn assert_keeps_the_saved_proof(local: &Local, fixture: &Fixture) {
+    let saved = verify(local.dir, &fixture.path("proof.json")).unwrap();
+    let again = fixture.path("again.json");
+    local.json(&format!(
+        "answer {} --save-proof {}",
+        saved["id"].as_str().unwrap(),
+        again.display()
+    ));
+    assert_eq!(verify(local.dir, &again).unwrap()["result"], saved["result"]);
 }
 
 fn goes_on(fixture: &Fixture, release: &str) {
@@ -101,7 +119,7 @@ fn goes_on(fixture: &Fixture, release: &str) {
         assert!(events.contains(id) && events.contains("[DONE]"), "{events}");
     }
     let mut spent = local.settled(id)["price"].as_u64().unwrap();
-    verify(&dir, &fixture.path("proof.json")).unwrap();
+    assert_keeps_the_saved_proof(&local, fixture);
 
     for (name, old) in fixture.answers() {
         let id = old["id"].as_str().unwrap();
@@ -131,12 +149,17 @@ fn goes_on(fixture: &Fixture, release: &str) {
     local.json("operator hashes");
 }
 
-fn goes_on_despite_kills(release: &str) -> Fixture {
+fn upgraded_despite_kills(release: &str) -> Fixture {
     let fixture = Fixture::unpack(release);
     let refused = tollgate(&fixture.path("market"), "up --port 0").output().unwrap();
     let refusal = String::from_utf8(refused.stderr).unwrap();
     assert!(refusal.contains("run `tollgate upgrade` first"), "{refusal}");
     upgrade_despite_kills(&fixture, &Fixture::unpack(release));
+    fixture
+}
+
+fn goes_on_despite_kills(release: &str) -> Fixture {
+    let fixture = upgraded_despite_kills(release);
     goes_on(&fixture, release);
     fixture
 }
@@ -155,9 +178,114 @@ fn a_market_of_4071d756_goes_on_whole_after_an_upgrade_that_is_killed_again_and_
 #[test]
 fn a_market_of_b373414_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
     let fixture = goes_on_despite_kills("b373414");
-    // That release saved one signature, which a stolen key could have made.
-    let refusal = verify(&fixture.path("market"), &fixture.path("receipt.json")).unwrap_err();
-    assert!(refusal.contains("only one replica has signed it"), "{refusal}");
+    assert_only_its_own_receipt_verifies(&fixture, NOT_LISTED);
+}
+
+#[test]
+fn a_market_of_81b9cd0_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
+    let fixture = upgraded_despite_kills("81b9cd0");
+    let dir = fixture.path("market");
+    assert_only_its_own_receipt_verifies(&fixture, NOT_LISTED);
+    let mut local = Local::up(&dir, "");
+
+    let keyed = &fixture.facts["keyed"];
+    let again = complete(&local, &keyed["request"].to_string(), keyed["key"].as_str());
+    let again: Value = serde_json::from_str(&again).unwrap();
+    let text = &keyed["response"]["choices"][0]["text"];
+    assert_eq!([&again["id"], &again["choices"][0]["text"]], [&keyed["response"]["id"], text]);
+    let content = format!("answers/{}/content", again["id"].as_str().unwrap());
+    assert_eq!(&local.api(&content, None)["text"], text);
+
+    let mut spent = 0;
+    for (name, old) in fixture.answers() {
+        let id = old["id"].as_str().unwrap();
+        let is_right = ["final", "saved", "pending"].contains(&name);
+        let status = if is_right { "final" } else { "overturned" };
+        assert_eq!(local.settled(id)["status"], status, "{name}");
+        shown(&local, &format!("answers/{id}"), |it| it["status"] == status);
+        assert!(local.api(&format!("answers/{id}/content"), None)["prompt"].is_string(), "{name}");
+        spent += if is_right { old["price"].as_u64().unwrap() } else { 0 };
+    }
+    assert_keeps_the_saved_proof(&local, &fixture);
+
+    assert_eq!(local.settled(&local.buy("cheater-0"))["status"], "overturned");
+    spent += local.chat("server-0")["receipt"]["price"].as_u64().unwrap();
+    assert_money_adds_up(&local, spent);
+    local.wipe("judge-3");
+    local.restart("judge-3", &[]);
+    local.json("operator hashes");
+}
+
+/// The fixture's saved receipt after a `change`, signed with the keys of so many replicas of the market in `dir`.
+fn forge(fixture: &Fixture, dir: &Path, keys: u64, change: fn(&mut Receipt)) -> PathBuf {
+    let saved = fs::read(fixture.path("receipt.json")).unwrap();
+    let mut saved: Value = serde_json::from_slice(&saved).unwrap();
+    let signed = hex::decode(saved["receipt"]["signed"].as_str().unwrap()).unwrap();
+    let mut receipt: Receipt = borsh::BorshDeserialize::deserialize(&mut &signed[..]).unwrap();
+    change(&mut receipt);
+    let cluster = Cluster::read(&Founding::cluster_path(dir)).unwrap().genesis.cluster;
+    let sign = |replica| {
+        let stolen = ReplicaSecrets::read(&Founding::replica_path(dir, replica)).unwrap();
+        encode(&stolen.identity().sign(cluster, receipt.clone()))
+    };
+    saved["receipt"]["signed"] = hex::encode(Vec::from_iter((0..keys).flat_map(sign))).into();
+    saved["receipt"]["price"] = receipt.price.0.into();
+    saved["id"] = receipt.id.to_string().into();
+    fs::write(fixture.path("forged.json"), saved.to_string()).unwrap();
+    fixture.path("forged.json")
+}
+
+fn assert_only_its_own_receipt_verifies(fixture: &Fixture, why_not: &str) {
+    let dir = fixture.path("market");
+    eventually("it verifies", || verify(&dir, &fixture.path("receipt.json")).ok());
+    let changes: [fn(&mut Receipt); 3] =
+        [|it| it.id.0[0] ^= 1, |it| it.price.0 += 1, |it| it.answer.0 += 1000];
+    for (keys, change) in [1, 2].into_iter().flat_map(|keys| changes.map(|it| (keys, it))) {
+        let refusal = verify(&dir, &forge(fixture, &dir, keys, change)).unwrap_err();
+        assert!(refusal.contains(why_not), "{refusal}");
+    }
+}
+
+#[test]
+fn two_stolen_keys_forge_no_receipt_in_the_format_of_an_earlier_release() {
+    let fixture = Fixture::unpack("4071d756");
+    let dir = fixture.path("market");
+    assert!(upgrade(&fixture).status().unwrap().success());
+    assert_only_its_own_receipt_verifies(&fixture, NOT_LISTED);
+
+    fs::remove_file(dir.join("earlier-receipts")).unwrap();
+    let local = Local::up(&dir, "");
+    assert_only_its_own_receipt_verifies(&fixture, "needs the upgraded judge");
+    drop(local);
+
+    let new = fixture.path("founded-since");
+    for dir in [dir, new] {
+        let local = Local::up(&dir, "");
+        let bought = eventually("it sells", || {
+            Some(local.chat("server-0")).filter(|it| it["id"].is_string())
+        });
+        fs::write(fixture.path("receipt.json"), bought.to_string()).unwrap();
+        verify(&dir, &fixture.path("receipt.json")).unwrap();
+        let forged = forge(&fixture, &dir, 2, |_| {});
+        eventually("the judge is heard", || {
+            verify(&dir, &forged).unwrap_err().contains("no earlier release has sold").then_some(())
+        });
+    }
+}
+
+/// Nobody has signed the state that an upgrade gives a mirror, so it can prove nothing by that.
+#[test]
+fn an_upgraded_mirror_stops_if_the_judge_is_restored_from_an_earlier_backup() {
+    let fixture = Fixture::unpack("4071d756");
+    let dir = fixture.path("market");
+    assert!(upgrade(&fixture).status().unwrap().success());
+    fs::rename(dir.join("data/mirror-0"), fixture.path("mirror")).unwrap();
+    let mut local = Local::up(&dir, "");
+    local.wipe("mirror-0");
+    restore(&mut local, &fixture.path("earlier.backup"));
+    fs::rename(fixture.path("mirror"), dir.join("data/mirror-0")).unwrap();
+    start_mirror(&mut local, &[]);
+    assert_eq!(stopped_for_good(&mut local)["restored"], true);
 }
 
 #[test]

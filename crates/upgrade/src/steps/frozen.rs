@@ -118,7 +118,7 @@ pub struct SpotStart {
 }
 
 #[derive(BorshDeserialize)]
-enum Interval {
+pub enum Interval {
     Nodes([u32; 2]),
     Steps([u32; 3]),
 }

@@ -8,6 +8,7 @@
 
 mod frozen;
 mod rewriter;
+pub mod rules_10;
 mod rules_30;
 mod rules_35;
 mod spill;
@@ -34,7 +35,8 @@ struct Step {
 }
 
 /// In order. The last leads to [`FORMAT`].
-const STEPS: [Step; 2] = [
+const STEPS: [Step; 3] = [
+    Step { from: 10, to: 30, convert: rules_10::convert },
     Step { from: 30, to: 35, convert: rules_30::convert },
     Step { from: 35, to: 38, convert: rules_35::convert },
 ];

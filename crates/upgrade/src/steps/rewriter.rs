@@ -32,6 +32,11 @@ impl Rewriter<'_> {
         Ok(field)
     }
 
+    /// Keeps all the fields that are left.
+    pub fn keep_rest(&mut self) -> io::Result<()> {
+        io::Read::read_to_end(&mut self.old, &mut self.new).map(drop)
+    }
+
     /// Reads a field, and leaves it out of the new row.
     pub fn take<T: BorshDeserialize>(&mut self) -> io::Result<T> {
         T::deserialize(&mut self.old)

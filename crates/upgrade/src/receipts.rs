@@ -1,0 +1,27 @@
+//! Writes the [list of earlier receipts](tollgate_evidence::earlier_receipts).
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter};
+use std::path::Path;
+
+use itertools::Itertools;
+use tollgate_evidence::earlier_receipts;
+use tollgate_protocol::ClusterId;
+use tollgate_rules::{Table, receipt_in_row};
+
+use crate::conversion::Conversion;
+
+/// Lists the receipt of every answer of the `conversion`. The file gets its name once it is whole.
+pub fn list(conversion: &Conversion, cluster: ClusterId, folder: &Path) -> io::Result<()> {
+    let answers = Table::Answers as u8;
+    let rows = conversion.rows()?.take_while(|row| !matches!(row, Ok(row) if row.table > answers));
+    let rows = rows.filter_ok(|row| row.table == answers);
+    let path = folder.join(earlier_receipts::FILE);
+    let draft = path.with_extension("unfinished");
+    let file = File::create(&draft)?;
+    let receipts = rows.map(|row| receipt_in_row(&row?.value));
+    earlier_receipts::write(BufWriter::new(&file), cluster, receipts)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(folder)?.sync_all()
+}
