@@ -85,6 +85,11 @@ impl Payloads {
         Ok(export.into_stream().map(|sent| sent.map(response::Kind::ExportedPayloads)).boxed())
     }
 
+    /// See [`PayloadDisk::awaited_flush`].
+    pub fn awaited_flush(&self) -> Option<u64> {
+        self.disk.awaited_flush()
+    }
+
     /// Keeps the payloads of every checkpoint from now on.
     pub fn lease(&self) -> Arc<Lease> {
         self.disk.bindings.leases.grant().into()

@@ -149,6 +149,12 @@ impl PayloadDisk {
         self.arrivals.lock().get(id).is_some_and(|it| it.copies > 0)
     }
 
+    /// The number of the next flush to end, if any write is waiting for one.
+    pub fn awaited_flush(&self) -> Option<u64> {
+        let is_awaited = self.room.available_permits() < MAX_UNFLUSHED_BYTES;
+        is_awaited.then(|| self.machine.meters.payload_flushes.get())
+    }
+
     /// `payload` as it is to be pushed.
     pub async fn shrink(&self, payload: &Verified) -> io::Result<proto::Payload> {
         let base = self.prefixes.lock().base_for(payload.packed());

@@ -365,6 +365,40 @@ async fn a_leader_whose_only_copy_of_an_uncommitted_payload_is_damaged_gives_way
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_whose_flush_of_payloads_hangs_hands_over() {
+    let bench = Bench::new().await;
+    let [leader, ..] = bench.roles();
+    leader.cpu.stall(Pool::Flush);
+    let sales = timeout(4 * SECOND, bench.sell_many(0..4)).await.expect("another replica leads");
+    leader.cpu.resume();
+    sleep(5 * SECOND).await;
+    leader.assert_holds(&sales).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_replicas_that_all_flush_payloads_slowly_settle_on_a_leader() {
+    let bench = Bench::new().await;
+    let flush_slowly = async {
+        loop {
+            bench.nodes.iter().for_each(|node| node.cpu.stall(Pool::Flush));
+            sleep(3 * SECOND).await;
+            bench.nodes.iter().for_each(|node| node.cpu.resume());
+        }
+    };
+    let sell = async {
+        bench.sell_many(0..20).await;
+        let term = bench.term();
+        bench.sell_many(20..40).await;
+        assert_eq!(bench.term(), term);
+    };
+    tokio::select! {
+        biased;
+        () = flush_slowly => {}
+        () = sell => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_is_cut_off_during_a_fetch_is_not_taken_to_lack_the_payload() {
     let bench = Bench::new().await;
     let sales = bench.sell_many(1..2).await;
