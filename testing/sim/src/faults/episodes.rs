@@ -36,8 +36,12 @@ const HAND_OVER: Episode = |script| script.add(0, 0, Fault::HandOver(script.repl
 
 const HALF_BREAK: Episode = |script| script.half_break();
 
-const HANGS: [Episode; 3] =
-    [|script| script.hang_a_disk(), |script| script.deafen(), |script| script.narrow_the_ways_in()];
+const HANGS: [Episode; 4] = [
+    |script| script.hang_a_disk(),
+    |script| script.hang_a_flush(),
+    |script| script.deafen(),
+    |script| script.narrow_the_ways_in(),
+];
 
 /// Those that no party notices, so that all of them meet a restore at once.
 const BESIDE_A_RESTORE: [Episode; 2] = [HAND_OVER, |script| script.stop_some()];
@@ -290,6 +294,11 @@ impl Script<'_> {
         let node = self.replicas[0];
         let faults = [Fault::Deaf(node), Fault::NarrowIn(node), Fault::NarrowOut(node)];
         self.add(0, LONGEST_MS, faults[self.rng.within(0..=2) as usize].clone());
+        self.add(0, NOTICING_MS, Fault::Unnoticed);
+    }
+
+    fn hang_a_flush(&mut self) {
+        self.add(0, 2 * LONGEST_MS, Fault::HungFlush(self.replicas[0]));
         self.add(0, NOTICING_MS, Fault::Unnoticed);
     }
 

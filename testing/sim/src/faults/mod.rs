@@ -33,6 +33,8 @@ pub enum Fault {
     NarrowForParties(Node),
     /// Its disk neither fails nor answers.
     HungDisk(Node),
+    /// Only its flushes of payloads hang.
+    HungFlush(Node),
     /// The time that the judge has to notice one of those.
     Unnoticed,
     /// Its peers cannot call this replica. Parties can.
@@ -125,6 +127,7 @@ impl Spell {
             Fault::NarrowOut(node) => conditions[node].is_narrow_out = true,
             Fault::NarrowForParties(node) => conditions[node].is_narrow_for_parties = true,
             Fault::HungDisk(node) => conditions[node].is_disk_hung = true,
+            Fault::HungFlush(node) => conditions[node].is_flush_hung = true,
             Fault::SlowReads(node, ms) => conditions[node].read_delay_ms = ms,
             Fault::SlowTranscripts(ms) => {
                 Node::REPLICAS.into_iter().for_each(|it| conditions[it].transcript_delay_ms = ms);
@@ -171,7 +174,7 @@ impl Fault {
             Self::Noise | Self::Unnoticed | Self::Restore | Self::LoseDisks(_) => true,
             Self::DeafToPeers(_) | Self::JammedPort(_) | Self::SlowPort(..) => true,
             Self::StalledMove(_) | Self::StalledRules(_) | Self::Obstacle(_) => true,
-            Self::NarrowForParties(_) => false,
+            Self::NarrowForParties(_) | Self::HungFlush(_) => false,
             Self::HungDisk(_) | Self::SlowReads(..) | Self::SlowTranscripts(_) => false,
             Self::Deaf(_) | Self::NarrowIn(_) | Self::NarrowOut(_) => false,
             Self::Flood | Self::Expect(_) | Self::HandOver(_) | Self::Lose(_) => false,
@@ -198,7 +201,7 @@ impl Fault {
             Self::Obstacle(_) => "obstacles to log time",
             Self::NarrowIn(_) | Self::NarrowOut(_) => "narrow links",
             Self::NarrowForParties(_) => "narrow ways from parties",
-            Self::HungDisk(_) => "hung disks",
+            Self::HungDisk(_) | Self::HungFlush(_) => "hung disks",
             Self::SlowReads(..) => "slow reads",
             Self::SlowTranscripts(_) => "slow transcripts",
             Self::Restore => "restores",
@@ -248,6 +251,7 @@ impl fmt::Display for Fault {
             Self::NarrowOut(node) => write!(f, "large messages from {node} are lost"),
             Self::NarrowForParties(node) => write!(f, "parties' large batches to {node} are lost"),
             Self::HungDisk(node) => write!(f, "{node}'s disk hangs"),
+            Self::HungFlush(node) => write!(f, "{node}'s flushes of payloads hang"),
             Self::SlowReads(node, ms) => write!(f, "{node} takes {ms} ms over each query"),
             Self::SlowTranscripts(ms) => write!(f, "transcripts take {ms} ms to fetch"),
             Self::LoseDisks(nodes) => write!(f, "the disks of [{}] are lost", list(nodes)),

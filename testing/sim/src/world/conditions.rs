@@ -54,6 +54,8 @@ pub struct Health {
     pub is_disk_full: bool,
     /// Whether no flush ends, and no other work on its disk.
     pub is_disk_hung: bool,
+    /// Whether no flush of payloads ends.
+    pub is_flush_hung: bool,
     /// How long it takes over any query, and over one for transcripts.
     pub read_delay_ms: u64,
     pub transcript_delay_ms: u64,

@@ -69,9 +69,12 @@ impl Cpu for Processor {
                 let (world, node, flush_ms) = (world.clone(), self.node, world.flush_ms(self.node));
                 tokio::spawn(async move {
                     world.wait_while_disk_hangs(node).await;
-                    while pool == Pool::Segments
-                        && world.conditions.lock()[node].are_segments_stalled
-                    {
+                    let is_stalled = || match pool {
+                        Pool::Segments => world.conditions.lock()[node].are_segments_stalled,
+                        Pool::Flush => world.conditions.lock()[node].is_flush_hung,
+                        _ => false,
+                    };
+                    while is_stalled() {
                         tokio::time::sleep(Duration::from_millis(50)).await;
                     }
                     run_after(flush_ms, job).await;
