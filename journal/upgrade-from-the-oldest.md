@@ -46,3 +46,6 @@ So a key that is used again with another schema gets the old answer if that fits
 Before the change to the gateway it got a 422 from both `81b9cd0` and `b373414`.
 
 Saving an old game's proof again from the upgraded judge found that this release's rows hold a proof's length before it. The file that had been saved before the upgrade verified all along, and had hidden that.
+
+With everything fixed, one run for each release passed: 199, 401 and 402 purchases, and 9, 7 and 8 kills, from the oldest on. `81b9cd0` refuses the half of the requests that have structured output.
+The procedure for five hosts was run once on one machine, with the real old program. Only `tiny` has been upgraded from this release, and no dispute of more than one page.

@@ -69,8 +69,8 @@ fn a_list_has_just_the_receipts_that_it_was_written_from() {
     use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, Root};
 
     let cluster = ClusterId([0; 32]);
-    let receipt = |number| Receipt {
-        id: AnswerId([1; 32]),
+    let receipt = |number: u64| Receipt {
+        id: AnswerId([number as u8; 32]),
         answer: AnswerNo(number),
         root: Root::from([2; 32]),
         output_len: 3,
