@@ -108,6 +108,7 @@ meters! {
     connection_bytes, false, "What parties' connections are charged for holding";
     models_without_auditor, false, "Models that have no seat for audits, though audits are drawn or wait";
     finality_delay_ms, false, "How far the slowest model's frontier is behind its windows. Payments wait so long for seats' reports";
+    open_games, false, "Games that have not ended";
     audits_waiting, false, "Audits that have no auditor";
     audit_seats_lost, false, "Seats that auditors have ever forfeited, by a lost game or a missed audit";
     answers_unaudited, false, "Answers that have ever waited in vain for an auditor";

@@ -408,7 +408,7 @@ impl Machine {
         let progress = Progress::of(&rules, entry.position);
         let history = self.history().then(entry.position);
         if head.is_some() {
-            self.measure_audits(&rules);
+            self.measure_market(&rules);
         }
         drop(rules);
         self.halt.check()?;
@@ -423,9 +423,10 @@ impl Machine {
         Ok(effects)
     }
 
-    fn measure_audits(&self, rules: &Rules<Buffer>) {
+    fn measure_market(&self, rules: &Rules<Buffer>) {
         let Reply::Overview(overview) = rules.query(&Query::Overview) else { return };
         let Reply::Staffing(models) = rules.query(&Query::Staffing) else { return };
+        self.meters.open_games.set(overview.counts.open_games);
         let is_drawing = overview.terms.audit_share_ppm > 0;
         let unstaffed = models.iter().filter(|it| it.seats == 0 && (is_drawing || it.waiting > 0));
         self.meters.models_without_auditor.set(unstaffed.count() as u64);
