@@ -76,6 +76,14 @@ impl Frontier {
         seat
     }
 
+    /// No answer that was claimed before `claimed_at` waits any more. So the seats of those times, which may
+    /// be few and silent, have nothing left to report on. Says whether it must [advance](Self::advance).
+    pub fn skip_to(&mut self, claimed_at: LogTime) -> bool {
+        let is_behind = self.before < claimed_at;
+        self.before = self.before.max(claimed_at);
+        is_behind
+    }
+
     /// Moves on after a report, or after a seat has gone, given the seats that are held. It takes time
     /// in proportion to their number. Says whether it has come to a later seat, and must be called again.
     pub fn advance(&mut self, seats: impl Iterator<Item = Reporter>) -> bool {

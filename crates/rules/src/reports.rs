@@ -125,8 +125,20 @@ impl Frontiers {
         }
         *reports = changed;
         self.mirror(seat, changed);
-        if !self.stale.contains(&seat.0) {
-            self.stale.push_back(seat.0);
+        self.mark_stale(seat.0);
+    }
+
+    /// The oldest of `model`'s answers that wait for reports was claimed at this time.
+    pub fn skip_to(&mut self, model: ModelNo, claimed_at: LogTime) {
+        if self.by_model.get_mut(&model).is_some_and(|frontier| frontier.skip_to(claimed_at)) {
+            charge(Unit::Step, 1);
+            self.mark_stale(model);
+        }
+    }
+
+    fn mark_stale(&mut self, model: ModelNo) {
+        if !self.stale.contains(&model) {
+            self.stale.push_back(model);
         }
     }
 

@@ -219,6 +219,21 @@ fn seats_that_are_taken_after_a_claim_neither_push_it_through_nor_hold_it_up() {
 }
 
 #[test]
+fn a_silent_seat_that_was_once_alone_delays_no_answer_of_which_it_is_a_minority() {
+    let mut room = watched_by(&[RIVAL]);
+    room.wait(100);
+    room.sit_silently(WATCHER);
+    let answer = room.sell(&TRUTH);
+    room.wait(100);
+    room.report_now(WATCHER);
+    let unreported = room.sell(&LIE);
+    room.wait(WINDOW_MS);
+    room.restart();
+    room.wait(100);
+    assert_eq!([room.status(answer), room.status(unreported)], [Status::Final, Status::Pending]);
+}
+
+#[test]
 fn answers_stop_waiting_for_a_seat_that_leaves_or_is_barred() {
     let mut room = watched_by(&[WATCHER, RIVAL]);
     room.sell(&TRUTH);
