@@ -15,6 +15,7 @@ pub mod fields;
 #[path = "../../../crates/rules/tests/rules/harness.rs"]
 #[expect(clippy::new_without_default, reason = "it is public only here")]
 pub mod harness;
+pub mod json;
 #[path = "../../../crates/judge/tests/judge/memory.rs"]
 pub mod memory;
 #[path = "../../../crates/rules/tests/rules/toy.rs"]

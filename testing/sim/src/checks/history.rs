@@ -173,6 +173,17 @@ impl History {
         self.truths.contains(&(receipt.id, receipt.root))
     }
 
+    /// All ids of one purchase have the same prefix, which is all that a note gives. A buyer also asks for the
+    /// id that its purchase had before salts, and no run orders that one.
+    fn may_have_id(&self, no: AnswerNo, id: AnswerId) -> bool {
+        if let Some((receipt, _)) = self.answers.get(&no).and_then(|it| it.receipt.as_ref()) {
+            return receipt.id == id;
+        }
+        let ids = self.truths.iter().map(|&(ordered, _)| ordered);
+        let ordered = Vec::from_iter(ids.filter(|it| it.purchase() == id.purchase()));
+        ordered.is_empty() || ordered.contains(&id)
+    }
+
     /// How many claims anyone knows of.
     pub fn claimed(&self) -> u64 {
         self.present.claimed
@@ -340,7 +351,8 @@ impl History {
                 let was_known = match *answer {
                     AnswerRef::No(no) => no.0 < asked.claimed,
                     AnswerRef::Id(id) => {
-                        self.numbers.get(&id.into()).is_some_and(|no| no.0 < asked.claimed)
+                        let no = self.numbers.get(&id.into());
+                        no.is_some_and(|&no| no.0 < asked.claimed && self.may_have_id(no, id))
                     }
                 };
                 require!(self.story, Durability, !was_known, "{replica} has lost {answer:?}");
