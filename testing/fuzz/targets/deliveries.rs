@@ -11,7 +11,10 @@ use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::harness::*;
 use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
-use tollgate_protocol::{Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal, SignedTokens, WantedLogprobs, encode, CertifiedReceipt};
+use tollgate_protocol::{
+    CertifiedReceipt, Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal,
+    SignedTokens, WantedLogprobs, encode,
+};
 use tollgate_wire::fuzzing::Message;
 
 static SALE: LazyLock<(Genesis, Order, Receipt)> = LazyLock::new(|| {
