@@ -2,13 +2,15 @@
 //!
 //! While three sound replicas can talk, only three things excuse a long one. Log time waits for the
 //! [work that the judge cannot put off](crate::scenario::Burden). It pauses after a change of leader
-//! that the operator has asked for, and while faults keep most bonded parties silent. How much more a
-//! flood sends excuses nothing, and nor does the reason that a leader gives.
+//! that the operator has asked for, and while faults keep most bonded parties silent or have
+//! [hidden their leaving](super::missed_keys). How much more a flood sends excuses nothing, and nor does
+//! the reason that a leader gives.
 
 use std::collections::VecDeque;
 
 use tollgate_protocol::LogTime;
 
+use super::missed_keys::MissedKeys;
 use super::require;
 use crate::world::{Conditions, Node, Outage, World};
 
@@ -16,6 +18,8 @@ use crate::world::{Conditions, Node, Outage, World};
 const LONGEST_MS: u64 = 5000;
 /// A new leader's grace, and its election.
 const HAND_OVER_MS: u64 = 600;
+/// A crowd is waited for until so long after the faults, with whose end it leaves.
+const CROWD_LINGERS_MS: u64 = 13_000;
 
 #[derive(Default)]
 pub struct Freezes {
@@ -24,6 +28,7 @@ pub struct Freezes {
     surveys: VecDeque<(u64, LogTime, u64)>,
     /// For how long in all most bonded parties have been silent.
     silence_ms: u64,
+    missed_keys: MissedKeys,
     hand_overs_at_ms: Vec<u64>,
     /// Which replicas could send to which, at the last survey.
     links: Vec<bool>,
@@ -45,6 +50,7 @@ impl Freezes {
         conditions: &Conditions,
         now: LogTime,
         serving: &[Node],
+        calm_since_ms: Option<u64>,
     ) {
         let pairs = Node::REPLICAS.into_iter().flat_map(|a| Node::REPLICAS.map(|b| (a, b)));
         let links = pairs.map(|(a, b)| conditions.is_running(a) && !conditions.is_cut(a, b));
@@ -54,8 +60,9 @@ impl Freezes {
         if conditions.is_judge_impaired && !(is_steady && can_work(world, conditions, serving)) {
             self.surveys.clear();
         }
+        let are_most_missed = self.missed_keys.excuse_a_pause(world, conditions, now);
         if let Some((surveyed_at_ms, ..)) = self.surveys.back()
-            && are_most_silent(world, conditions)
+            && (are_most_missed || are_most_silent(world, conditions))
         {
             self.silence_ms += world.now_ms() - surveyed_at_ms;
         }
@@ -65,7 +72,11 @@ impl Freezes {
         let freeze_ms = world.now_ms() - began_at_ms;
         self.longest_ms = self.longest_ms.max(freeze_ms);
 
-        let burden = world.scenario.burden();
+        let mut burden = world.scenario.burden();
+        if let Some(calm_since_ms) = world.scenario.crowd().and(calm_since_ms) {
+            let crowded_ms = (calm_since_ms + CROWD_LINGERS_MS).saturating_sub(began_at_ms);
+            burden.log_second_ms = burden.log_second_ms.min(crowded_ms);
+        }
         self.hand_overs_at_ms.retain(|&at_ms| at_ms + HAND_OVER_MS >= began_at_ms);
         let hand_overs = self.hand_overs_at_ms.len() as u64;
         let excused_ms = burden.log_second_ms

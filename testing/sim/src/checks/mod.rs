@@ -10,6 +10,7 @@ mod finality;
 mod freezes;
 mod games;
 mod history;
+mod missed_keys;
 mod pauses;
 mod record;
 mod settlement;

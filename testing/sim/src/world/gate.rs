@@ -2,7 +2,6 @@
 //! dial may be refused and a connection may be evicted.
 
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -24,8 +23,15 @@ const OWNER_POLL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Gates {
     gates: Mutex<[Weak<Gate>; Node::REPLICAS.len()]>,
-    /// How many connections each node has been let in on, at all replicas together.
-    connections: [AtomicU32; Node::COUNT],
+    connections: Mutex<Vec<Admitted>>,
+}
+
+/// A connection that a replica has let in, and still holds.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Admitted {
+    pub party: Node,
+    pub replica: Node,
+    pub key: Option<PartyKey>,
 }
 
 impl Gates {
@@ -34,16 +40,22 @@ impl Gates {
     }
 
     pub fn is_inside(&self, party: Node) -> bool {
-        self.connections[party.index()].load(Relaxed) > 0
+        self.connections.lock().iter().any(|it| it.party == party)
+    }
+
+    pub fn connections(&self) -> Vec<Admitted> {
+        self.connections.lock().clone()
     }
 }
 
 /// Counts one connection until it is dropped.
-struct Counted(Arc<World>, Node);
+struct Counted(Arc<World>, Admitted);
 
 impl Drop for Counted {
     fn drop(&mut self) {
-        self.0.gates.connections[self.1.index()].fetch_sub(1, Relaxed);
+        let mut connections = self.0.gates.connections.lock();
+        let place = connections.iter().position(|it| *it == self.1);
+        connections.swap_remove(place.expect("it was counted"));
     }
 }
 
@@ -94,8 +106,9 @@ impl World {
             return None;
         }
         drop(place);
-        self.gates.connections[party.index()].fetch_add(1, Relaxed);
-        let _counted = Counted(self.clone(), party);
+        let admitted = Admitted { party, replica, key };
+        self.gates.connections.lock().push(admitted);
+        let _counted = Counted(self.clone(), admitted);
         greeting.unbounded_send(()).ok()?;
         while timeout(OWNER_POLL, evicted.notified()).await.is_err() {
             if let (Owner::Party(key), None) = (owner(), &slot)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::channel::mpsc;
 use futures::future::{BoxFuture, Shared, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
@@ -48,8 +49,16 @@ struct Line {
     owner: Option<PartyKey>,
     /// If it was dialled, the connection stays open until the last clone is dropped.
     connection: Option<Arc<Connection>>,
-    /// If it has passed a gate, this ends when the connection is evicted, and its calls end with it.
-    evicted: Option<Shared<BoxFuture<'static, ()>>>,
+    admission: Option<Admission>,
+}
+
+/// A connection that has passed a gate.
+#[derive(Clone)]
+struct Admission {
+    /// Ends when the connection is evicted or reset, and its calls end with it.
+    ended: Shared<BoxFuture<'static, ()>>,
+    /// Each new call sends a packet here. A machine that has lost power since resets the connection.
+    packets: mpsc::UnboundedSender<()>,
 }
 
 impl Interface {
@@ -74,7 +83,7 @@ impl Interface {
             ends: [self.node, to],
             owner: self.owner,
             connection: None,
-            evicted: None,
+            admission: None,
         }
     }
 }
@@ -100,16 +109,18 @@ impl Line {
     /// The same once it has been let in by the replica's gate.
     async fn admitted(self) -> Result<Self, Unavailable> {
         let Line { world, ends, owner, .. } = self.clone();
-        let mut connection = self.ask(move |_: &Replica| world.pass_gate(ends, owner));
+        let (packets, sent) = mpsc::unbounded();
+        let serve = move |_: &Replica, _| world.pass_gate(ends, owner);
+        let mut connection = until_broken(self.world.call(ends, sent.boxed(), serve));
         only(&mut connection).await?;
-        Ok(Self { evicted: Some(connection.collect().boxed().shared()), ..self })
+        let ended = connection.collect().boxed().shared();
+        Ok(Self { admission: Some(Admission { ended, packets }), ..self })
     }
 
     fn until_evicted<T: 'static>(&self, items: BoxStream<'static, T>) -> BoxStream<'static, T> {
-        match self.evicted.clone() {
-            Some(evicted) => items.take_until(evicted).boxed(),
-            None => items,
-        }
+        let Some(Admission { ended, packets }) = &self.admission else { return items };
+        _ = packets.unbounded_send(());
+        items.take_until(ended.clone()).boxed()
     }
 
     /// A large message waits until neither end is narrow, and those behind it wait too.

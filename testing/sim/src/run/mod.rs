@@ -1,5 +1,8 @@
 //! One run: the loop that starts, stops and takes turns among the processes.
 
+#[cfg(test)]
+mod staged;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -63,33 +66,46 @@ pub fn simulate(seed: u64, kind: Kind) -> RunRecord {
     if kind == Kind::Retries {
         return crate::retries::simulate(seed);
     }
-    let mut run = Run {
-        world: Arc::new(World::new(Scenario::draw(seed, kind))),
-        milestones: Arc::default(),
-        machines: Default::default(),
-        nemesis: None,
-        rng: SharedRng::new(seed, "losses"),
-        mirror_rng: SharedRng::new(seed, "mirror"),
-        coming: vec![],
-        in_force: vec![],
-        bereft: BTreeSet::new(),
-        awaits_restore: kind == Kind::Restores,
-        disaster: None,
-        survey: Survey::default(),
-    };
-    run.introduce();
-    while !run.milestones.lock().is_audited && run.world.history.lock().story.violation.is_none() {
-        run.step();
-    }
-    Node::all().for_each(|node| run.kill(node, Outage::PowerCut));
-    run.world.network.close();
-    let mut story = std::mem::take(&mut run.world.history.lock().story);
-    story.tell(format_args!("log time's longest freeze was {} ms", run.survey.freezes.longest_ms));
-    story.count_many("simulated seconds", story.now_ms / 1000);
-    story
+    Run::new(Scenario::draw(seed, kind)).finish()
 }
 
 impl Run {
+    fn new(scenario: Scenario) -> Self {
+        let Scenario { seed, kind, .. } = scenario;
+        Self {
+            world: Arc::new(World::new(scenario)),
+            milestones: Arc::default(),
+            machines: Default::default(),
+            nemesis: None,
+            rng: SharedRng::new(seed, "losses"),
+            mirror_rng: SharedRng::new(seed, "mirror"),
+            coming: vec![],
+            in_force: vec![],
+            bereft: BTreeSet::new(),
+            awaits_restore: kind == Kind::Restores,
+            disaster: None,
+            survey: Survey::default(),
+        }
+    }
+
+    fn finish(mut self) -> RunRecord {
+        self.introduce();
+        while !self.milestones.lock().is_audited
+            && self.world.history.lock().story.violation.is_none()
+        {
+            self.step();
+        }
+        Node::all().for_each(|node| self.kill(node, Outage::PowerCut));
+        self.world.network.close();
+        let mut story = std::mem::take(&mut self.world.history.lock().story);
+        story.tell(format_args!(
+            "log time's longest freeze was {} ms",
+            self.survey.freezes.longest_ms
+        ));
+        story.count_many("simulated seconds", story.now_ms / 1000);
+        story
+    }
+
     fn introduce(&self) {
         let Scenario { genesis, step_ms, log_retention_bytes, plays, .. } = &self.world.scenario;
         let story = &mut self.world.history.lock().story;

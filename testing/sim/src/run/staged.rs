@@ -1,0 +1,97 @@
+//! Runs whose faults are staged by hand, so that any seed meets them.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::oneshot;
+use tokio::time::sleep;
+use tollgate_wire::{Dial, Pace};
+
+use super::Run;
+use crate::faults::{Fault, Loss, Spell};
+use crate::scenario::{Attack, Crowd, Kind, Scenario};
+use crate::world::{Interface, Node, Outage};
+
+const REPLICA: Node = Node::REPLICAS[0];
+
+impl Run {
+    /// An open market with no faults of its own, and a crowd for which every replica has room.
+    fn with_a_harmless_crowd(seed: u64) -> Self {
+        let mut scenario = Scenario::draw(seed, Kind::Crowd);
+        let crowd = Crowd {
+            connections: 1000,
+            handshake_ms: 5,
+            keys: scenario.crowd().unwrap().keys,
+            disputants: 0,
+            greedy: 0,
+            accounts: 0,
+            redial_ms: 1000,
+        };
+        scenario.attack = Some(Attack::Crowd(crowd));
+        scenario.trouble_ms = 0;
+        scenario.errands.iter_mut().for_each(|errand| errand.at_ms /= 10);
+        let mut run = Self::new(scenario);
+        while run.nemesis.is_none() {
+            run.pass(1);
+        }
+        run
+    }
+
+    fn strike(&mut self, for_ms: u64, fault: Fault) {
+        let from_ms = self.world.now_ms();
+        self.coming.push(Spell { from_ms, until_ms: from_ms + for_ms, fault });
+    }
+
+    fn pass(&mut self, ms: u64) {
+        let until_ms = self.world.now_ms() + ms;
+        while self.world.now_ms() < until_ms {
+            self.step();
+        }
+        let story = &self.world.history.lock().story;
+        assert_eq!(story.violation, None, "{}", story.account);
+    }
+}
+
+#[test]
+fn a_connection_does_not_outlive_its_replicas_power() {
+    for loses_power in [false, true] {
+        let mut run = Run::with_a_harmless_crowd(0);
+        let interface = Interface::new(&run.world, Node::AUDITOR);
+        let (teller, mut is_served) = oneshot::channel();
+        run.machines[Node::AUDITOR.index()].process.as_ref().unwrap().spawn(async move {
+            let judge = interface.dial(0).await.unwrap();
+            sleep(Duration::from_secs(4)).await;
+            _ = teller.send(judge.heartbeats(Pace::Quick).next().await.is_some());
+        });
+        run.pass(1000);
+        if loses_power {
+            run.strike(200, Fault::Crash(REPLICA, Outage::PowerCut, Loss::Unflushed));
+        }
+        run.pass(3800);
+        assert_eq!(is_served.try_recv(), Ok(Some(!loses_power)));
+    }
+}
+
+/// The longest freeze after a crowd, which reaches only one replica, has left.
+fn freeze_after_leaving(seed: u64, is_replica_down: bool) -> u64 {
+    let mut run = Run::with_a_harmless_crowd(seed);
+    run.strike(10_000, Fault::Cut(vec![Node::ATTACKER], Node::REPLICAS[1..].to_vec()));
+    run.pass(8000);
+    if is_replica_down {
+        run.strike(1000, Fault::Crash(REPLICA, Outage::Killed, Loss::Unflushed));
+    }
+    // The crowd leaves once it is told that the faults are over.
+    run.milestones.lock().healed_at_ms = Some(run.world.now_ms());
+    run.pass(if is_replica_down { 70_000 } else { 10_000 });
+    let longest_ms = run.survey.freezes.longest_ms;
+    assert_eq!(run.finish().violation, None);
+    longest_ms
+}
+
+#[test]
+fn log_time_waits_one_minute_for_a_crowd_that_left_unseen_and_not_for_one_that_said_goodbye() {
+    for seed in 0..3 {
+        let [seen, unseen] = [false, true].map(|is_down| freeze_after_leaving(seed, is_down));
+        assert!(seen < 3000 && (59_000..63_000).contains(&unseen), "{seen} and {unseen} ms");
+    }
+}
