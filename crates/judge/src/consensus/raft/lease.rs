@@ -48,8 +48,12 @@ impl LeaderLease {
         HEARTBEAT + 2 * round_trip.min(LONGEST_ROUND_TRIP)
     }
 
+    /// Raft dates an append from before it waited out a quiet spell. A lease that began then has run out
+    /// already, and would only put the leader back at the start of another quiet spell.
     pub(super) fn renew(&self, term: u64, at: Instant) {
-        self.renewed.send_modify(|renewed| *renewed = (term, at).max(*renewed));
+        if at.elapsed() < self.length() {
+            self.renewed.send_modify(|renewed| *renewed = (term, at).max(*renewed));
+        }
     }
 
     /// Waits until the leader of `term` may send an append or a heartbeat. Its first starts its lease.
@@ -104,4 +108,18 @@ fn a_leader_whose_lease_has_run_out_is_quiet_and_calls_by_turns() {
         |age_ms| Some(quiet_for(SHORTEST_LEASE, Duration::from_millis(age_ms))?.as_millis());
     let expected = [None, Some(1200), Some(1), None, None, Some(1200)];
     assert_eq!([399, 400, 1599, 1600, 2799, 2800].map(left_ms), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_answer_to_an_append_that_was_held_back_does_not_silence_the_leader_again() {
+    use futures::FutureExt;
+
+    let lease = LeaderLease::new(Arc::default());
+    lease.wait_to_send(1).await;
+    sleep(2 * SHORTEST_LEASE).await;
+    let made_at = Instant::now();
+    lease.wait_to_send(1).await;
+    assert!(made_at.elapsed() > SHORTEST_LEASE);
+    lease.renew(1, made_at);
+    assert!(lease.wait_to_send(1).now_or_never().is_some());
 }
