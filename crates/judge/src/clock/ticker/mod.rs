@@ -1,7 +1,7 @@
 //! When a leader's next tick is due, and how much log time it adds.
 //!
-//! Log time moves only by ticks that commit, a small capped step each. A tick that should have
-//! committed and has not holds back the next, so whatever stops commits stops the clock, and nothing
+//! Log time moves only by ticks that commit, a small capped step each. Ticks that should have
+//! committed and have not hold back the next, so whatever stops commits stops the clock, and nothing
 //! has to detect it. On one site that leaves one tick in flight, and between sites a round trip's worth.
 //!
 //! Commits show only that the leader can call a quorum. A party's batch needs the other direction too.
@@ -35,9 +35,9 @@ pub(super) struct Ticker {
     /// The most that one tick adds, and so the most that a stall can cost beyond one round trip.
     max_step: Duration,
     leading: Option<LeaderTerm>,
-    /// When each tick in flight was proposed. They outlive a term, so that
+    /// When each tick in flight was proposed, and its step. They outlive a term, so that
     /// [`Ticker::handle_settled`] always refers to the first.
-    in_flight: VecDeque<Instant>,
+    in_flight: VecDeque<(Instant, Duration)>,
     distance: Duration,
     /// Whether the last tick to settle took about as long as the distance explains.
     is_prompt: bool,
@@ -86,8 +86,11 @@ impl Ticker {
     /// After a slow tick, ticks go singly. Batches are as slow then, and a party that can get only two
     /// through in that time must not be charged more than a tick for them.
     pub fn handle_settled(&mut self, now: Instant) {
-        let allowed = 2 * self.distance + self.max_step;
-        self.is_prompt = self.in_flight.pop_front().is_some_and(|at| now <= at + allowed);
+        self.is_prompt = self.in_flight.pop_front().is_some_and(|(at, _)| !self.is_slow(at, now));
+    }
+
+    fn is_slow(&self, proposed_at: Instant, now: Instant) -> bool {
+        now > proposed_at + 2 * self.distance + self.max_step
     }
 
     /// The step of a tick to propose now, if one is due and did not fall due after `paused_from`.
@@ -106,9 +109,9 @@ impl Ticker {
         // The part of a millisecond left over is carried, or log time would run slow.
         let left_over = Duration::from_nanos(u64::from(elapsed.subsec_nanos() % 1_000_000));
         self.leading = Some(LeaderTerm { term, counted: now - left_over, graced: false });
-        self.in_flight.push_back(now);
         let step_ms = elapsed.min(self.max_step).as_millis() as u64;
         self.trust_ms = self.trust_ms.saturating_sub(step_ms);
+        self.in_flight.push_back((now, Duration::from_millis(step_ms)));
         Some(step_ms)
     }
 
@@ -133,9 +136,15 @@ impl Ticker {
         self.trust_ms > 0
     }
 
-    /// Whether a tick in flight holds back the next.
+    /// Whether a tick in flight holds back the next. The steps behind the oldest may add up to the distance.
+    /// To go by its age alone would drain them all whenever a commit took a little longer than a ping.
     pub fn awaits_commit(&self, now: Instant) -> bool {
-        self.in_flight.front().is_some_and(|&at| !self.is_prompt || now >= at + self.distance)
+        let Some(&(at, _)) = self.in_flight.front() else { return false };
+        let next =
+            self.leading.map_or(Duration::ZERO, |it| now.saturating_duration_since(it.counted));
+        let behind: Duration = self.in_flight.iter().skip(1).map(|&(_, step)| step).sum();
+        let has_room = now < at + self.distance || behind + next.min(self.max_step) < self.distance;
+        !self.is_prompt || self.is_slow(at, now) || !has_room
     }
 }
 

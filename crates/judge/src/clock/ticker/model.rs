@@ -298,3 +298,32 @@ fn a_leader_that_trusts_its_own_commits_runs_the_clock_while_nobody_can_call_it(
 fn a_retried_tick_counts_time_twice() {
     breaks(Rule::Retry, NEVER_AHEAD);
 }
+
+/// The pace of log time in percent, between sites that are 155 ms apart, if each commit takes so long.
+fn pace_between_sites(commit_ms: u64) -> u64 {
+    let start = Instant::now();
+    let mut ticker = Ticker::new(MAX_STEP_MS);
+    ticker.handle_distance(Duration::from_millis(155));
+    ticker.handle_leading(start, Some(1));
+    let mut commits_at_ms = std::collections::VecDeque::new();
+    let mut log_ms = 0;
+    for ms in 0..100_000 {
+        let now = start + GRACE + Duration::from_millis(ms);
+        if commits_at_ms.pop_front_if(|at| *at <= ms).is_some() {
+            ticker.handle_settled(now);
+        }
+        ticker.handle_quorum_probe();
+        if let Some(step_ms) = ticker.poll(now, None) {
+            log_ms += step_ms;
+            commits_at_ms.push_back(ms + commit_ms);
+        }
+    }
+    log_ms / 1000
+}
+
+#[test]
+fn commits_that_are_a_little_slower_than_pings_slow_the_clock_only_a_little() {
+    let paces = [160, 217, 400].map(pace_between_sites);
+    println!("{paces:?}");
+    assert!(paces[0] >= 99 && paces[1] >= 70 && paces[2] <= 10, "{paces:?}");
+}
