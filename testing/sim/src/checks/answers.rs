@@ -137,7 +137,7 @@ impl History {
                 || (scenario.watcher_stake >= STAKE && machine.cores.get() > 1)
         });
         let has_means = |node| {
-            is_ample || self.last_lie == Some(no) || self.could_challenge(scenario, node, no)
+            is_ample || self.has_no_excuse(node, no) || self.could_challenge(scenario, node, no)
         };
         // One that challenged and lost answers for that in `check_loss`.
         let has_played = |node| view.games.items.iter().any(|game| self.hosts[&game.party] == node);

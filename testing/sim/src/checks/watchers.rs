@@ -45,6 +45,21 @@ impl History {
         );
     }
 
+    pub fn handle_last_lie(&mut self, no: AnswerNo) {
+        let open = self.answers.values().filter(|it| it.settled.is_none());
+        let mut receipts = open.filter_map(|it| it.receipt.as_ref());
+        let has_rival = receipts.any(|(it, _)| it.answer != no && !self.is_right(it));
+        self.last_lie = Some((no, has_rival));
+    }
+
+    /// Whether `no` is a schemer's last lie, which `watcher` must find. It must have the stake for it too,
+    /// unless the game of a cheater's lie may have locked that.
+    pub(super) fn has_no_excuse(&self, watcher: Node, no: AnswerNo) -> bool {
+        let mut own = self.watches.iter().filter(|(key, _)| self.hosts[key] == watcher);
+        let is_found = own.any(|(_, watch)| watch.findings.contains_key(&no));
+        self.last_lie.is_some_and(|(last, has_rival)| last == no && !(has_rival && is_found))
+    }
+
     /// Whether `watcher` knew that answer `no` was wrong, and had the time and the stake to say so.
     pub(super) fn could_challenge(&self, scenario: &Scenario, watcher: Node, no: AnswerNo) -> bool {
         let own = self.watches.iter().filter(|(key, _)| self.hosts[key] == watcher);
