@@ -10,12 +10,13 @@ use tollgate_wire::{Dial, Pace};
 use super::Run;
 use crate::faults::{Fault, Loss, Spell};
 use crate::scenario::{Attack, Crowd, Kind, Scenario};
-use crate::world::{Interface, Node, Outage};
+use crate::world::links::Interface;
+use crate::world::{Node, Outage};
 
 const REPLICA: Node = Node::REPLICAS[0];
 
 impl Run {
-    /// An open market with no faults of its own, and a crowd for which every replica has room.
+    /// Every replica has room for all of it.
     fn with_a_harmless_crowd(seed: u64) -> Self {
         let mut scenario = Scenario::draw(seed, Kind::Crowd);
         let crowd = Crowd {
@@ -28,8 +29,13 @@ impl Run {
             redial_ms: 1000,
         };
         scenario.attack = Some(Attack::Crowd(crowd));
-        scenario.trouble_ms = 0;
         scenario.errands.iter_mut().for_each(|errand| errand.at_ms /= 10);
+        Self::calm(scenario)
+    }
+
+    /// An open market with no faults of its own.
+    fn calm(mut scenario: Scenario) -> Self {
+        scenario.trouble_ms = 0;
         let mut run = Self::new(scenario);
         while run.nemesis.is_none() {
             run.pass(1);
@@ -93,5 +99,30 @@ fn log_time_waits_one_minute_for_a_crowd_that_left_unseen_and_not_for_one_that_s
     for seed in 0..3 {
         let [seen, unseen] = [false, true].map(|is_down| freeze_after_leaving(seed, is_down));
         assert!(seen < 3000 && (59_000..63_000).contains(&unseen), "{seen} and {unseen} ms");
+    }
+}
+
+/// Known issue S1. The four wait 3 s for the fifth to say that they have not been replaced. If their leader
+/// is in a quiet spell then, an election and a grace follow.
+#[test]
+#[should_panic(expected = "log time has gained under a second")]
+fn log_time_soon_goes_on_after_four_replicas_have_stalled_beside_a_dead_one() {
+    for stall_ms in (2100..4500).step_by(200) {
+        let mut run = Run::calm(Scenario::draw(0, Kind::Faults));
+        run.strike(12_000, Fault::Crash(REPLICA, Outage::PowerCut, Loss::Unflushed));
+        run.pass(3000);
+        Node::REPLICAS[1..].iter().for_each(|&it| run.strike(0, Fault::ClockJump(it, stall_ms)));
+        run.pass(6000);
+    }
+}
+
+/// Known issue S1. Each jump ends a lease, and so costs an election and a grace.
+#[test]
+#[should_panic(expected = "log time has gained under a second")]
+fn log_time_goes_on_while_each_leaders_clock_jumps() {
+    let mut run = Run::calm(Scenario::draw(0, Kind::Faults));
+    for _ in 0..20 {
+        run.strike(0, Fault::ClockJump(run.survey.leader.unwrap(), 500));
+        run.pass(1100);
     }
 }
