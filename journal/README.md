@@ -165,6 +165,7 @@ and [rejoining](rejoining.md).
 | Finding what is wrong | |
 |---|---|
 | [bugs](bugs.md) | Each bug, its cause and its test |
+| [fresh-seeds](fresh-seeds.md) | What 30,000 fresh runs and the fuzzers found, and ticks between regions |
 | [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
 | [simulated-time](simulated-time.md) | Runs in which work takes time: tight deadlines, small stakes and overload |
 | [pinning-the-rules](pinning-the-rules.md) | Mutants, by hand and by `cargo mutants`, and assertions that no party can trip |
@@ -349,7 +350,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X40](attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap) | A false volunteer past its cap outlasted the quoted bound | No |
 | [X41](game-tree-simulation.md#two-followers-that-need-a-snapshot) | Log time stands for 5 s while two followers need a snapshot | No |
 | [X42](game-tree-simulation.md#a-standby-that-seemed-to-play-for-a-lie) | The simulator blamed an honest standby for a cheater's moves | No |
-| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd keeps a watcher out, or the clock paused, too long | [Yes](../docs/guarantees.md#open-bugs) |
+| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | No |
+| [S1](fresh-seeds.md) | Log time stands for over 5 s after stalls | [Yes](../docs/guarantees.md#open-bugs) |
 | [X45](bug-X45-idle-and-full.md) | An idle server refused long or steered orders for good | No |
 | [X46](gateway-log.md) | A damaged log let a retry pay twice | No |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |

@@ -28,7 +28,8 @@ The limit is 5 s for a second of log time. The first guess was that these three 
 - In two, four replicas wake from a pause of over 2 s while the fifth is down. They wait 3 s for it to say that they have not been replaced. An election and a grace follow.
 - In one, the clocks of three leaders in a row jump. Each jump ends a lease, and costs an election and a grace.
 
-No verdict is wrong. The check was left as it is, and each cause has a staged test that is expected to fail.
+No verdict is wrong. The check was left as it is, and the second cause has a staged test that is expected to fail.
+The first is read from one seed's log and the other's faults. Staging it with twelve lengths of stall broke nothing, so the stall alone is not enough.
 
 ## Ticks between regions
 

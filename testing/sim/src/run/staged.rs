@@ -102,20 +102,6 @@ fn log_time_waits_one_minute_for_a_crowd_that_left_unseen_and_not_for_one_that_s
     }
 }
 
-/// Known issue S1. The four wait 3 s for the fifth to say that they have not been replaced. If their leader
-/// is in a quiet spell then, an election and a grace follow.
-#[test]
-#[should_panic(expected = "log time has gained under a second")]
-fn log_time_soon_goes_on_after_four_replicas_have_stalled_beside_a_dead_one() {
-    for stall_ms in (2100..4500).step_by(200) {
-        let mut run = Run::calm(Scenario::draw(0, Kind::Faults));
-        run.strike(12_000, Fault::Crash(REPLICA, Outage::PowerCut, Loss::Unflushed));
-        run.pass(3000);
-        Node::REPLICAS[1..].iter().for_each(|&it| run.strike(0, Fault::ClockJump(it, stall_ms)));
-        run.pass(6000);
-    }
-}
-
 /// Known issue S1. Each jump ends a lease, and so costs an election and a grace.
 #[test]
 #[should_panic(expected = "log time has gained under a second")]
