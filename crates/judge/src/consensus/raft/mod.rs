@@ -9,6 +9,7 @@ mod commit_limit;
 mod compaction;
 mod convert;
 mod handle;
+mod heartbeats;
 mod leadership;
 mod lease;
 mod log;

@@ -18,6 +18,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -25,6 +26,7 @@ use super::applier::SnapshotData;
 use super::choosing::Chooser;
 use super::compaction::Transfers;
 use super::convert::{Wire, log_id};
+use super::heartbeats::HeartbeatCall;
 use super::piggyback::piggyback;
 use super::types::Types;
 use crate::consensus::peer::snapshot::Chosen;
@@ -54,11 +56,11 @@ impl RaftNetworkFactory<Types> for Connector {
     type Network = Connection;
 
     async fn new_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Connection {
-        Connection { via: self.clone(), peer, appends: Link::Log }
+        Connection { via: self.clone(), peer, appends: Link::Log, idle: None.into() }
     }
 
     async fn new_heartbeat_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Connection {
-        Connection { via: self.clone(), peer, appends: Link::Control }
+        Connection { via: self.clone(), peer, appends: Link::Control, idle: None.into() }
     }
 }
 
@@ -66,6 +68,8 @@ pub struct Connection {
     via: Connector,
     peer: ReplicaId,
     appends: Link,
+    /// The call of the last heartbeat, if the follower accepted that.
+    idle: Mutex<Option<HeartbeatCall>>,
 }
 
 impl Connection {
@@ -144,8 +148,7 @@ impl NetStreamAppend<Types> for Connection {
                 request::Kind::Append(append.encode())
             }
         });
-        let responses = self.via.peers.exchange(self.peer, self.appends, requests);
-        let appended = responses.map(move |response| match response? {
+        let read = move |response| match response {
             response::Kind::Appended(appended) => match Wire::decode(appended)? {
                 // Raft would believe it, and look for that entry in its own log.
                 AppendResult::<Types>::Ok(Some(last)) if last.index > last_sent.load(Relaxed) => {
@@ -159,10 +162,24 @@ impl NetStreamAppend<Types> for Connection {
                 result => Ok(result),
             },
             _ => Err(unexpected()),
-        });
-        let appended = match self.appends {
-            Link::Log => until_left_behind(appended.boxed(), &self.via.transfers),
-            _ => appended.boxed(),
+        };
+        let Self { via, idle, appends: link, .. } = self;
+        let appended = if matches!(link, Link::Log) {
+            let responses = via.peers.exchange(peer, Link::Log, requests);
+            until_left_behind(responses.map(move |it| read(it?)).boxed(), &via.transfers)
+        } else {
+            // A silenced replica can open no call, and must not use an open one either.
+            let is_silent = *via.chooser.supervisor.is_silent().borrow();
+            let call = idle.get_mut().take().filter(|_| !is_silent);
+            let call = call.unwrap_or_else(|| HeartbeatCall::open(&via.peers, peer));
+            let answered = call.send(requests.boxed()).map(move |answered| {
+                let (answer, call) = answered?;
+                let result = read(answer)?;
+                // A follower ends the call after a refusal.
+                *idle.get_mut() = result.is_ok().then_some(call);
+                Ok(result)
+            });
+            answered.into_stream().boxed()
         };
         futures::future::ok(appended.map(|result| result.map_err(unreachable)).boxed()).boxed()
     }
