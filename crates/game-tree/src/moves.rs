@@ -183,7 +183,7 @@ fn resolve<H: Host>(
         Dissection::Stated(fingerprints) => fingerprints.clone(),
         Dissection::Named(hash) => host.find_dissection(*hash)?.ok_or(Foul::UnknownDissection)?,
     };
-    if fingerprints.len() != bisection.cuts(span.interval).count() {
+    if fingerprints.len() + 1 != usize::from(bisection.segments(span.interval)) {
         return Err(Foul::WrongLength.into());
     }
     Ok(Resolved { reply, span, end_asserted_by, fingerprints })

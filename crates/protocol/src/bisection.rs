@@ -170,6 +170,16 @@ impl<'a> Bisection<'a> {
         let units = len / unit;
         // The fewest segments that finish in the fewest rounds: at arity 32, 80 positions are cut
         // 9 by 9 and not 32 by 3, which takes the same two rounds and half the roots.
+        Ruler { start, unit, units, segments: self.fewest_segments(units) }
+    }
+
+    fn fewest_segments(&self, units: u32) -> u32 {
+        if units <= self.arity {
+            return units.max(1);
+        }
+        if units <= self.arity * self.arity {
+            return (units - 1).isqrt() + 1;
+        }
         let rounds = self.rounds(units);
         let (mut too_few, mut segments) = (0, self.arity);
         while segments - too_few > 1 {
@@ -180,7 +190,7 @@ impl<'a> Bisection<'a> {
                 too_few = middle
             }
         }
-        Ruler { start, unit, units, segments }
+        segments
     }
 
     fn rounds(&self, units: u32) -> u32 {

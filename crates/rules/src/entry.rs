@@ -17,13 +17,25 @@ use crate::players::{
 };
 use crate::state::State;
 
+/// What is looked up once for all the challenges of a transaction.
+#[derive(Clone, Copy)]
+pub(crate) struct Challenger {
+    account: Option<AccountNo>,
+    reads_all: bool,
+}
+
 impl State {
+    pub fn challenger(&self, account: Option<AccountNo>) -> Challenger {
+        let reads_all = account.is_some_and(|it| self.access(self.ledger[it].key).reads_all());
+        Challenger { account, reads_all }
+    }
+
     /// Starts the signer's game that has this `serial`. A new key could start it too, so a second game
     /// buys no delay that was not for sale. It ranks behind every game that has started so far.
     pub fn challenge(
         &mut self,
         dispute: &mut Dispute,
-        signer: Option<AccountNo>,
+        Challenger { account: signer, reads_all }: Challenger,
         refunds: bool,
         serial: u32,
     ) -> Result<Effect, Refusal> {
@@ -35,7 +47,7 @@ impl State {
             None if self.is_open_to(signer, answer) => self.bonded(signer)?,
             Some(_) | None => return Err(Refusal::Late),
         };
-        if audit.is_none() {
+        if audit.is_none() && !reads_all {
             self.check_may_read(self.ledger[challenger].key, answer)?;
         }
         let current = dispute.current_deposit(self.head.terms_version);

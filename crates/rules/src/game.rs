@@ -40,13 +40,14 @@ impl<S: Store> Rules<S> {
         observer: &mut impl Observer,
     ) -> Effect {
         let mut outcomes = Vec::with_capacity(answers.count());
+        let who = self.state.challenger(signer);
         let mut ahead = answers.iter();
         for answer in answers.iter() {
             if !outcomes.is_empty() {
                 observer.checked();
             }
             self.prefetch_challenges(outcomes.len(), &mut ahead);
-            let challenge = |state: &mut State, it: &mut _| state.challenge(it, signer, refunds, 0);
+            let challenge = |state: &mut State, it: &mut _| state.challenge(it, who, refunds, 0);
             let outcome =
                 signer.and_then(|party| self.add_backup(answer, party, observer, challenge));
             let outcome = outcome.unwrap_or_else(|| self.play(answer, observer, challenge));

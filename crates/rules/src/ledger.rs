@@ -361,13 +361,18 @@ impl Index<AccountNo> for Ledger {
 
 impl IndexMut<AccountNo> for Ledger {
     /// Every change to an account comes through here, so none can be left out of a save.
+    #[inline]
     fn index_mut(&mut self, no: AccountNo) -> &mut Account {
+        #[cold]
+        fn note(accounts: &mut BTreeSet<AccountNo>, no: AccountNo) {
+            accounts.insert(no);
+        }
         let account = &mut self.accounts[no.0];
         if !std::mem::replace(&mut account.is_changed, true) {
-            self.changed.insert(no);
+            note(&mut self.changed, no);
         }
         if std::mem::take(&mut account.is_reported) {
-            self.unreported.insert(no);
+            note(&mut self.unreported, no);
         }
         self.changes += 1;
         account

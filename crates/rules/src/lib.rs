@@ -208,12 +208,14 @@ impl<S: Store> Rules<S> {
                 return self.run(observer, |state| state.claim(party, claim));
             }
             Transaction::Challenge { answer, refunds } => {
-                return self
-                    .play(*answer, observer, |state, d| state.challenge(d, party, *refunds, 0));
+                return self.play(*answer, observer, |state, d| {
+                    state.challenge(d, state.challenger(party), *refunds, 0)
+                });
             }
             &Transaction::ChallengeAgain { answer, refunds, serial } => {
-                return self
-                    .play(answer, observer, |state, d| state.challenge(d, party, refunds, serial));
+                return self.play(answer, observer, |state, d| {
+                    state.challenge(d, state.challenger(party), refunds, serial)
+                });
             }
             Transaction::ChallengeMany { answers, refunds } => {
                 return Ok(self.challenge_many(party, answers, *refunds, observer));
