@@ -5,7 +5,7 @@
 //! The bound is in time, at the speed that the rules are seen to have. A tick waits for the last, so
 //! a pipeline that took a second to drain would let log time gain one step a second.
 //!
-//! Each [lane](Lane) has a little room of its own beyond that. So a claim does not wait for a pipeline that
+//! Each [lane](Lane) has room of its own beyond that. So a claim does not wait for a pipeline that
 //! is full of moves, nor a move for one that is full of claims.
 
 use std::time::Duration;
@@ -24,8 +24,9 @@ pub const BATCH_WEIGHT: u64 = 4 << 10;
 const BEST_WEIGHT_PER_US: u64 = 200;
 /// How many entries are in flight beyond those that a round trip calls for.
 const SPARE_ENTRIES: u64 = 4;
-/// The longest that those may take the rules. In a storm every claim waits about this long.
-const SPARE_TIME: Duration = Duration::from_millis(8);
+/// The longest that those may take the rules. In a storm every claim waits about this long. With less,
+/// entries are small, and the rules stand idle while a busy leader commits the next.
+const SPARE_TIME: Duration = Duration::from_millis(24);
 /// The most by which a commit is taken to outlast the round trip to a quorum. Beyond that, a disk is failing.
 const LONGEST_FLUSH: Duration = Duration::from_millis(100);
 /// Three full batches of picks. With less, the cost of an entry would outweigh that of its contents.
@@ -52,9 +53,23 @@ impl Load {
         self.0.iter().sum()
     }
 
+    pub fn of(self, lane: Lane) -> u64 {
+        self.0[lane as usize]
+    }
+
+    /// Whether `lane` may add to an entry with this load, which is full at `entry_weight`. Claims come a few
+    /// to a batch, so a busy market's would outgrow their fair share of a storm's entries.
+    pub fn fits(self, lane: Lane, entry_weight: u64) -> bool {
+        self.total() < entry_weight || (lane == Lane::Untimed && self.of(lane) < entry_weight / 2)
+    }
+
     /// Whether `lane` may add to this load, in a pipeline that has so much `room`.
     pub fn admits(self, lane: Lane, room: u64) -> bool {
-        self.total() < room || self.0[lane as usize] < room / SPARE_ENTRIES
+        let own_room = match lane {
+            Lane::Timed => room / SPARE_ENTRIES,
+            Lane::Untimed => room / 2,
+        };
+        self.total() < room || self.of(lane) < own_room
     }
 }
 
@@ -79,9 +94,8 @@ impl Pipeline {
         if self.last_applied_at.is_none() {
             return LEAST_ROOM;
         }
-        let trip = self.trip();
-        let most = SPARE_ENTRIES * ENTRY_WEIGHT + BEST_WEIGHT_PER_US * trip.as_micros() as u64;
-        let time_us = (trip + SPARE_TIME).as_micros() as u64;
+        let time_us = (self.trip() + SPARE_TIME).as_micros() as u64;
+        let most = BEST_WEIGHT_PER_US * time_us;
         let timely = (self.recent_weight * time_us).checked_div(self.recent_us);
         timely.unwrap_or(most).clamp(LEAST_ROOM, most)
     }
@@ -136,11 +150,23 @@ mod tests {
     }
 
     #[test]
-    fn a_lane_that_has_filled_the_pipeline_leaves_the_other_a_quarter_of_it() {
-        for (full, other) in [(Lane::Timed, Lane::Untimed), (Lane::Untimed, Lane::Timed)] {
+    fn an_entry_that_is_full_of_moves_still_takes_half_as_much_of_claims() {
+        let mut load = Load::default();
+        load.add(Lane::Timed, 1000);
+        load.add(Lane::Untimed, 499);
+        assert!(!load.fits(Lane::Timed, 1000) && load.fits(Lane::Untimed, 1000));
+        load.add(Lane::Untimed, 1);
+        assert!(!load.fits(Lane::Untimed, 1000));
+    }
+
+    #[test]
+    fn a_lane_that_has_filled_the_pipeline_leaves_the_other_room_of_its_own() {
+        for (full, other, own_room) in
+            [(Lane::Timed, Lane::Untimed, 500), (Lane::Untimed, Lane::Timed, 250)]
+        {
             let mut load = Load::default();
             load.add(full, 1000);
-            load.add(other, 249);
+            load.add(other, own_room - 1);
             assert!(!load.admits(full, 1000) && load.admits(other, 1000));
             load.add(other, 1);
             assert!(!load.admits(other, 1000));

@@ -30,6 +30,8 @@ use crate::state::{Command, HEAD_PERIOD_MS, Machine};
 /// several are in flight. An entry costs four round trips and five flushes whatever it holds, and
 /// an earlier one would only wait for the flushes ahead of it.
 const SPACING: Duration = Duration::from_millis(2);
+/// The same gap while an entry's worth of moves is in flight. An earlier one would wait for the rules.
+const STORM_SPACING: Duration = Duration::from_millis(8);
 /// How often the clock is asked for a tick when nothing else happens.
 const POLL: Duration = Duration::from_millis(4);
 /// The rules do deferred work in ticks of no length. This is the weight of one such tick. An entry
@@ -231,7 +233,7 @@ impl ProposerTask {
             .into_iter()
             .any(|lane| self.load().admits(lane, self.pipeline.room()))
         {
-            let spaced_at = self.proposed_at + SPACING * self.in_flight.len().min(2) as u32;
+            let spaced_at = self.proposed_at + self.spacing();
             if Instant::now() < spaced_at && self.shared.queue.cost() < self.weight_to_hurry() {
                 return spaced_at;
             }
@@ -240,6 +242,13 @@ impl ProposerTask {
             }
         }
         Instant::now() + POLL
+    }
+
+    fn spacing(&self) -> Duration {
+        match self.load().of(Lane::Timed) >= self.pipeline.entry_weight() {
+            true => STORM_SPACING,
+            false => SPACING * self.in_flight.len().min(2) as u32,
+        }
     }
 
     /// What is in flight.
@@ -292,10 +301,10 @@ impl ProposerTask {
         let (in_flight, room) = (self.load(), self.pipeline.room());
         let mut batches = vec![];
         let mut load = Load::default();
-        while load.total() < self.pipeline.entry_weight()
-            && let Some(batch) =
-                self.shared.queue.pop_for(is_late, |lane| in_flight.admits(lane, room))
-        {
+        let entry_weight = self.pipeline.entry_weight();
+        let is_open =
+            |load: Load, lane| in_flight.admits(lane, room) && load.fits(lane, entry_weight);
+        while let Some(batch) = self.shared.queue.pop_for(is_late, |lane| is_open(load, lane)) {
             load.add(batch.lane, batch.weight);
             batches.push(batch);
         }
