@@ -58,6 +58,7 @@ GOALS = {
     "tenfold": Goal("storm", changes=(tenfold, brief)),
     "lone-lie": Goal("storm", "--round-trip 150ms", (lone_lie,)),
     "storm-stalling": Goal("storm-stalling"),
+    "open-faults": Goal("open-faults"),
     "siege": Goal("siege"),
     "real-storm": Goal("real-storm", "--checked-share 0.0001 --cache-mib 12000"),
     "market": Goal("market"),
