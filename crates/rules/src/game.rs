@@ -24,9 +24,7 @@ impl<S: Store> Rules<S> {
         self.change(no, observer, |pager, state, dispute| {
             pending(dispute.status(state))?;
             let made = pager.run(state, dispute, &mut make)?;
-            if let Some(later) = state.payout_put_off_to(dispute) {
-                state.set_alarm(dispute, Some(later));
-            } else if !dispute.is_empty() {
+            if !dispute.is_empty() {
                 state.attend(dispute, &mut Budget::for_transaction(dispute), pager);
             }
             Ok(made)

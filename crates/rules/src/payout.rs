@@ -10,7 +10,7 @@
 //! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
 
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{AssertionNo, Credits, LogTime, Refusal, Side};
+use tollgate_protocol::{AssertionNo, Credits, Refusal, Side};
 
 use crate::dispute::{Dispute, Payout};
 use crate::numbers::AccountNo;
@@ -19,9 +19,6 @@ use crate::state::State;
 
 /// They need no rows, so one deferred step can release several.
 const BACKUPS_A_STEP: u32 = 32;
-/// While so many other games are open, a payout waits so long. Their verdicts come first.
-const STORM_GAMES: u64 = 1 << 14;
-const STORM_DELAY_MS: u64 = 1000;
 
 impl Payout {
     /// The repayment for `fees`, out of the `total` that games in play have advanced. If there is
@@ -57,12 +54,6 @@ impl State {
         let four_games = dispute.deposits.first().map_or(Credits::ZERO, |it| it.reserve.times(4));
         let for_fees = reward - (reward - four_games.min(reward)).percent(50);
         dispute.payout = Some(Payout { reward, for_fees, auditor, ..Payout::default() });
-    }
-
-    /// When to begin the payout of an answer that has just been settled, if not at once.
-    pub fn payout_put_off_to(&self, dispute: &Dispute) -> Option<LogTime> {
-        let waits = dispute.payout.is_some() && self.head.counts.open_games >= STORM_GAMES;
-        waits.then(|| self.head.now.after(STORM_DELAY_MS))
     }
 
     /// Does the next step of a dispute that is closing, and whose tree has no task left. Gives its cost.
