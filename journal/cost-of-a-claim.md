@@ -1,6 +1,6 @@
 # What a claim costs a replica
 
-**Signatures were the largest cost after all, and are now checked eight at a time.** That takes a sixth off a follower's time for a short claim. The goal of 80 µs is still missed.
+**Signatures were the largest cost after all, and are now checked eight at a time.** That takes 8 to 15% off a follower's time for a short claim. The goal of 80 µs is still missed.
 
 All figures are from a Xeon virtual machine with AVX-512 IFMA that was also compiling, with a load average of 40 to 100 on 32 cores. Processor times there are high, and rates mean little.
 
@@ -38,12 +38,12 @@ Each lane checks its own cofactored equation, so a bad signature costs its neigh
 
 The work meter charges what the sums would have cost, in the same steps. The simulator turns those charges into time, so otherwise a seed would run differently on another processor.
 
-| `capacity -- claims 30000`, under `perf`, one pair | Follower, µs a claim | Leader | Claims a second |
+| `capacity -- claims 30000`, two pairs, the first under `perf` | Follower, µs a claim | Leader | Claims a second |
 |---|--:|--:|--:|
-| 100 + 24 tokens, before | 158 | 177 | 5,075 |
-| After | 134 | 159 | 5,857 |
-| 1,020 + 129 tokens, before | 166 | 195 | 4,685 |
-| After | 152 | 173 | 5,268 |
+| 100 + 24 tokens, before | 158, 148 | 177, 170 | 5,075, 4,071 |
+| After | 134, 136 | 159, 159 | 5,857, 4,205 |
+| 1,020 + 129 tokens, before | 166, 169 | 195, 199 | 4,685, 3,631 |
+| After | 152, 159 | 173, 187 | 5,268, 3,850 |
 
 "After" has three smaller changes too, which were not measured apart. A thread gathers up to 24 signatures and not 6. The remembered signatures are in many small trees and not one, whose lookups were about 2% of the profile.
 And a payload is hashed in steps of 4 KiB, as the manual promises, where a step took 8. So that the hash's lanes stay full, the upper levels of the tree are now hashed a level at a time.

@@ -15,4 +15,5 @@ But it flushes a claim's payload before it proposes the claim. No claim was ackn
 Only time in which entries are committed counts. A paused process is therefore not blamed, and a disk that hangs in everything is left to the older checks.
 
 The tests are the judge's `a_leader_whose_flush_of_payloads_hangs_hands_over` and `five_replicas_that_all_flush_payloads_slowly_settle_on_a_leader`. The simulator's kind `hangs` has the fault.
+The outside check's `hung-segments` then held, with the seed that had failed.
 The heir is not asked about its own flushes. If those hang too, it hands over in its turn.
