@@ -39,6 +39,18 @@ Biases were not planted in Granite, whose family is imported without them.
 
 The import's own check, on 64 tokens, gave 0.0005 to 0.0043 at 8 bits, and 0.16 for SmolLM2-135M at 4. Its limits of 0.1 and 1 catch a ruined model, and not a slightly worse one. The whole import of 1.7B took 198 s of processor time in a development build.
 
+## What it costs
+
+Tokens a second for SmolLM2-1.7B, by the example `speed`, on 4 threads with AMX. It is one run of a development build, on a busy machine.
+
+| | Prefill of 256 | One buyer | Sixteen |
+|---|--:|--:|--:|
+| `+rows` | 481 | 28.4 | 178 |
+| Blocks | 325 | 24.0 | 153 |
+| `+q4` | 542 | 40.8 | 246 |
+
+conda-forge's llama.cpp 9222 decoded 8.1 with Q8_0 and 3.1 with Q4_0. Its kernels use only SSE, so that says nothing of a build for this processor.
+
 ## Experts
 
 A layer's experts are one tall matrix, so a routine computes an address, and steps and deadlines follow the active weights. Ties go to the lower number. A mixture's layer has four more nodes than a dense one, so the judge's graph is still enough to name them.
