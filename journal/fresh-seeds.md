@@ -31,6 +31,13 @@ The limit is 5 s for a second of log time. The first guess was that these three 
 No verdict is wrong. The check was left as it is, and the second cause has a staged test that is expected to fail.
 The first is read from one seed's log and the other's faults. Staging it with twelve lengths of stall broke nothing, so the stall alone is not enough.
 
+Later runs broke the same limit twice more. Both are open under S1, with no test of their own.
+
+- Seed 1430074624 at `38ecdc72`: under one-way cuts, a quorum needs snapshots on two followers. Each refuses its first, so they take 2.6 s.
+- Seed 1430066568 at `cb8e3b5e`: the leader waits for absent parties, and the check excuses 4.7 s of 9.7. It was not traced.
+
+All of these runs came before the fixes above.
+
 ## Ticks between regions
 
 With pings of 155 ms and commits of 217, real replicas ran log time at 0.50 of its pace. A tick older than a ping held back the next, so once commits lagged, all ticks in flight drained before another went.
