@@ -49,3 +49,11 @@ Saving an old game's proof again from the upgraded judge found that this release
 
 With everything fixed, one run for each release passed: 199, 401 and 402 purchases, and 9, 7 and 8 kills, from the oldest on. `81b9cd0` refuses the half of the requests that have structured output.
 The procedure for five hosts was run once on one machine, with the real old program. Only `tiny` has been upgraded from this release, and no dispute of more than one page.
+
+## U1, still open
+
+A second round passed too. In the third, the run from `b373414` failed: a retry got a 422. Its old output was `{"a":-0}`. Both earlier grammars allow the integer `-0`, and by all signs this one does not, so the gateway takes the retry for another schema.
+The wrong guess was that one schema's automata differ only in their words. Any other text that the grammar has dropped would do the same.
+
+To drop the comparison would give a reused key an answer that does not fit its schema. The cure is to hold the old output against the schema itself, there and where `finish_reason` is chosen.
+That is not built, and there is no expected-to-fail test. `testing/upgrade-under-load.py` has failed on it in one of the six runs that had structured output.
