@@ -86,6 +86,7 @@ and [rejoining](rejoining.md).
 | [upgrade-onto-the-tree](upgrade-onto-the-tree.md) | Old games as dead assertions, open ones started again through the rules, and old parties refused |
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
 | [storm-pipeline](storm-pipeline.md) | A wider pipeline, why receipts queued in a storm, and why the rules now bind |
+| [real-fleet](real-fleet.md) | The whole target on separate machines, a region cut off, and a power cut: nothing lost, and the rate missed |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
 | [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |
