@@ -357,6 +357,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X45](bug-X45-idle-and-full.md) | An idle server refused long or steered orders for good | No |
 | [X46](gateway-log.md) | A damaged log let a retry pay twice | No |
 | [U1](upgrade-from-the-oldest.md#u1-still-open) | A retry across an upgrade gets a 422 if the new grammar lacks its old output | Yes |
+| [RF1, RF2](real-fleet.md) | With 4,000 servers, log time can crawl without recovering; streamed purchases start late under load | [Yes](../docs/guarantees.md#open-bugs) |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |

@@ -34,7 +34,9 @@ The two shorter runs had a storm of 400 lies with ten challengers each, watchers
   So 900 a second is that server's limit, and not the judge's. The arithmetic was known beforehand, and the hope that batching would cover it was wrong. Give it 24 cores.
 - **The leader was never killed.** That was to happen once games had piled up. The storm's answers were bought minutes late and a few at a time, so 2,000 games were never seen open. The goal for verdicts is not tested.
 - **From about 310 s, log time ran at 0.1 to 0.3 of its pace, with no fault, and never recovered.** The reason was `follower_lag`, after some 10 s each of `port_unreachable` and `port_crowded`. It lasted even at under 50 purchases a second.
-  The median receipt stayed under 60 ms, but the p99 of some two seconds reached 41 s. This is open, and has no test.
+  The median receipt stayed under 60 ms, but the p99 of some two seconds reached 41 s. This is open as RF1, and has no test.
+  Each follower's connections were already charged about 470 MiB at 290 s, against the leader's 41. When the challenges fell due, followers began to close bonded parties' connections for want of memory.
+  Their handshakes went from under 40 a second to 200 or 300, and stayed there, with the charge at 473 to 482 MiB. What holds that charge is the first thing to find.
 - The last minutes say little. The users' machines were at 84 to 94% of their memory by 360 s, with an overdue purchase holding its prompt.
 
 ## What the judge sustains
@@ -74,7 +76,7 @@ Reading tokens back now has 64 queries in flight, and not 8: 71,898 answers took
 
 ## Also open
 
-- **Streamed purchases are slow under load.** Their median first token took 16.5 s in the run of steps, where the median of all purchases took 0.5 s; and 4.2 s against 1.3 s between regions. They also carry an idempotency key. The cause is not known.
+- **RF2. Streamed purchases are slow under load.** Their median first token took 16.5 s in the run of steps, where the median of all purchases took 0.5 s; and 4.2 s against 1.3 s between regions. They also carry an idempotency key. The cause is not known.
 - A follower counts its trip to the leader as waiting, which leaves 100 ms of the 250 before a session's credit shrinks. That is known by reading, and may be why `regions`' surge fell behind.
 
 ## A wrong guess
