@@ -197,8 +197,7 @@ fn of_two_standbys_that_share_a_key_the_second_stops_and_a_stranger_can_stop_nei
     first.wait_until("ready");
     eventually("it has pledged", || runtime.block_on(stranger.client().account(shared))?.standby);
 
-    let other = read_key(&Layout::key_path(dir, "server-1")).unwrap();
-    runtime.block_on(stranger.client().party(other).name_standby(Some(shared))).unwrap();
+    name(&mut local, "server-1", shared);
     assert!(second.failure().contains("give each standby a key of its own"));
     let refusal = stand_by(dir, &mut ports, "server-1").refusal();
     assert!(refusal.contains("give each standby a key of its own"), "{refusal}");
