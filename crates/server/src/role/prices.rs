@@ -81,6 +81,9 @@ impl PriceFile {
 
     fn read(&self) -> anyhow::Result<Prices> {
         let read: Prices = toml::from_str(&std::fs::read_to_string(&self.path)?)?;
+        // A file that is being rewritten is empty for a moment.
+        let has_price = read.prompt_price.or(read.output_price).is_some();
+        anyhow::ensure!(has_price, "it names neither prompt_price nor output_price");
         Ok(Prices {
             prompt_price: read.prompt_price.or(self.flags.prompt_price),
             output_price: read.output_price.or(self.flags.output_price),
@@ -91,3 +94,15 @@ impl PriceFile {
 
 /// The tariff that the seller wants, or why it is not known. None before the first reading.
 pub type Asked = Option<Result<Tariff, String>>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_empty_file_is_an_error_and_not_the_default_prices() {
+        let flags = Prices { prompt_price: None, output_price: None, markup: 1 };
+        let read = PriceFile::new("/dev/null".into(), flags).unwrap().read();
+        assert!(read.is_err_and(|error| error.to_string().contains("neither prompt_price")));
+    }
+}

@@ -15,7 +15,7 @@ fn sighup_changes_the_price_with_no_failed_call_and_the_revenue_is_the_sum_of_th
     let ask = |price| {
         fs::write(&file, format!("prompt_price = {price}\noutput_price = {price}")).unwrap()
     };
-    fs::write(&file, "").unwrap();
+    fs::write(&file, "prompt_price = 1").unwrap();
     local.kill("server-0");
     local.restart("server-0", &["--price-file", file.to_str().unwrap()]);
     let mut takings = 0;
