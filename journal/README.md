@@ -352,9 +352,12 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X40](attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap) | A false volunteer past its cap outlasted the quoted bound | No |
 | [X41](game-tree-simulation.md#two-followers-that-need-a-snapshot) | Log time stands for 5 s while two followers need a snapshot | No |
 | [X42](game-tree-simulation.md#a-standby-that-seemed-to-play-for-a-lie) | The simulator blamed an honest standby for a cheater's moves | No |
-| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | No |
+| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | [X44](../docs/guarantees.md#open-bugs) |
 | [S1](fresh-seeds.md) | Log time stands for over 5 s after stalls | [Yes](../docs/guarantees.md#open-bugs) |
 | [X45](bug-X45-idle-and-full.md) | An idle server refused long or steered orders for good | No |
+| [Y1](real-fleet.md) | At scale, log time stalls and a storm is not settled | [Yes](../docs/guarantees.md#open-bugs) |
+| [Y2](bug-X45-idle-and-full.md#what-is-left) | Three gaps in a server's count of shortfalls | [Yes](../docs/guarantees.md#open-bugs) |
+| [Y3, Y4](last-review.md) | An altered salt verifies; a second publishing reports success | [Yes](../docs/guarantees.md#open-bugs) |
 | [X46](gateway-log.md) | A damaged log let a retry pay twice | No |
 | [U1](upgrade-from-the-oldest.md#u1-still-open) | A retry across an upgrade gets a 422 if the new grammar lacks its old output | Yes |
 | [RF1, RF2](real-fleet.md) | With 4,000 servers, log time can crawl without recovering; streamed purchases start late under load | [Yes](../docs/guarantees.md#open-bugs) |
