@@ -181,6 +181,7 @@ and [rejoining](rejoining.md).
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md), [tenth](tenth-check.md) and [eleventh](eleventh-check.md) checks | Recorded histories held against each promise, independently |
 | The [twelfth](twelfth-check.md), [thirteenth](thirteenth-check.md), [fourteenth](fourteenth-check.md), [fifteenth](fifteenth-check.md) and [sixteenth](sixteenth-check.md) checks | Testers attacked every part, and then the fixes |
 | The [seventeenth](seventeenth-check.md) check | Every token is read back while disks are lost, refilled, damaged and restored |
+| The [eighteenth](eighteenth-check.md) check, and [its fault workloads](final-fault-runs.md) | A leader whose segments hang, and buyers who retry in waves |
 | [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 
 ## Bugs
