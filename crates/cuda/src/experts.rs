@@ -1,47 +1,16 @@
 //! The nodes of a mixture of experts. `kernels/experts.cuh` says how they go about it.
 
-use tollgate_model::Shape;
 use tollgate_model::backend::DeviceError;
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::Spread;
 
 use crate::driver::{Address, launch};
-use crate::kernel::{GROUP_SIZES, Grid, Kernel};
+use crate::grouping::Grouping;
+use crate::kernel::{Grid, Kernel};
 use crate::layout::{Activations, Input, Projection, Routing};
 use crate::pass::Pass;
 use crate::projection::Plan;
 use crate::workspace::strip_bytes;
-
-/// How a batch's routes are put into groups. The host does not know who chose whom, so it allows for the most
-/// groups that there can be.
-pub struct Grouping {
-    pub routes: usize,
-    group_size: usize,
-    pub groups: usize,
-}
-
-impl Grouping {
-    pub fn new(shape: &Shape, slots: usize) -> Self {
-        let (routes, experts) = (slots * shape.active_experts(), shape.expert_count());
-        let fitting = GROUP_SIZES.into_iter().find(|size| size * experts >= routes);
-        let group_size = fitting.unwrap_or(GROUP_SIZES[GROUP_SIZES.len() - 1]);
-        // Each expert that is chosen may leave all but one place of a group empty.
-        let groups = (routes + routes.min(experts) * (group_size - 1)) / group_size;
-        Self { routes, group_size, groups }
-    }
-
-    pub fn places(&self) -> usize {
-        self.groups * self.group_size
-    }
-
-    fn block_for_each_route(&self, threads: usize) -> Grid {
-        Grid {
-            blocks: (self.routes, 1),
-            threads: threads.next_multiple_of(32).min(256),
-            shared_bytes: 0,
-        }
-    }
-}
 
 impl Pass<'_> {
     pub fn route(&self) -> Result<(), DeviceError> {

@@ -5,7 +5,8 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::driver::Address;
+/// A place in the device's memory. Zero is none.
+pub type Address = u64;
 
 /// The rows and columns of a matrix's tile, and the columns of a strip of input.
 pub const TILE: usize = 128;

@@ -10,6 +10,7 @@ mod cache;
 mod driver;
 mod error;
 mod experts;
+mod grouping;
 mod kernel;
 mod lanes;
 mod layout;

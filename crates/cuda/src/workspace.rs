@@ -5,7 +5,7 @@ use tollgate_model::backend::DeviceError;
 use tollgate_model::{Route, Sample, Shape};
 
 use crate::driver::{Address, Buffer, Stream};
-use crate::experts::Grouping;
+use crate::grouping::Grouping;
 use crate::kernel::GROUP_SIZES;
 use crate::layout::{Input, TILE};
 

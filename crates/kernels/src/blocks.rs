@@ -3,7 +3,7 @@
 //! A weight is a *code* of 8 or 4 bits, times its block's multiplier. The kernels make the weights as they
 //! load the codes, and then multiply as they do any `i16`.
 
-use super::{COLUMN_STEP, Isa, PANEL_ROWS, Vectors, scalar};
+use super::{COLUMN_STEP, ColumnPair, Isa, PANEL_ROWS, Vectors, scalar};
 
 /// The columns of a row that share a multiplier.
 pub const BLOCK_COLUMNS: usize = 32;
@@ -75,7 +75,7 @@ impl Isa {
         }
         let product = CheckedBlocks::new(blocks, vectors, sums);
         match self {
-            Self::Scalar => scalar::multiply_blocks(product),
+            Self::Scalar => multiply_plainly(product),
             #[cfg(target_arch = "x86_64")]
             Self::Avx2(isa) => isa.multiply_blocks(product),
             #[cfg(target_arch = "x86_64")]
@@ -103,7 +103,7 @@ impl Isa {
             CheckedBlocks::new(second, vector, second_sums),
         ];
         match self {
-            Self::Scalar => twins.into_iter().for_each(scalar::multiply_blocks),
+            Self::Scalar => twins.into_iter().for_each(multiply_plainly),
             #[cfg(target_arch = "x86_64")]
             Self::Avx2(isa) => isa.multiply_twin_blocks(twins),
             #[cfg(target_arch = "x86_64")]
@@ -118,4 +118,39 @@ impl Isa {
             }
         }
     }
+}
+
+/// The form that every other must equal.
+fn multiply_plainly(CheckedBlocks { blocks, vectors, sums }: CheckedBlocks) {
+    sums.fill(0);
+    let (sums, _) = sums.as_chunks_mut::<PANEL_ROWS>();
+    let panel_count = sums.len() / vectors.count;
+    let in_a_panel = vectors.columns / BLOCK_COLUMNS;
+    let codes = blocks.codes.chunks(block_bytes(blocks.are_nibbles));
+    for (index, (codes, multipliers)) in codes.zip(blocks.multipliers).enumerate() {
+        let weights = weights_of(codes, multipliers, blocks.are_nibbles);
+        for vector in 0..vectors.count {
+            let start = vector * vectors.stride + index % in_a_panel * BLOCK_COLUMNS;
+            let terms = scalar::panel_times(&weights, vectors.values[start..].as_chunks().0);
+            for (sum, term) in sums[vector * panel_count + index / in_a_panel].iter_mut().zip(terms)
+            {
+                *sum = sum.wrapping_add(term);
+            }
+        }
+    }
+}
+
+fn weights_of(
+    codes: &[i8],
+    multipliers: &[i8; PANEL_ROWS],
+    are_nibbles: bool,
+) -> [ColumnPair<i16>; BLOCK_COLUMNS / 2] {
+    let code = |pair: usize, place: usize| match are_nibbles {
+        true => {
+            codes[(pair / 4 * 2 * PANEL_ROWS + place) * 2 + pair % 4 / 2] << (4 - pair % 2 * 4) >> 4
+        }
+        false => codes[pair * 2 * PANEL_ROWS + place],
+    };
+    let weight = |pair, place| i16::from(code(pair, place)) * i16::from(multipliers[place / 2]);
+    std::array::from_fn(|pair| std::array::from_fn(|place| weight(pair, place)))
 }

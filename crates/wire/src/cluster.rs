@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Genesis, REPLICAS, encode};
 use tonic::transport::Certificate;
 
-use crate::{Addresses, FileError, Relocation, ReplicaId, file, shared_key};
+use crate::{Addresses, FileError, Relocation, ReplicaId, file, first_key_file};
 
 /// What comes before the digest of the genesis, in the authority's name.
 const GENESIS_LABEL: &str = "genesis ";
@@ -39,7 +39,7 @@ impl file::Versioned for Cluster {
 impl Cluster {
     /// Reads and checks a cluster file.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        if shared_key::is_of_file(path) {
+        if first_key_file::is_of_file(path) {
             let problem = "expected `version = 2`; an earlier release wrote it, so run \
                 `tollgate upgrade` first, or get the new file from the operator";
             return Err(FileError::new(path, problem));

@@ -11,6 +11,7 @@ mod convert;
 mod directory;
 mod encoded;
 mod file;
+mod first_key_file;
 mod footprint;
 mod founding;
 #[cfg(feature = "fuzzing")]

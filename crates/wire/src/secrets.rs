@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Identity, PartyKey};
 
-use crate::{FileError, ReplicaId, file, shared_key};
+use crate::{FileError, ReplicaId, file, first_key_file};
 
 /// Bytes from the operating system that nobody can guess.
 pub fn random<const N: usize>() -> [u8; N] {
@@ -66,8 +66,11 @@ impl file::Versioned for ReplicaSecrets {
 impl ReplicaSecrets {
     /// Reads a replica's key file, unless others can read it too.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        if shared_key::is_of_file(path) {
-            return shared_key::read_secrets(path);
+        if first_key_file::is_of_file(path) {
+            let old: first_key_file::Secrets = file::read_secret(path)?;
+            let secret = old.own_secret();
+            let first_key_file::Secrets { replica, certificate, tls_key, .. } = old;
+            return Ok(Self { replica, secret, certificate, tls_key });
         }
         file::read_secret(path)
     }

@@ -8,21 +8,12 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{ClusterId, Economics, GameParams, Genesis, Identity, PartyKey, REPLICAS};
 
-use crate::{Addresses, Cluster, FileError, Founding, ReplicaId, ReplicaSecrets, file};
+pub use crate::first_key_file::is_of_file;
+use crate::first_key_file::{Secrets, VERSION};
+use crate::{Addresses, Cluster, FileError, Founding, file};
 
-const VERSION: i64 = 1;
 const TERMS: [&str; 5] =
     ["min_stake", "bond", "collateral_multiple", "fee_per_work_ms", "burn_percent"];
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Secrets {
-    replica: ReplicaId,
-    #[serde(with = "hex")]
-    judge_secret: [u8; 32],
-    certificate: String,
-    tls_key: String,
-}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,25 +33,8 @@ struct SharedGenesis<Settings, Terms> {
     terms: Terms,
 }
 
-impl file::Versioned for Secrets {
-    const VERSION: i64 = VERSION;
-}
-
 impl<Settings, Terms> file::Versioned for ClusterFile<Settings, Terms> {
     const VERSION: i64 = VERSION;
-}
-
-/// Whether the cluster file or replica's key file at `path` is of this version.
-pub fn is_of_file(path: &Path) -> bool {
-    file::version(path) == Some(VERSION)
-}
-
-pub(crate) fn read_secrets(path: &Path) -> Result<ReplicaSecrets, FileError> {
-    let Secrets { replica, certificate, tls_key, .. } = file::read_secret(path)?;
-    // An editor that changes the ends of lines must not change the key.
-    let material = String::from_iter(tls_key.split_whitespace());
-    let secret = blake3::derive_key("tollgate 1 replica key", material.as_bytes());
-    Ok(ReplicaSecrets { replica, secret, certificate, tls_key })
 }
 
 /// The cluster whose file is in `dir`, with the keys that its five replicas' key files there give.
@@ -77,7 +51,7 @@ pub fn read_cluster(dir: &Path) -> Result<Cluster, FileError> {
             let problem = format!("it is not the key file of this cluster's replica {replica}");
             return Err(FileError::new(&path, problem));
         }
-        *key = read_secrets(&path)?.identity().key();
+        *key = Identity::from_secret(secrets.own_secret()).key();
     }
     // That release put no cap on what a server may have pending.
     let settings = GameParams { horizon_ms: GameParams::NO_HORIZON_MS, ..settings };

@@ -19,9 +19,7 @@ pub(crate) use self::stream::launch;
 pub use self::stream::{Priority, Stream};
 use crate::OpenError;
 use crate::kernel::{Instructions, Kernel, Module};
-
-/// A place in the device's memory. Zero is none.
-pub type Address = u64;
+pub use crate::layout::Address;
 
 /// The driver that can read the embedded PTX: CUDA 13.0.
 const LEAST_DRIVER: i32 = 13_000;
