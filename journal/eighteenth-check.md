@@ -39,3 +39,22 @@ All shared ten cores of a busy machine, four to twelve at a time, with their dis
 | `cb8e3b5e` | 1801 | `combined-attack`, alone, with each role held to its memory | Held: 5,441 purchases and 10,331 games |
 | `cb8e3b5e` | 1802 | `gateways`, `servers`, `chaos`, `restore`, `mirror`, `full-servers` | Held |
 | `cb8e3b5e` | 1802 | `busy-backup`, `blackouts` | **`answered` broke,** for 2 and 10 purchases |
+| `38ecdc72` | 424139 | `full-servers`, `calm`, `rolling`, `narrow-out`, `replace`, `gateways`, `long-game`, `hung-segments`, `brink`, `false-auditor`, `unfinished-calls`, `same-name`, `crowd`, `mirror`, `decoys`, `watchers`, `flipped-bits`, `narrow-idle`, `refills`, `stand-ins`, `absent-watcher`, `late-contradictions`, `narrow-peers`, `orphans` | Held |
+| `38ecdc72` | 424139 | `one-way`, `blackouts`; `rush` | **Broke `listed`; `pays-once` and `clock-waits`** |
+| `38ecdc72` | 424139 | `sdks` | No result: the SDKs were not installed |
+| `c7adc80e` | 480318 | `nemesis`, `long-pauses`, `partitions`, `replicas`, `blackouts`, `deaf-leader`, `rotten-replicas`, `refills`, `relapse`, `refunding-auditor`, `slow-start`, `standby`, `dripping-server`, `move-back`, `narrow-links`, `rebooted-watchers`, `query-flood`, `narrow-failover`, `stalling-leaders`, `salvage`, `lost-with-its-standby`, `last-copy` | Held |
+| `c7adc80e` | 480318 | `gateways`, `hung-segments`, `early-ends`; `rush`; `flipped-bits` | **Broke `listed`; `pays-once` and `clock-waits`; `mirrors`** |
+| `c7adc80e` | 637792 | The remaining third of the set, and six again | Had not ended when this was written |
+
+Each of the last three seeds had a third of the set, eleven scenarios at a time. Only two had the final code.
+
+## Still open
+
+These came after the last fix. None has been traced, or has an expected-to-fail test.
+
+| Id | Check | What the record shows |
+|---|---|---|
+| K1 | `listed` | Six right answers that a false challenger had refunded were not marked `refunded` in their gateways' lists. The judge's ledger was right |
+| K2 | `pays-once` | In `rush`, 8 and 5 buyers with no key hung up, retried and paid twice. The manual allows that while the first connection is open or once the response is sent, and the starved recorder cannot tell whether it was |
+| K3 | `clock-waits` | In `rush`, the recorder got no reply for 11 s, while log time gained 4 s. Its own starvation could explain that |
+| K4 | `mirrors` | After a salvage from one disk, a mirror stopped as `restored`. It accused nobody. The manual has that for a mirror that missed the start of an epoch |

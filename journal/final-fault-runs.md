@@ -52,3 +52,6 @@ Load is the whole machine's. Times include any backlog, and the check of the his
 | `long-answers` | `cb8e3b5e` | 66 | Held | 54 | 91 | 6 of 6 | 810 | 0.186 | 1.94 | 237 |
 | `cold-crowd` | `cb8e3b5e` | 60 | Held | 69 | 336 | 8 of 8 | 11,216 | 2.2 | 2.61 | 402 |
 | `long-siege` | `cb8e3b5e` | 47 | Held | 101 | 197 | 6 of 6 | 2,408 | 26.8 | 1.9 | 247 |
+| `flood-transfer`, after the fix | `c7adc80e` | 30 | Held | 162 | 38,493 | 320 of 320 | 38,287 | 2.56 | 3.16 | 408 |
+
+`flood-transfers` and `surge` were not run again, and `combined-attack-full-cache` had no turn.
