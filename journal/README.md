@@ -359,6 +359,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [Y1](real-fleet.md) | At scale, log time stalls and a storm is not settled | [Yes](../docs/guarantees.md#open-bugs) |
 | [Y2](bug-X45-idle-and-full.md#what-is-left) | Three gaps in a server's count of shortfalls | [Yes](../docs/guarantees.md#open-bugs) |
 | [Y3, Y4](last-review.md) | An altered salt verifies; a second publishing reports success | [Yes](../docs/guarantees.md#open-bugs) |
+| [K1 to K4](eighteenth-check.md#still-open) | Four untraced findings of the last outside check | [Yes](../docs/guarantees.md#open-bugs) |
 | [X46](gateway-log.md) | A damaged log let a retry pay twice | No |
 | [U1](upgrade-from-the-oldest.md#u1-still-open) | A retry across an upgrade gets a 422 if the new grammar lacks its old output | Yes |
 | [RF1, RF2](real-fleet.md) | With 4,000 servers, log time can crawl without recovering; streamed purchases start late under load | [Yes](../docs/guarantees.md#open-bugs) |
