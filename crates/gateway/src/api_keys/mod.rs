@@ -17,7 +17,7 @@ use anyhow::{anyhow, ensure};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
-use tollgate_protocol::{Credits, Identity, PartyKey};
+use tollgate_protocol::{Credits, Identity};
 use tollgate_wire::{check_secret, read_key, read_text};
 
 pub use self::file::Entry;
@@ -154,13 +154,6 @@ impl ApiKeys {
     /// The user of the file's first key.
     pub fn first_user(&self) -> Option<Identity> {
         self.0.keys.read().first_user.clone()
-    }
-
-    /// Whether `user` has keys of several names.
-    pub fn is_shared(&self, user: PartyKey) -> bool {
-        let keys = self.0.keys.read();
-        let mut names = keys.valid.values().filter(|it| it.user.key() == user).map(|it| &it.name);
-        names.next().is_some_and(|first| names.any(|name| name != first))
     }
 
     /// How many different users there are.

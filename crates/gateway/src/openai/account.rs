@@ -100,11 +100,9 @@ async fn answer_of_key(
 ) -> Result<(Identity, AnswerView), ApiError> {
     let key = auth::api_key(&gateway.api_keys, headers)?;
     let view = own_answer(gateway, key.user.key(), id).await?;
-    let is_its_own = match gateway.purchase_log.spender_of(view.receipt.id).await? {
-        Some(spender) => spender.key_name == key.name,
-        // Another gateway bought it, or the log has forgotten it.
-        None => !gateway.api_keys.is_shared(key.user.key()),
-    };
+    // Ids are public, so an answer with no known owner is nobody's.
+    let owner = gateway.purchase_log.spender_of(view.receipt.id).await?;
+    let is_its_own = owner.is_some_and(|owner| owner.key_name == key.name);
     if is_its_own { Ok((key.user.clone(), view)) } else { Err(unknown()) }
 }
 

@@ -254,6 +254,9 @@ fn use_cache(gateway: &Gateway, address: SocketAddr) -> anyhow::Result<()> {
     };
     let Err(error) = remember() else { return Ok(()) };
     let is_later_folder = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
+    if error.is::<rusqlite::Error>() {
+        return Err(error.context("cannot read the log of purchases; restore it from a backup"));
+    }
     if error.downcast_ref().is_some_and(is_later_folder) || error.is::<LaterFormat>() {
         return Err(error);
     }

@@ -235,3 +235,19 @@ async fn an_answer_that_fell_while_its_gateway_was_away_is_found_at_the_next_sta
     let next = start(&square, &user).await;
     eventually("the verdict is found", async || next.overturned() == 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_reads_or_publishes_an_answer_whose_owner_the_gateway_does_not_know() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    let id = buy(&start(&square, &user).await, "free", None).await.1["id"].take();
+    let other = crate::hostile::gateway(&square, &[("guest", &user)]).await;
+    for (method, route) in [("GET", "content"), ("POST", "publish")] {
+        let path = format!("/v1/answers/{}/{route}", id.as_str().unwrap());
+        let request = Request::builder().method(method).uri(path);
+        let request = request.header("authorization", "Bearer guest").body(Body::empty());
+        let response = other.clone().router().oneshot(request.unwrap()).await;
+        assert_eq!(response.unwrap().status(), 404, "{route}");
+    }
+}

@@ -203,7 +203,8 @@ fn a_market_of_81b9cd0_goes_on_whole_after_an_upgrade_that_is_killed_again_and_a
         let status = if is_right { "final" } else { "overturned" };
         assert_eq!(local.settled(id)["status"], status, "{name}");
         shown(&local, &format!("answers/{id}"), |it| it["status"] == status);
-        assert!(local.api(&format!("answers/{id}/content"), None)["prompt"].is_string(), "{name}");
+        // That release logged no owners, so only the user's own key may read these.
+        assert!(local.json(&format!("answer {id}"))["prompt"].is_string(), "{name}");
         spent += if is_right { old["price"].as_u64().unwrap() } else { 0 };
     }
     assert_keeps_the_saved_proof(&local, &fixture);
