@@ -133,8 +133,8 @@ impl EarlierRound {
 }
 
 impl<S: Store> Rules<S> {
-    /// Takes in the seats of those releases, which owed no reports. Only answers that are claimed from
-    /// now on wait for them, so none is late, and none counts as having checked anything.
+    /// Takes in the seats of those releases, which owed no reports. Every answer whose window is open
+    /// waits for them, and each has a whole allowance for its first report.
     pub fn import_seats(&mut self) {
         self.state.start_reports();
     }

@@ -1,20 +1,24 @@
-//! The file of a backup, as releases framed it before payloads left the rows.
+//! The file of a backup, as earlier releases framed it.
 //!
 //! These types are frozen copies: they describe files that exist, and do not follow the judge's own.
-//! A file is a header and then parts. Each part is its length, a protobuf message, and the hash of
-//! all the messages so far.
+//! A file is a header and then frames. Each frame is its length, a message, and the hash of all the
+//! messages so far. The rows come first, in protobuf. In version 2 the payloads follow, in Borsh, and an
+//! empty frame ends the file.
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::Path;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use prost::Message;
 use tollgate_judge_state::Position;
 use tollgate_protocol::ClusterId;
+use tollgate_segments::{Id, Packed};
 use tollgate_wire::Row;
 
-const MAGIC: [u8; 18] = *b"tollgate backup 1\n";
+const MAGIC_1: [u8; 18] = *b"tollgate backup 1\n";
+const MAGIC_2: [u8; 18] = *b"tollgate backup 2\n";
 /// Above any part that a release wrote, so a damaged length cannot exhaust memory.
 const MAX_PART_BYTES: u64 = 256 << 20;
 
@@ -54,6 +58,7 @@ struct EndPosition {
 /// A backup's rows, in order of table and key. No row comes before its checksum has been verified.
 pub struct BackupRows {
     pub cluster: ClusterId,
+    has_payloads: bool,
     file: BufReader<File>,
     hasher: blake3::Hasher,
     part: std::vec::IntoIter<PartRow>,
@@ -64,11 +69,19 @@ pub struct BackupRows {
 impl BackupRows {
     pub fn open(path: &Path) -> io::Result<Self> {
         let mut file = BufReader::new(File::open(path)?);
-        if read_array(&mut file)? != MAGIC {
-            return Err(io::Error::new(ErrorKind::InvalidData, "it is not a backup of a judge"));
-        }
+        let has_payloads = match read_array(&mut file)? {
+            MAGIC_1 => false,
+            MAGIC_2 => true,
+            _ => {
+                return Err(io::Error::new(
+                    ErrorKind::InvalidData,
+                    "it is not a backup of a judge",
+                ));
+            }
+        };
         Ok(Self {
             cluster: ClusterId(read_array(&mut file)?),
+            has_payloads,
             file,
             hasher: blake3::Hasher::new(),
             part: Vec::new().into_iter(),
@@ -83,14 +96,39 @@ impl BackupRows {
         self.position.ok_or_else(damaged)
     }
 
+    /// The payloads that follow the rows, in order of their answers' numbers.
+    pub fn into_payloads(
+        mut self,
+    ) -> io::Result<impl Iterator<Item = io::Result<(u64, Id, Packed)>>> {
+        while self.has_payloads && self.next_row()?.is_some() {}
+        let frames = std::iter::from_fn(move || self.has_payloads.then(|| self.read_payloads()));
+        Ok(frames.flatten_ok())
+    }
+
+    fn read_payloads(&mut self) -> io::Result<Vec<(u64, Id, Packed)>> {
+        self.has_payloads = false;
+        let frame = self.read_frame()?;
+        if frame.is_empty() {
+            return Ok(vec![]);
+        }
+        let fields: Vec<(u64, Id, Vec<u8>)> = borsh::from_slice(&frame).map_err(|_| damaged())?;
+        self.has_payloads = true;
+        let parse = |(answer, id, bytes)| Ok((answer, id, Packed::parse(Bytes::from(bytes))?));
+        fields.into_iter().map(parse).collect()
+    }
+
     fn read_part(&mut self) -> io::Result<Part> {
+        Part::decode(self.read_frame()?).map_err(|_| damaged())
+    }
+
+    fn read_frame(&mut self) -> io::Result<Bytes> {
         let length = u64::from_le_bytes(read_array(&mut self.file)?).min(MAX_PART_BYTES);
         let mut bytes = vec![];
         (&mut self.file).take(length).read_to_end(&mut bytes)?;
         if self.hasher.update(&bytes).finalize() != read_array::<32>(&mut self.file)? {
             return Err(damaged());
         }
-        Part::decode(Bytes::from(bytes)).map_err(|_| damaged())
+        Ok(bytes.into())
     }
 
     fn next_row(&mut self) -> io::Result<Option<Row>> {

@@ -45,6 +45,8 @@ impl Conversion {
     /// Fails unless `path` is a whole backup of the judge of `genesis`, by an earlier release.
     pub fn open(path: &Path, genesis: &Genesis) -> io::Result<Self> {
         let Converted { mut state, old_heads, old_rules } = convert(path, genesis)?;
+        // A copy that is still arriving has all its rows before it has its payloads.
+        BackupRows::open(path)?.into_payloads()?.try_for_each(|payload| payload.map(drop))?;
         let start = ChainStart::of(state.rows()?)?.ok_or_else(damaged)?;
         state.put(CHAIN_ROW, start.chain_row.clone());
         Ok(Self { state, genesis: genesis.clone(), start, old_heads, old_rules })
@@ -115,7 +117,10 @@ fn rules_version(state: &State) -> Option<u32> {
 
 fn read(path: &Path) -> io::Result<State> {
     let path = path.to_owned();
-    State::new(move || Ok(Box::new(BackupRows::open(&path)?)))
+    let open = move || BackupRows::open(&path);
+    let open_again = open.clone();
+    let state = State::new(move || Ok(Box::new(open()?)))?;
+    Ok(state.with_payloads(move || Ok(Box::new(open_again()?.into_payloads()?))))
 }
 
 fn read_own(path: &Path, genesis: &Genesis) -> io::Result<State> {

@@ -4,7 +4,7 @@
 //! its archive, which it fills from the state as it does after any snapshot.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -18,12 +18,27 @@ use crate::old_log::OldLog;
 const FINDINGS: &str = "deviation.json";
 /// The data directory's format since which the findings have had checksums.
 const CHECKSUMS_FORMAT: u32 = 5;
+/// The format since which the archive has been as it is now.
+const PRESENT_ARCHIVE_FORMAT: u32 = 7;
+/// The format since which a base may be an upgrade's state.
+const UPGRADED_BASES_FORMAT: u32 = 7;
 
-/// A frozen copy of how the old file `base` begins.
-#[derive(Default, BorshDeserialize)]
+/// What the old file `base` says.
+#[derive(Default)]
 struct Base {
-    signatures: Vec<Signed<Snapshot>>,
+    head: Option<Head>,
     skipped: u64,
+}
+
+impl Base {
+    /// A frozen copy of how the file begins, in a data directory of this `format`.
+    fn decode(mut bytes: &[u8], format: u32) -> io::Result<Self> {
+        let signatures = Vec::<Signed<Snapshot>>::deserialize(&mut bytes)?;
+        let upgrade =
+            if format >= UPGRADED_BASES_FORMAT { Option::deserialize(&mut bytes)? } else { None };
+        let head = signatures.first().map(|it| it.body.head).or(upgrade);
+        Ok(Self { head, skipped: u64::deserialize(&mut bytes)? })
+    }
 }
 
 /// A frozen copy of how each entry of the old log begins.
@@ -43,7 +58,12 @@ impl OldMirror<'_> {
     /// Whether this file or folder is one that the upgrade replaces.
     pub fn is_replaced(&self, name: &str) -> bool {
         ["state", "log", FINDINGS].contains(&name)
-            || ["base", "stretch", "archive.sqlite"].iter().any(|start| name.starts_with(start))
+            || ["base", "stretch"].iter().any(|start| name.starts_with(start))
+            || self.has_old_archive() && name.starts_with("archive.sqlite")
+    }
+
+    fn has_old_archive(&self) -> bool {
+        self.format < PRESENT_ARCHIVE_FORMAT
     }
 
     /// Fails if it is a replica's, or if the mirror has stopped. It then has a log that the judge has left.
@@ -86,11 +106,13 @@ impl OldMirror<'_> {
         if let Some(status) = self.findings()? {
             status.save(&folder)?;
         }
-        tollgate_archive::convert(self.data, draft, genesis)?;
+        if self.has_old_archive() {
+            tollgate_archive::convert(self.data, draft, genesis)?;
+        }
         let Some(conversion) = conversion else { return Ok(()) };
         let head = conversion.head();
         let last_index = self.last_signed_head()?.map_or(0, |it| it.index);
-        let skipped = read_base(self.data)?.skipped + (head.index - last_index);
+        let skipped = self.base()?.skipped + (head.index - last_index);
         Ok(tollgate_mirror::install_upgrade(&folder, head, skipped, conversion.rows()?)?)
     }
 
@@ -101,7 +123,7 @@ impl OldMirror<'_> {
     }
 
     fn last_signed_head(&self) -> anyhow::Result<Option<Head>> {
-        let of_base = read_base(self.data)?.signatures.first().map(|it| it.body.head);
+        let of_base = self.base()?.head;
         let log = OldLog::open(self.data, self.format)?;
         let first = log.purged.index.max(of_base.map_or(0, |it| it.index)) + 1;
         for index in (first..=log.last.index).rev() {
@@ -112,11 +134,11 @@ impl OldMirror<'_> {
         }
         Ok(of_base)
     }
-}
 
-fn read_base(data: &Path) -> anyhow::Result<Base> {
-    let base = read(data, "base")?.map(|bytes| Base::deserialize(&mut &bytes[..]));
-    Ok(base.transpose().context("the file `base` is damaged")?.unwrap_or_default())
+    fn base(&self) -> anyhow::Result<Base> {
+        let base = read(self.data, "base")?.map(|bytes| Base::decode(&bytes, self.format));
+        Ok(base.transpose().context("the file `base` is damaged")?.unwrap_or_default())
+    }
 }
 
 fn read(data: &Path, name: &str) -> anyhow::Result<Option<Vec<u8>>> {

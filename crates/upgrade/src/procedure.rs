@@ -241,8 +241,12 @@ impl Upgrade {
         if self.is_local_market && self.is_of_oldest_release() {
             ClusterFile { dir: &self.home }.undo()?;
         }
-        // The next upgrade must take a backup of its own, and make a list of its own.
-        if self.home.join(earlier_receipts::FILE).try_exists()? {
+        // The next upgrade must take a backup of its own, and make a list of its own. But a judge whose
+        // receipts need no list cannot outdate one, and may have had one from its own upgrade.
+        let outdates_list = |data: &DataDirectory| matches!(data.stage(), Ok(Stage::Old { format }) if format < receipts::CERTIFIED_FORMAT);
+        if self.directories.iter().any(outdates_list)
+            && self.home.join(earlier_receipts::FILE).try_exists()?
+        {
             fs::remove_file(self.home.join(earlier_receipts::FILE))?;
         }
         if self.work.join(BACKUP).try_exists()? {

@@ -11,6 +11,9 @@ use tollgate_rules::{Table, receipt_in_row};
 
 use crate::conversion::Conversion;
 
+/// The data directory's format since which three replicas have signed each receipt.
+pub const CERTIFIED_FORMAT: u32 = 7;
+
 /// Lists the receipt of every answer of the `conversion`. The file gets its name once it is whole.
 pub fn list(conversion: &Conversion, cluster: ClusterId, folder: &Path) -> io::Result<()> {
     let answers = Table::Answers as u8;

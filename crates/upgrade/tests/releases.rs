@@ -13,7 +13,9 @@ use std::path::Path;
 
 use tollgate_judge_state::host::StateDisk;
 use tollgate_judge_state::store::{FileState, claim_directory};
-use tollgate_protocol::{AnswerRef, AnswerView, Credits, Query, Reply, ReportView};
+use tollgate_protocol::{
+    AnswerRef, AnswerView, Credits, LogTime, Query, Reply, ReportView, Status,
+};
 use tollgate_rules::{MemoryStore, Rules};
 use tollgate_upgrade::{Replica, Report, Upgrade};
 use tollgate_wire::{Cluster, Founding};
@@ -21,7 +23,8 @@ use tollgate_wire::{Cluster, Founding};
 use self::converted::{converted_rules, genesis};
 use self::fixtures::Fixture;
 
-const RELEASES: [&str; 2] = ["4071d756", "b373414"];
+const RELEASES: [&str; 3] = ["630d404a", "4071d756", "b373414"];
+const RELEASES_WITHOUT_REPORTS: [&str; 2] = ["4071d756", "b373414"];
 const LAST_RELEASE: &str = RELEASES[0];
 const NODES: [&str; 6] = ["judge-0", "judge-1", "judge-2", "judge-3", "judge-4", "mirror-0"];
 
@@ -91,8 +94,8 @@ fn every_answer_game_audit_and_credit_of_a_release_is_in_its_converted_backup() 
 }
 
 #[test]
-fn a_seat_of_a_release_owes_reports_from_the_upgrade_on_with_its_whole_allowance() {
-    for fixture in RELEASES.map(Fixture::unpack) {
+fn a_seat_of_a_release_owes_reports_on_every_open_window_with_its_whole_allowance() {
+    for fixture in RELEASES_WITHOUT_REPORTS.map(Fixture::unpack) {
         let rules = converted_rules(&fixture, "last.backup");
         let seats = rules.account_holders().flat_map(|key| {
             let Reply::Account(Some(account)) = rules.query(&Query::Account(key)) else { panic!() };
@@ -102,12 +105,26 @@ fn a_seat_of_a_release_owes_reports_from_the_upgrade_on_with_its_whole_allowance
         assert!(!taken.is_empty());
         let now = rules.now();
         let settings = genesis(&fixture).settings;
-        let deadline = now.after(settings.challenge_window_ms + settings.allowance_ms);
+        let since = LogTime(now.0 - settings.challenge_window_ms);
+        let deadline = now.after(settings.allowance_ms);
         for seat in taken {
             assert_eq!(
                 seat.reports,
-                Some(ReportView { checked_before: now, deadline, frontier: now })
+                Some(ReportView { checked_before: since, deadline, frontier: since })
             );
+        }
+    }
+}
+
+#[test]
+fn no_answer_that_is_pending_at_an_upgrade_is_behind_the_frontier() {
+    for fixture in RELEASES_WITHOUT_REPORTS.map(Fixture::unpack) {
+        let rules = converted_rules(&fixture, "last.backup");
+        let Reply::Staffing(staffing) = rules.query(&Query::Staffing) else { panic!() };
+        for name in ["pending", "in_play", "unchecked", "audit_owed"] {
+            let view = answer(&rules, &fixture.facts["answers"][name]["id"]);
+            assert_eq!(view.status, Status::Pending, "{name}");
+            assert!(staffing[0].frontier <= view.receipt.claimed_at, "{name}");
         }
     }
 }
@@ -240,6 +257,16 @@ fn an_upgrade_that_is_undone_leaves_the_old_files_in_place_and_is_made_afresh() 
         assert!(upgrade(&fixture, "earlier.backup").is_err());
         let second = upgrade(&fixture, "last.backup").unwrap().unwrap();
         assert_eq!(first.backup.unwrap().chain, second.backup.unwrap().chain);
+    }
+}
+
+#[test]
+fn an_undo_keeps_the_list_of_receipts_only_if_the_old_judge_cannot_outdate_it() {
+    for (release, is_kept) in [("630d404a", true), ("4071d756", false)] {
+        let fixture = Fixture::unpack(release);
+        let list = upgrade(&fixture, "last.backup").unwrap().unwrap().backup.unwrap().receipts;
+        undo(&fixture).unwrap();
+        assert_eq!(list.exists(), is_kept, "{release}");
     }
 }
 

@@ -126,10 +126,20 @@ impl State {
         overdue.map(|(model, party)| self.leave_seat(party, model)).is_some()
     }
 
-    /// Has every seat owe reports as if it had been taken just now, unless it owes them already.
+    /// Has every seat that is taken owe reports on all the answers whose windows are still open.
     pub fn start_reports(&mut self) {
+        let window_ms = self.genesis.settings.challenge_window_ms;
+        let since = LogTime(self.head.now.0.saturating_sub(window_ms));
         for party in Vec::from_iter(self.ledger.numbers()) {
-            for (model, seat) in self.seats(party).into_iter().filter(|(_, seat)| seat.is_taken()) {
+            for (model, mut seat) in self.seats(party).into_iter().filter(|it| it.1.is_taken()) {
+                let settings = &self.genesis.settings;
+                self.finality.frontiers.set_taken(
+                    settings,
+                    since,
+                    (model, party),
+                    &mut seat.reports,
+                    true,
+                );
                 self.set_seat(party, model, seat);
             }
         }

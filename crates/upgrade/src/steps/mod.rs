@@ -1,8 +1,8 @@
-//! The migration of the judge's rows, as steps from one released version of the rules to the next.
+//! The migration of the judge's rows, as steps from one released version of the rules to a later one.
 //!
 //! To add a step, name its module after the version that it reads, and list it in [`STEPS`]. A step
 //! decodes rows with its own frozen copies of the types that have changed, and passes all other rows on.
-//! The last step may write rows through the rules themselves.
+//! A step that leads to this release may write rows through the rules themselves.
 //! It must be deterministic, since every replica and mirror runs it and must get the same rows. It must
 //! also stream, since a state may be far larger than memory.
 
@@ -11,6 +11,7 @@ mod rewriter;
 pub mod rules_10;
 mod rules_30;
 mod rules_35;
+mod rules_38;
 mod spill;
 
 use std::collections::BTreeMap;
@@ -34,11 +35,12 @@ struct Step {
     convert: fn(State) -> io::Result<State>,
 }
 
-/// In order. The last leads to [`FORMAT`].
-const STEPS: [Step; 3] = [
+/// In order. Each leads to [`FORMAT`], or to where a later one begins.
+const STEPS: [Step; 4] = [
     Step { from: 10, to: 30, convert: rules_10::convert },
     Step { from: 30, to: 35, convert: rules_30::convert },
-    Step { from: 35, to: 38, convert: rules_35::convert },
+    Step { from: 35, to: FORMAT, convert: rules_35::convert },
+    Step { from: 38, to: 39, convert: rules_38::convert },
 ];
 
 /// Each answer's number with its payload's id and stored form, in ascending order.
@@ -52,7 +54,7 @@ pub struct State {
     pub singles: BTreeMap<Bytes, Bytes>,
     /// The other tables, in order of table and key.
     others: Source,
-    /// Gives none until a step has taken the tokens out of the rows.
+    /// Gives none while the tokens are in the rows.
     payloads: Box<dyn Fn() -> io::Result<Payloads> + Send + Sync>,
 }
 
@@ -69,6 +71,14 @@ impl State {
         Ok(Self { singles, others: Box::new(others), payloads })
     }
 
+    /// The same state, with the payloads that `open` gives.
+    pub fn with_payloads(
+        self,
+        open: impl Fn() -> io::Result<Payloads> + Send + Sync + 'static,
+    ) -> Self {
+        Self { payloads: Box::new(open), ..self }
+    }
+
     /// Removes a single value that every judge has.
     pub fn take(&mut self, key: &[u8]) -> io::Result<Bytes> {
         self.singles.remove(key).ok_or_else(damaged)
@@ -81,7 +91,7 @@ impl State {
 
     /// Takes the rows from `version` of the rules to this release's.
     pub fn migrate(self, version: u32) -> io::Result<Self> {
-        let Some(first) = STEPS.iter().position(|step| step.from == version) else {
+        let Some(step) = STEPS.iter().find(|step| step.from == version) else {
             let advice = match version.cmp(&FORMAT) {
                 std::cmp::Ordering::Less => {
                     "nothing converts that version, so run the release that wrote it"
@@ -93,7 +103,8 @@ impl State {
                 "it is in version {version} of the rules, and this release has {FORMAT}; {advice}"
             )));
         };
-        STEPS[first..].iter().try_fold(self, |state, step| (step.convert)(state))
+        let state = (step.convert)(self)?;
+        if step.to == FORMAT { Ok(state) } else { state.migrate(step.to) }
     }
 
     /// The payload of every answer whose tokens are kept.
@@ -120,6 +131,8 @@ fn split(rows: Rows) -> io::Result<(BTreeMap<Bytes, Bytes>, Rows)> {
 }
 
 #[test]
-fn each_step_begins_where_the_one_before_it_ends() {
-    assert!(STEPS.windows(2).all(|pair| pair[0].to == pair[1].from));
+fn each_step_leads_to_this_release_or_to_a_later_step() {
+    for (place, step) in STEPS.iter().enumerate() {
+        assert!(step.to == FORMAT || STEPS[place + 1..].iter().any(|later| later.from == step.to));
+    }
 }
