@@ -7,12 +7,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
-use tollgate_client::Party;
 use tollgate_protocol::{
     AnswerId, CertifiedReceipt, Claim, ClusterId, EarlierOrder, Filing, Manifest, OrderHeader,
     Origin, PartyKey, PassLock, Payload, PayloadContext, Refusal, Root, Signed, Token, encode,
 };
 
+use crate::claimant::Claimant;
 use crate::config::{Config, FilingReport};
 use crate::outbox::Outbox;
 use crate::provider::OpenProvider;
@@ -109,26 +109,70 @@ async fn left_over(outbox: &dyn Outbox) -> Vec<(AnswerId, Record)> {
     records
 }
 
-/// Files the claims that `parties` left in the outbox. Their buyers have gone, but can find them by their ids.
+/// A claim in the outbox that an earlier process has left. Its buyer has gone, but can find it by its id.
+pub struct LeftOver {
+    id: AnswerId,
+    claimant: Claimant,
+    filing: Filing,
+}
+
+/// Files the claims that `claimants` left in the outbox, and returns those that must be [tried again](refile).
 ///
 /// A claim on another model, or of another key, is set aside: this process could not defend it.
-pub async fn file_left_over(outbox: &dyn Outbox, parties: &[Party], manifest: &Manifest) {
-    let Some(cluster) = parties.first().map(|it| it.client().cluster()) else { return };
-    let refile = async |(id, record): (_, Record)| {
-        let OrderHeader { server, model, .. } = record.order(cluster).body;
-        let party = parties.iter().find(|it| it.key() == server && model == manifest.root());
-        let Some(party) = party else {
-            tracing::warn!(%id, "not filing a claim in the outbox: it has another key or model");
-            return outbox.set_aside(id).await;
-        };
-        let filed = async { party.claim(&record.into_filing(cluster, manifest)?).await };
-        match filed.await {
-            Ok(_) => tracing::info!(%id, "filed a claim from before the restart"),
-            Err(refusal) => tracing::warn!(%id, %refusal, "a claim in the outbox was refused"),
-        }
-        outbox.remove(id).await;
+pub async fn file_left_over(
+    outbox: &dyn Outbox,
+    claimants: &[Claimant],
+    manifest: &Manifest,
+) -> Vec<LeftOver> {
+    let Some(cluster) = claimants.first().map(|it| it.party.client().cluster()) else {
+        return vec![];
     };
-    join_all(left_over(outbox).await.into_iter().map(refile)).await;
+    let mut claims = vec![];
+    for (id, record) in left_over(outbox).await {
+        let OrderHeader { server, model, .. } = record.order(cluster).body;
+        let claimant =
+            claimants.iter().find(|it| it.party.key() == server && model == manifest.root());
+        let Some(claimant) = claimant.cloned() else {
+            tracing::warn!(%id, "not filing a claim in the outbox: it has another key or model");
+            outbox.set_aside(id).await;
+            continue;
+        };
+        match record.into_filing(cluster, manifest) {
+            Ok(filing) => claims.push(LeftOver { id, claimant, filing }),
+            Err(error) => {
+                tracing::error!(%id, %error, "a claim in the outbox is damaged");
+                outbox.set_aside(id).await;
+            }
+        }
+    }
+    refile(outbox, claims).await
+}
+
+/// Sends each of the `claims` once. Returns those that the judge may yet take, which stay in the outbox.
+pub async fn refile(outbox: &dyn Outbox, claims: Vec<LeftOver>) -> Vec<LeftOver> {
+    let sent = claims.into_iter().map(|claim| claim.send(outbox));
+    join_all(sent).await.into_iter().flatten().collect()
+}
+
+impl LeftOver {
+    async fn send(self, outbox: &dyn Outbox) -> Option<Self> {
+        let id = self.id;
+        let Err(refusal) = self.claimant.claim(&self.filing, || ()).await else {
+            tracing::info!(%id, "filed a claim from before the restart");
+            outbox.remove(id).await;
+            return None;
+        };
+        // Funds, speeds, seats and offers can all change. Only another claim, or the expiry, is for good.
+        let now = self.claimant.party.client().overview().await.now;
+        let is_superseded = matches!(refusal, Refusal::Superseded { .. });
+        if is_superseded || now >= self.filing.claim.order.body.expires_at {
+            tracing::warn!(%id, %refusal, "a claim in the outbox was refused");
+            outbox.set_aside(id).await;
+            return None;
+        }
+        tracing::warn!(%id, %refusal, "a claim in the outbox cannot be filed yet, and stays there");
+        Some(self)
+    }
 }
 
 /// The order that expires last, of those that `server` has finished on another model than `model` and not yet claimed.

@@ -10,6 +10,7 @@
 mod advance;
 mod batcher;
 mod capacity;
+mod claimant;
 mod config;
 mod early_end;
 mod estimate;

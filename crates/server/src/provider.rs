@@ -8,11 +8,10 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tollgate_client::Party;
-use tollgate_protocol::{
-    CertifiedReceipt, Credits, Filing, Fund, Identity, Offer, Refusal, Tariff,
-};
+use tollgate_protocol::{CertifiedReceipt, Credits, Filing, Identity, Offer, Refusal, Tariff};
 
 use crate::capacity::Capacity;
+use crate::claimant::Claimant;
 use crate::config::{Config, OpenError};
 use crate::estimate::Estimate;
 use crate::listing::{Confinement, Listing};
@@ -49,43 +48,9 @@ pub(crate) struct OpenProvider {
 }
 
 impl OpenProvider {
-    /// Files a claim. Its collateral was set aside when its order was accepted, but the stake may have been
-    /// withdrawn since, or the operator's terms raised. What it then lacks is staked from the balance,
-    /// within the stake that it was started with.
     pub async fn claim(&self, filing: &Filing) -> Result<CertifiedReceipt, Refusal> {
-        loop {
-            let refusal = match self.party.claim(filing).await {
-                Ok(receipt) => return Ok(receipt),
-                Err(refusal) => refusal,
-            };
-            if !self.restake_for(&refusal).await {
-                return Err(refusal);
-            }
-        }
-    }
-
-    /// Says whether the stake is no longer as it was at `refusal`, so that the claim is worth sending again.
-    async fn restake_for(&self, refusal: &Refusal) -> bool {
-        let (least_free, least_in_all) = match *refusal {
-            Refusal::Unfunded { fund: Fund::Stake, needed, .. } => (needed, Credits::ZERO),
-            Refusal::NotBonded { min_stake } => (Credits::ZERO, min_stake),
-            _ => return false,
-        };
-        self.stake.lock().doubt();
-        let Some(account) = self.party.client().account(self.party.key()).await else {
-            return false;
-        };
-        let (funds, staked) = (account.funds, account.funds.stake + account.funds.locked);
-        let lack = |least: Credits, has: Credits| least - has.min(least);
-        let lacking = lack(least_free, funds.stake).max(lack(least_in_all, staked));
-        if lacking > funds.balance.min(lack(self.target_stake, staked)) {
-            return false;
-        }
-        if lacking == Credits::ZERO {
-            return account.is_bonded;
-        }
-        tracing::warn!(key = %self.party.key(), "staking {lacking} more, to claim a finished run");
-        self.party.stake(funds.total_staked + lacking).await.is_ok()
+        let claimant = Claimant { party: self.party.clone(), target_stake: self.target_stake };
+        claimant.claim(filing, || self.stake.lock().doubt()).await
     }
 
     pub fn stop_renewing(&self) {

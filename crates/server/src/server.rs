@@ -17,10 +17,11 @@ use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
 use crate::advance::{Advances, Sponsor};
 use crate::capacity::{FULL_FOR, Full};
+use crate::claimant::Claimant;
 use crate::config::{Config, OpenError};
 use crate::early_end::ShorterOrder;
 use crate::exposure::Exposures;
-use crate::filing::file_left_over;
+use crate::filing::{LeftOver, file_left_over, refile};
 use crate::holdings::BUSY;
 use crate::listing::Confinement;
 use crate::provider::{OpenProvider, Provider};
@@ -31,6 +32,7 @@ const PROVIDERS_OPENED_AT_ONCE: usize = 256;
 /// For strangers, and as many for customers. The port lets no more orders than this be checked at once.
 const QUERIES_AT_ONCE: usize = MAX_CHECKS;
 const HOUSEKEEPING: Duration = Duration::from_secs(10);
+const REFILE_EVERY: Duration = Duration::from_secs(2);
 const TERMS_BELIEVED_FOR: Duration = Duration::from_secs(30);
 
 /// A full server spends at most one part in so many of its time on measuring itself.
@@ -62,8 +64,11 @@ impl Server {
         confinement: Option<Confinement>,
     ) -> Result<Self, OpenError> {
         // These come first. A lower speed could have them refused, and new sales must know what they lock.
-        let parties = providers.iter().map(|it| config.client.party(it.identity.clone()));
-        file_left_over(&*config.outbox, &Vec::from_iter(parties), &config.manifest).await;
+        let claimants = Vec::from_iter(providers.iter().map(|provider| Claimant {
+            party: config.client.party(provider.identity.clone()),
+            target_stake: provider.stake,
+        }));
+        let unfiled = file_left_over(&*config.outbox, &claimants, &config.manifest).await;
         let open = async |provider: Provider| {
             Ok((provider.identity.key(), provider.open(&config, confinement).await?))
         };
@@ -87,6 +92,9 @@ impl Server {
             config,
         });
         tokio::spawn(keep_house(Arc::downgrade(&shared)));
+        if !unfiled.is_empty() {
+            tokio::spawn(keep_filing(Arc::downgrade(&shared), unfiled));
+        }
         Ok(Self(shared))
     }
 
@@ -247,5 +255,14 @@ async fn keep_house(shared: Weak<Shared>) {
         {
             *shared.terms.lock() = overview.terms;
         }
+    }
+}
+
+/// Sends the last process's claims again, until the judge has taken each or never can.
+async fn keep_filing(shared: Weak<Shared>, mut unfiled: Vec<LeftOver>) {
+    while !unfiled.is_empty() {
+        tokio::time::sleep(REFILE_EVERY).await;
+        let Some(outbox) = shared.upgrade().map(|it| it.config.outbox.clone()) else { return };
+        unfiled = refile(&*outbox, unfiled).await;
     }
 }

@@ -8,9 +8,10 @@ use tokio::sync::mpsc;
 use tollgate_gateway::buyer::Listing;
 use tollgate_player_runtime::Speeds;
 use tollgate_protocol::{
-    Credits, Decline, Delivery, Filing, GameParams, Identity, Lengths, Side, Speed, encode,
+    AnswerId, Credits, Decline, Delivery, Filing, GameParams, Identity, Lengths, Side, Speed,
+    encode,
 };
-use tollgate_server::Server;
+use tollgate_server::{Provider, Server};
 
 use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PROMPT, Square, eventually, run};
@@ -51,6 +52,24 @@ fn long_order(
         order.task.max_tokens = 1;
     });
     square.seller(server).sell(order, prompt)
+}
+
+/// The id of a run that is yet to be claimed, and its record for the outbox under any version's number.
+fn finished_run(
+    square: &Square,
+    user: &Identity,
+    provider: &Provider,
+    tokens: u32,
+) -> (AnswerId, impl Fn(u8) -> Vec<u8> + use<>) {
+    let cluster = square.client.cluster();
+    let server = provider.identity.key();
+    let listing = Listing { server, endpoint: String::new(), tariff: provider.tariff };
+    let order = square.order(user, &listing, |order| order.task.max_tokens = tokens).order;
+    let (engine, run) = run(&square.model, &order.body.task, &PROMPT);
+    let cache_root = engine.commit(&run).cache_root;
+    let Filing { claim, payload } =
+        Filing::new(cluster, &order, &square.manifest, &PROMPT, run.output(), cache_root);
+    (order.id(cluster), move |version| encode(&(version, &claim.order, claim.pass_lock, &payload)))
 }
 
 async fn last(sale: BoxStream<'static, Delivery>) -> Delivery {
@@ -138,23 +157,9 @@ async fn a_claim_in_the_outbox_is_filed_before_the_speed_is_lowered_and_an_unrea
     let party = square.client.party(provider.identity.clone());
     party.stake(PLENTY).await.unwrap();
     party.declare(speed).await.unwrap();
-    let listing = Listing { server: party.key(), endpoint: String::new(), tariff: provider.tariff };
-    let order = square.order(&user, &listing, |order| order.task.max_tokens = long).order;
-    let id = order.id(square.client.cluster());
-    let (engine, run) = run(&square.model, &order.body.task, &PROMPT);
-    let Filing { claim, payload } = Filing::new(
-        square.client.cluster(),
-        &order,
-        &square.manifest,
-        &PROMPT,
-        run.output(),
-        engine.commit(&run).cache_root,
-    );
-
-    // A record is its version, the order's header, the lock and the payload.
     let config = square.config(&provider);
+    let (id, record) = finished_run(&square, &user, &provider, long);
     let (outbox, later) = (square.dir.path().join("server"), "11".repeat(32));
-    let record = |version: u8| encode(&(version, &claim.order, claim.pass_lock, &payload));
     fs::write(outbox.join(id.to_string()), record(1)).unwrap();
     fs::write(outbox.join(&later), record(2)).unwrap();
     let earlier = "22".repeat(32);
@@ -163,6 +168,37 @@ async fn a_claim_in_the_outbox_is_filed_before_the_speed_is_lowered_and_an_unrea
     assert!(square.status(id).await.is_some());
     assert_eq!(fs::read(outbox.with_extension("unfiled").join(earlier)).unwrap(), record(0));
     assert_eq!(fs::read(outbox.with_extension("unfiled").join(later)).unwrap(), record(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_in_the_outbox_is_filed_though_the_server_starts_with_nothing_staked() {
+    let square = Square::open().await;
+    let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
+    assert_eq!(square.funds(&provider.identity).await.stake, Credits::ZERO);
+    let config = square.config(&provider);
+    let (id, record) = finished_run(&square, &user, &provider, OUTPUT_LEN);
+    fs::write(square.dir.path().join("server").join(id.to_string()), record(1)).unwrap();
+    Server::open(config, vec![provider]).await.unwrap();
+    assert!(square.status(id).await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_in_the_outbox_that_is_refused_for_now_is_kept_and_filed_later() {
+    let square = Square::open().await;
+    let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
+    let buyer = square.client.party(user.clone());
+    buyer.stake(PLENTY).await.unwrap();
+    let config = square.config(&provider);
+    let (id, record) = finished_run(&square, &user, &provider, OUTPUT_LEN);
+    let file = square.dir.path().join("server").join(id.to_string());
+    fs::write(&file, record(1)).unwrap();
+    let _server = Server::open(config, vec![provider]).await.unwrap();
+    assert!(square.status(id).await.is_none());
+    assert!(file.exists());
+
+    buyer.unstake(PLENTY).await.unwrap();
+    eventually("the claim has left the outbox", async || !file.exists()).await;
+    assert!(square.status(id).await.is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]

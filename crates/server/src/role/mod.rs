@@ -35,6 +35,7 @@ use self::prices::PriceFile;
 pub use self::prices::Prices;
 use self::sales::{Meters, Sales, withdraw_offer};
 use crate::batcher::Batcher;
+use crate::claimant::Claimant;
 use crate::filing::{file_left_over, last_on_another_model};
 use crate::listing::Confinement;
 use crate::outbox::FileOutbox;
@@ -140,7 +141,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         publish_defence(probes, &player_runtime);
         // Once the key has retired, the judge takes no claim from it.
         if let Some(outbox) = outbox.filter(|_| args.retire) {
-            file_left_over(&outbox, std::slice::from_ref(&party), &manifest).await;
+            let claimant = Claimant { party: party.clone(), target_stake: Credits(args.stake) };
+            file_left_over(&outbox, &[claimant], &manifest).await;
         }
         // A key with no account yet can have no standby either.
         let process = party.start_process().await.unwrap_or(0);
