@@ -5,12 +5,14 @@ pub mod earlier_receipts;
 mod hex_value;
 mod legend;
 mod receipt;
+mod response;
 mod step;
 
 use tollgate_protocol::{By, Credits, GameView, Side, Status};
 
 pub use crate::legend::{Legend, Scale};
 pub use crate::receipt::{BadReceipt, SavedReceipt, Vouched};
+pub use crate::response::{BadResponse, SavedResponse};
 pub use crate::step::{BadStep, Operand, Ruling, SavedStep};
 
 /// Why an answer is final or overturned, and what that means for the money.

@@ -1,21 +1,23 @@
 //! A receipt, as its buyer keeps it.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use borsh::BorshDeserialize;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tollgate_protocol::{
     AnswerId, CertifiedReceipt, Credits, Genesis, LogTime, OutputKey, PartyKey, Receipt, Root,
-    Signed, Token,
+    Salt, Signed, Token,
 };
 
 use crate::hex_value::Hex;
 
 /// The part of a completion that the judge vouches for. Any JSON object with a completion's `id`
-/// and `receipt` is one, so a response of the gateway can be saved as it is.
+/// and `receipt` is one: a response of the gateway, or one of its choices.
 #[derive(Debug, Deserialize)]
 pub struct SavedReceipt {
-    id: AnswerId,
+    pub(crate) id: AnswerId,
     receipt: Fields,
 }
 
@@ -25,11 +27,15 @@ struct Fields {
     tokens: Option<Vec<Token>>,
     /// Absent from a receipt that is older than salts.
     output_key: Option<Hex<OutputKey>>,
+    /// Its buyer may have removed it, to share the receipt.
+    salt: Option<Hex<Salt>>,
     root: Hex<Root>,
     price: Credits,
     claimed_at_ms: LogTime,
     window_closes_at_ms: LogTime,
     signed: Option<Hex<Signatures>>,
+    #[serde(flatten)]
+    others: BTreeMap<String, IgnoredAny>,
 }
 
 #[derive(Debug)]
@@ -87,7 +93,7 @@ pub enum BadReceipt {
     Signature,
     /// What people read in the file is not what was signed.
     #[error(
-        "the judge signed another id, server, root, price, window or output than the file states"
+        "the judge signed another id, server, root, price, window, output or salt than the file states"
     )]
     Altered,
 }
@@ -98,27 +104,44 @@ impl SavedReceipt {
         self.receipt.tokens.is_some() && self.receipt.output_key.is_none()
     }
 
+    /// The fields of its `receipt` that [`check`](Self::check) cannot hold against a signature.
+    pub fn unchecked(&self) -> impl Iterator<Item = &str> {
+        let Fields { server, tokens, output_key, salt, signed, others, .. } = &self.receipt;
+        // Only the output's root ties the key, and so the salt, to the signature.
+        let unsigned = [
+            ("server", server.is_some() && !matches!(signed, Some(Hex(Signatures::Certified(_))))),
+            ("output_key", output_key.is_some() && tokens.is_none()),
+            ("salt", salt.is_some() && tokens.is_none()),
+        ];
+        let unsigned = unsigned.into_iter().filter(|field| field.1).map(|field| field.0);
+        unsigned.chain(others.keys().map(String::as_str))
+    }
+
     /// What the replicas of the cluster with this `genesis` signed.
     pub fn check(&self, genesis: &Genesis) -> Result<Vouched<'_>, BadReceipt> {
         let Fields {
             server,
             tokens,
             output_key,
+            salt,
             root,
             price,
             claimed_at_ms,
             window_closes_at_ms,
             signed,
+            others: _,
         } = &self.receipt;
         let Hex(signatures) = signed.as_ref().ok_or(BadReceipt::Unsigned)?;
         let body = signatures.receipt(genesis).ok_or(BadReceipt::Signature)?;
         let stated = (self.id, root.0, *price, *claimed_at_ms, *window_closes_at_ms);
-        let key = output_key.as_ref().map(|key| key.0).unwrap_or_default();
+        let key_of_salt = salt.as_ref().map(|salt| OutputKey::of(salt.0));
+        let key = output_key.as_ref().map(|key| key.0).or(key_of_salt).unwrap_or_default();
         let is_output = |tokens: &Vec<Token>| {
             tokens.len() == body.output_len as usize && key.root(tokens) == body.output_root
         };
         if stated != (body.id, body.root, body.price, body.claimed_at, body.window_closes_at)
             || !tokens.iter().all(is_output)
+            || key_of_salt.is_some_and(|of_salt| of_salt != key)
         {
             return Err(BadReceipt::Altered);
         }
@@ -164,6 +187,8 @@ fn a_saved_receipt_needs_three_signatures_to_show_anything_by_itself() {
             server: Some(server),
             tokens: Some(tokens.to_vec()),
             output_key: Some(Hex(OutputKey([9; 32]))),
+            salt: None,
+            others: BTreeMap::new(),
             root,
             price,
             claimed_at_ms: time,

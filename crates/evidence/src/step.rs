@@ -163,6 +163,16 @@ impl SavedStep {
         serde_json::to_string_pretty(self).expect("it holds only text") + "\n"
     }
 
+    /// The fields that [`check`](Self::check) takes as they are. Only the judge's log can confirm them.
+    pub fn unchecked(&self) -> &'static [&'static str] {
+        match self.ends {
+            Ends::Roots { .. } => &["answer", "disputed", "place"],
+            Ends::Fingerprints { .. } => {
+                &["answer", "disputed", "end_asserted_by", "node_steps", "place"]
+            }
+        }
+    }
+
     /// Runs the step, with the code that the judge runs it with.
     pub fn check(&self) -> Result<Ruling, BadStep> {
         let Self { image: Hex(image), proof: Hex(proof), .. } = self;

@@ -12,6 +12,10 @@ use tollgate_wire::{Cluster, Founding};
 use super::Place;
 
 pub fn is_evidence(path: &Path) -> bool {
+    // To look into a pipe would use its bytes up.
+    if !path.is_file() {
+        return false;
+    }
     let mut start = [0; MAGIC.len()];
     File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok() && start == MAGIC
 }

@@ -1,14 +1,18 @@
 //! `tollgate verify FILE`: check a saved receipt or step proof, with no judge and no model.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use serde::Serialize;
 use serde_json::Value;
-use tollgate_evidence::{Ruling, SavedReceipt, SavedStep, Vouched, earlier_receipts};
+use tollgate_evidence::{
+    Ruling, SavedReceipt, SavedResponse, SavedStep, Vouched, earlier_receipts,
+};
 use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, Credits, LogTime, Receipt};
 use tollgate_wire::{Cluster, Founding, decode_text};
 
@@ -24,55 +28,94 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Finding {
     Receipt {
-        id: AnswerId,
-        number: AnswerNo,
-        root: String,
-        output_tokens: u32,
-        output_root: String,
-        price: Credits,
-        window_closes_at_ms: LogTime,
+        #[serde(flatten)]
+        receipt: Proven,
+        /// Empty unless the choices have receipts of their own.
+        choices: Vec<Proven>,
+        unchecked: BTreeSet<String>,
     },
     StepProof {
         id: AnswerId,
         place: String,
         #[serde(flatten)]
         ruling: Ruling,
+        unchecked: &'static [&'static str],
     },
+}
+
+/// What the judge has signed of one answer.
+#[derive(Serialize)]
+pub struct Proven {
+    id: AnswerId,
+    number: AnswerNo,
+    root: String,
+    output_tokens: u32,
+    output_root: String,
+    price: Credits,
+    window_closes_at_ms: LogTime,
 }
 
 pub fn check(path: &Path, place: &Place) -> anyhow::Result<Finding> {
     let file = File::open(path).with_context(|| {
         format!("{} is neither an answer's id nor a file that can be read", path.display())
     })?;
-    let examine = || {
-        let mut bytes = vec![];
-        file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?;
-        let saved: Value = serde_json::from_str(&decode_text(bytes)?)?;
-        match (saved.get("proof"), saved.get("receipt")) {
-            (Some(_), _) => step(serde_json::from_value(saved)?),
-            (None, Some(_)) => receipt(&serde_json::from_value(saved)?, place),
-            (None, None) => bail!("save one with `ask --save-receipt` or `answer --save-proof`"),
-        }
-    };
-    examine().with_context(|| format!("{} is no valid receipt or step proof", path.display()))
-}
-
-pub fn save(path: &Path, json: &str) -> anyhow::Result<()> {
-    std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
-}
-
-fn step(saved: SavedStep) -> anyhow::Result<Finding> {
-    Ok(Finding::StepProof { ruling: saved.check()?, id: saved.answer, place: saved.place })
-}
-
-fn receipt(saved: &SavedReceipt, place: &Place) -> anyhow::Result<Finding> {
+    let invalid = || format!("{} is no valid receipt or step proof", path.display());
+    let saved = read(file).with_context(invalid)?;
+    if saved.get("proof").is_some() {
+        return step(saved).with_context(invalid);
+    }
+    let response = SavedResponse::read(&saved).with_context(invalid)?;
     let cluster = Cluster::read(&Founding::cluster_path(&place.dir))
         .context("the replicas' keys are in the cluster file; name the --dir that holds it")?;
+    receipts(response, &cluster, place).with_context(invalid)
+}
+
+fn read(file: File) -> anyhow::Result<Value> {
+    let mut bytes = vec![];
+    file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    ensure!(
+        bytes.len() as u64 <= MAX_FILE_BYTES,
+        "it has over {} MiB; keep only each `id` and `receipt`, or save each choice by itself",
+        MAX_FILE_BYTES >> 20
+    );
+    let saved: Value = serde_json::from_str(&decode_text(bytes)?)?;
+    ensure!(
+        saved.get("proof").or(saved.get("receipt")).is_some(),
+        "save one with `ask --save-receipt` or `answer --save-proof`"
+    );
+    Ok(saved)
+}
+
+/// Only its owner can read a new file, since a receipt has the answer's tokens and salt.
+pub fn save(path: &Path, json: &str) -> anyhow::Result<()> {
+    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(json.as_bytes()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn step(saved: Value) -> anyhow::Result<Finding> {
+    let saved: SavedStep = serde_json::from_value(saved)?;
+    let ruling = saved.check()?;
+    let unchecked = saved.unchecked();
+    Ok(Finding::StepProof { id: saved.answer, place: saved.place, ruling, unchecked })
+}
+
+fn receipts(response: SavedResponse, cluster: &Cluster, place: &Place) -> anyhow::Result<Finding> {
+    let of_choice =
+        |(no, saved)| receipt(saved, cluster, place).with_context(|| format!("choice {no}"));
+    Ok(Finding::Receipt {
+        receipt: receipt(&response.receipt, cluster, place)?,
+        choices: response.choices.iter().enumerate().map(of_choice).collect::<Result<_, _>>()?,
+        unchecked: response.unchecked,
+    })
+}
+
+fn receipt(saved: &SavedReceipt, cluster: &Cluster, place: &Place) -> anyhow::Result<Proven> {
     let receipt = match saved.check(&cluster.genesis)? {
         Vouched::ByQuorum(receipt) => receipt,
-        Vouched::ByTooFew(receipt) => confirm(saved, receipt, &cluster, place).map(|()| receipt)?,
+        Vouched::ByTooFew(receipt) => confirm(saved, receipt, cluster, place).map(|()| receipt)?,
     };
-    Ok(Finding::Receipt {
+    Ok(Proven {
         id: receipt.id,
         number: receipt.answer,
         root: receipt.root.to_string(),
@@ -122,26 +165,51 @@ fn confirm(
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Receipt { id, root, output_tokens, price, .. } => write!(
-                f,
-                "Answer   {id}\nClaimed  {root}\n\n\
-                 The judge signed this receipt, for {output_tokens} tokens at {price} credits. \
-                 That makes the claim\ndurable. Whether it is right, and has the text in the file, \
-                 takes `verify` and `answer` with its id."
-            ),
-            Self::StepProof { id, place, ruling } => {
+            Self::Receipt { receipt, choices, unchecked } => {
+                let Proven { id, root, output_tokens, price, .. } = receipt;
+                writeln!(
+                    f,
+                    "Answer   {id}\nClaimed  {root}\n\n\
+                     The judge signed this receipt, for {output_tokens} tokens at {price} credits. \
+                     That makes the claim\ndurable. Whether it is right, and has the text in the file, \
+                     takes `verify` and `answer` with its id."
+                )?;
+                if !choices.is_empty() {
+                    writeln!(
+                        f,
+                        "\nEach choice is an answer of its own, and the judge signed each receipt:"
+                    )?;
+                }
+                for (no, Proven { id, output_tokens, price, .. }) in choices.iter().enumerate() {
+                    writeln!(f, "{no:<8} {id}, {output_tokens} tokens at {price} credits")?;
+                }
+                write_unchecked(f, &Vec::from_iter(unchecked.iter().map(String::as_str)))
+            }
+            Self::StepProof { id, place, ruling, unchecked } => {
                 let Ruling {
                     model, instruction, agreed, claimed, claimed_by, result, winner, ..
                 } = ruling;
-                write!(
+                writeln!(
                     f,
                     "Answer   {id}\nAt       {}\nModel    {model}\nRan      {instruction}\n\
                      From     {agreed}\nClaimed  {claimed}\nResult   {result}\n\n\
                      The proof holds, and the {winner} wins. That the {claimed_by} made this claim for \
                      this answer is\nin the judge's log, and not in the file.",
-                    harmless(place).replace('\n', " "),
-                )
+                    one_line(place),
+                )?;
+                write_unchecked(f, unchecked)
             }
         }
     }
+}
+
+fn write_unchecked(f: &mut fmt::Formatter<'_>, fields: &[&str]) -> fmt::Result {
+    match fields {
+        [] => write!(f, "\nThe file says nothing else."),
+        _ => write!(f, "\nNot checked: {}.", one_line(&fields.join(", "))),
+    }
+}
+
+fn one_line(from_file: &str) -> String {
+    harmless(from_file).replace('\n', " ")
 }

@@ -1,7 +1,10 @@
 //! Receipts and step proofs, saved and then checked with the cluster gone.
 
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
@@ -38,6 +41,61 @@ fn last_digit_changed(hex: &Value) -> Value {
     (hex + digit).into()
 }
 
+/// The pointer to each number and string in `value`, with its path as `verify` names fields.
+fn fields(value: &Value, pointer: &str, path: &str) -> Vec<(String, String)> {
+    match value {
+        Value::Object(object) => Vec::from_iter(object.iter().flat_map(|(name, field)| {
+            fields(field, &format!("{pointer}/{name}"), &format!("{path}.{name}"))
+        })),
+        Value::Array(items) => {
+            Vec::from_iter(items.iter().enumerate().flat_map(|(no, item)| {
+                fields(item, &format!("{pointer}/{no}"), &format!("{path}[]"))
+            }))
+        }
+        Value::Number(_) | Value::String(_) => vec![(pointer.into(), path[1..].into())],
+        Value::Null | Value::Bool(_) => vec![],
+    }
+}
+
+fn assert_each_change_fails_or_is_named(dir: &Path, file: &Path) {
+    let saved: Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+    let change = |value: &Value| {
+        value.as_u64().map_or_else(|| last_digit_changed(value), |it| json!(it + 1))
+    };
+    for (pointer, path) in fields(&saved, "", "") {
+        let Ok(found) = tampered(dir, file, &pointer, change) else { continue };
+        let mut named = found["unchecked"].as_array().into_iter().flatten();
+        let covers = |name: &Value| {
+            let rest = path.strip_prefix(name.as_str().unwrap());
+            rest.is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', '[']))
+        };
+        assert!(!path.contains("receipt") && named.any(covers), "{pointer} can be changed");
+    }
+}
+
+#[test]
+fn the_receipt_of_every_choice_is_checked() {
+    let temporary = tempfile::tempdir().unwrap();
+    let dir = temporary.path();
+    let local = Local::up(dir, "--watchers 0");
+    let request = json!({"model": local.roster.model, "prompt": "Hello", "max_tokens": 2, "n": 3});
+    let bought = local.api("completions", Some(request));
+    drop(local);
+    let file = dir.join("response.json");
+    fs::write(&file, bought.to_string()).unwrap();
+
+    let complaint =
+        |pointer, to: &Value| tampered(dir, &file, pointer, |_| to.clone()).unwrap_err();
+    assert!(complaint("/choices/1/receipt/price", &json!(0)).contains("choice 1"));
+    assert!(complaint("/choices/2", &json!({"text": "Forged"})).contains("choice 2"));
+    assert!(complaint("/choices/2", &bought["choices"][1]).contains("an earlier choice"));
+    assert_each_change_fails_or_is_named(dir, &file);
+    let found = verify(dir, &file).unwrap();
+    for no in 0..3 {
+        assert_eq!(found["choices"][no]["id"].as_str().unwrap(), bought["choices"][no]["id"]);
+    }
+}
+
 #[test]
 fn saved_evidence_holds_offline_and_fails_once_tampered_with() {
     let temporary = tempfile::tempdir().unwrap();
@@ -50,6 +108,17 @@ fn saved_evidence_holds_offline_and_fails_once_tampered_with() {
     assert_eq!(local.settled(id)["status"], "overturned");
     let answer = local.json(&format!("answer {id} --save-proof {}", proof.display()));
     drop(local);
+
+    assert_eq!(fs::metadata(&receipt).unwrap().permissions().mode() & 0o077, 0);
+    assert_each_change_fails_or_is_named(dir, &receipt);
+    assert_each_change_fails_or_is_named(dir, &proof);
+    let mut piped = tollgate(dir, "verify /dev/stdin")
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    piped.stdin.take().unwrap().write_all(&fs::read(&receipt).unwrap()).unwrap();
+    assert!(piped.wait().unwrap().success());
 
     let found = verify(dir, &receipt).unwrap();
     assert_eq!([&found["id"], &found["root"]], [&answer["id"], &answer["root"]]);

@@ -165,8 +165,17 @@ fn goes_on_despite_kills(release: &str) -> Fixture {
 }
 
 #[test]
+fn a_market_of_630d404a_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
+    goes_on_with_its_receipts_and_bookmarks("630d404a");
+}
+
+#[test]
 fn a_market_of_4071d756_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
-    let fixture = goes_on_despite_kills("4071d756");
+    goes_on_with_its_receipts_and_bookmarks("4071d756");
+}
+
+fn goes_on_with_its_receipts_and_bookmarks(release: &str) {
+    let fixture = goes_on_despite_kills(release);
     verify(&fixture.path("market"), &fixture.path("receipt.json")).unwrap();
     let undo = tollgate(&fixture.path("market"), "upgrade --undo").output().unwrap();
     let refusal = String::from_utf8(undo.stderr).unwrap();
