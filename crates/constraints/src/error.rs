@@ -30,7 +30,7 @@ pub enum Error {
     /// The automaton, or the work of making it, is over its limit.
     #[error(
         "the automaton would be too large, and an order carries at most 64 KiB; \
-         use fewer properties, less nesting, or a lower maxItems"
+         give every value a schema, or use fewer properties, less recursion, or a lower maxItems"
     )]
     TooLarge,
     /// The same, where one counter cannot serve the schema, so that each character of a length takes room.

@@ -17,15 +17,19 @@ use std::ops::RangeInclusive;
 use serde_json::Value;
 pub use tollgate_model::Revision;
 use tollgate_model::fixed::ACTIVATION_BITS;
-use tollgate_model::spec::automaton::{DEAD, START};
+use tollgate_model::spec::automaton::{DEAD, START, SYMBOL_BITS};
 use tollgate_model::spec::steering::{MAX_BIASES, Settings, Steering};
 use tollgate_vm::Token;
 
-pub use self::calls::{Calls, Otherwise};
+pub use self::calls::{Calls, Otherwise, REASONING_TAGS};
 use self::error::Deadline;
 pub use self::error::Error;
 use self::json::Limits;
 use self::nfa::{Nfa, State};
+
+/// Ends an automaton that earlier releases may have compiled otherwise, so that a retry can tell theirs from
+/// that of another request. It is an entry for no symbol, so it changes no output.
+const EDITION: u32 = 1 << SYMBOL_BITS;
 
 /// What a user asks for besides the temperature and `top_p`, with vLLM's names and meanings.
 #[derive(Clone, Debug, PartialEq)]
@@ -68,38 +72,44 @@ impl Constraint {
                 let words = automaton::words(regex::to_nfa(regex::parse(regex)?)?, &[], deadline)?;
                 words.ok_or_else(|| Error::Regex("no text matches it".to_owned()))
             }
-            Self::Choice(texts) => first_that_fits(revision, deadline, |nfa, _| {
+            Self::Choice(texts) => first_that_fits(revision, deadline, &[()], |nfa, ()| {
                 let options = texts.iter().map(|text| nfa.text(text, nfa.end));
                 let options = options.collect::<Result<Vec<_>, _>>()?;
                 nfa.either(options)
             }),
-            Self::Schema(schema) => first_that_fits(revision, deadline, |nfa, limits| {
-                json::write(nfa, schema, false, limits, deadline, nfa.end)
-            }),
-            Self::Calls(calls) => first_that_fits(revision, deadline, |nfa, limits| {
-                calls.write(nfa, limits, deadline)
-            }),
+            Self::Schema(schema) => {
+                first_that_fits(revision, deadline, &Limits::LADDER, |nfa, limits| {
+                    json::write(nfa, schema, false, limits, deadline, nfa.end)
+                })
+            }
+            Self::Calls(calls) => {
+                let write =
+                    |nfa: &mut _, (limits, watch)| calls.write(nfa, limits, watch, deadline);
+                first_that_fits(revision, deadline, &calls.ladder(), write)
+            }
         }
     }
 }
 
-/// The words of what `write` builds, under the most generous limits that leave it small enough.
-fn first_that_fits(
+/// The words of what `write` builds, under the first limits of the `ladder` that leave it small enough.
+fn first_that_fits<L: Copy>(
     revision: Revision,
     deadline: Deadline,
-    write: impl Fn(&mut Nfa, Limits) -> Result<State, Error>,
+    ladder: &[L],
+    write: impl Fn(&mut Nfa, L) -> Result<State, Error>,
 ) -> Result<Vec<u32>, Error> {
     let attempt = |nfa: &mut Nfa, limits| {
         let start = write(nfa, limits)?;
         let words = automaton::words(nfa.finish(start)?, &nfa.marks, deadline)?;
-        let words = words.ok_or_else(|| Error::schema("conditions that no value fits"))?;
+        let mut words = words.ok_or_else(|| Error::schema("conditions that no value fits"))?;
+        words.extend(nfa.is_revised.then_some(EDITION));
         let has_room = words.len() + size_of::<Settings>() / 4 <= tollgate_vm::MAX_STEERING;
         if has_room { Ok(words) } else { Err(Error::TooLarge) }
     };
     // Once the deadline has passed every attempt fails, so a slow machine never picks other limits.
     let descend = |why_uncounted: Option<Error>| {
         let mut misses_counter = false;
-        for limits in Limits::LADDER {
+        for &limits in ladder {
             let mut nfa = Nfa::new(why_uncounted.is_none())?;
             match attempt(&mut nfa, limits) {
                 Err(Error::TooLarge) => misses_counter |= nfa.misses_counter,
@@ -193,17 +203,24 @@ pub fn fits(steering: &[u32], text: impl IntoIterator<Item = u8>) -> bool {
     )
 }
 
-/// Whether two `steerings` differ at most in their automata, and those treat `text` alike: both allow it as
-/// a start, and both or neither as a whole output.
-pub fn agree_on(steerings: [&[u32]; 2], text: &[u8]) -> bool {
+/// Whether an earlier release made other words than `now` of the same preferences, and `then` may be those.
+pub fn may_predate(then: &[u32], now: &[u32]) -> bool {
+    now.last() == Some(&EDITION) && then.last() != Some(&EDITION)
+}
+
+/// Whether an earlier steering and a later one differ at most in their automata, and both allow `text` as
+/// a start. They must also agree on whether it is a whole output, unless it was cut short and the later
+/// automaton is a revised one, which may end in the middle of a call's opening.
+pub fn agree_on(steerings: [&[u32]; 2], text: &[u8], has_ended: bool) -> bool {
     const SETTINGS_WORDS: usize = size_of::<Settings>() / size_of::<u32>();
     const BIASES_AT: usize = std::mem::offset_of!(Settings, biases) / size_of::<u32>();
+    let weighs_end = has_ended || !may_predate(steerings[0], steerings[1]);
     let [one, other] = steerings.map(|words| {
         let steering = Steering::new(words, Revision::LATEST)?;
         let automaton = steering.automaton()?;
         let before_automaton = words.get(..SETTINGS_WORDS + 2 * words[BIASES_AT] as usize)?;
         let end = automaton.read(START, text);
-        (end != DEAD).then(|| (before_automaton, automaton.accepts(end)))
+        (end != DEAD).then(|| (before_automaton, weighs_end && automaton.accepts(end)))
     });
     one.is_some() && one == other
 }

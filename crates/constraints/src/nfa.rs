@@ -28,6 +28,8 @@ pub struct Nfa {
     pub has_counter: bool,
     /// Whether some string would have, and has states for each character instead.
     pub misses_counter: bool,
+    /// Whether earlier releases may have made another automaton of the same constraint.
+    pub is_revised: bool,
     /// What each pattern after the first stands for; see [`mark`](Self::mark).
     pub marks: Vec<Lengths>,
     mark_states: HashMap<Lengths, State>,
@@ -48,6 +50,7 @@ impl Nfa {
             unions,
             has_counter,
             misses_counter: false,
+            is_revised: false,
             marks,
             mark_states,
         })

@@ -62,7 +62,7 @@ fn respond(prepared: &Prepared, answer: &str) {
     let (request, input) = prepared.choice(prepared.choices() - 1);
     let section = match request.endpoint {
         Endpoint::Text => Section::Answer,
-        _ => Section::after_prompt("", &input.steering),
+        _ => Section::after_prompt(request.starts_in_reasoning, &input.steering),
     };
     let reply = || Reply::new(&request, zeros(), input.prompt.len(), section);
     let ending = ending(!answer.len().is_multiple_of(4));

@@ -74,9 +74,10 @@ fn objects_unlike<'a>(
     shape: Shape<'a>,
     other: &Shape<'a>,
 ) -> Result<Vec<Shape<'a>>, Error> {
-    let (named, required) = (shape.named()?, shape.required()?);
+    let named = document.named(&shape)?;
+    let required = document.required(&shape)?;
     let mut ways = Vec::new();
-    for name in other.required()?.difference(&required) {
+    for name in document.required(other)?.difference(&required) {
         document.spend(shape.size() + named.len() / 16)?;
         // An object that names any properties is written with no others.
         if shape.omitted.contains(name) || !named.is_empty() && !named.contains(name) {
@@ -91,6 +92,7 @@ fn objects_unlike<'a>(
             continue;
         }
         let ours = document.shapes(&ours)?;
+        document.spend(shape.size())?;
         let mut way = shape.clone();
         way.required.push(name);
         if is_forbidden || are_all_disjoint(document, &ours, &theirs)? {
@@ -138,6 +140,7 @@ fn are_disjoint<'a>(document: &Document<'a>, a: &Shape<'a>, b: &Shape<'a>) -> Re
     if a.types & b.types == 0 {
         return Ok(true);
     }
+    document.spend((a.parts.len() + b.parts.len()) / 8)?;
     for (listing, other) in [(a, b), (b, a)] {
         if let Some(constants) = constants_that_fit(document, listing, Fit::Possibly)? {
             let mut each = constants.into_iter();

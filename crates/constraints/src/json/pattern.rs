@@ -6,12 +6,14 @@ use regex_automata::hybrid::LazyStateID;
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Dot, Hir, HirKind, Repetition};
 
 use crate::automaton::LazyDfa;
-use crate::error::Error;
+use crate::error::{Deadline, Error};
 use crate::regex;
 
 const MAX_DFA_BYTES: usize = 1 << 20;
 /// Each look-ahead takes an automaton of its own.
 pub const MAX_PATTERNS: usize = 16;
+/// Any longer source has a part that is too long for an expression. Translating it may make it 20 times longer.
+const MAX_SOURCE_BYTES: usize = 1 << 17;
 
 /// A regular expression that a string must have a match of, or must not.
 pub struct Pattern {
@@ -24,8 +26,9 @@ pub struct Pattern {
 impl Pattern {
     /// The patterns that together mean the ECMAScript expression `source`. A look-ahead that directly
     /// follows a leading `^` becomes a pattern of its own. zod and pydantic write those.
-    pub fn of_ecmascript(source: &str) -> Result<Vec<Self>, Error> {
-        let source = to_rust_syntax(source);
+    pub fn of_ecmascript(source: &str, deadline: Deadline) -> Result<Vec<Self>, Error> {
+        deadline.check()?;
+        let source = to_rust_syntax(source)?;
         let mut rest = source.strip_prefix('^').unwrap_or(&source);
         let anchor = &source[..source.len() - rest.len()];
         let mut patterns = Vec::new();
@@ -36,6 +39,7 @@ impl Pattern {
         {
             patterns.push(Self::new(&format!("^(?:{})", &rest[3..end]), rest.starts_with("(?!"))?);
             rest = &rest[end + 1..];
+            deadline.check()?;
         }
         patterns.push(Self::new(&format!("{anchor}(?:){rest}"), false)?);
         Ok(patterns)
@@ -43,7 +47,7 @@ impl Pattern {
 
     /// The strings in which the ECMAScript expression `source` has no match.
     pub fn excluding(source: &str) -> Result<Self, Error> {
-        Self::new(&to_rust_syntax(source), true)
+        Self::new(&to_rust_syntax(source)?, true)
     }
 
     /// `source` is in Rust's syntax, and may match any part of a string.
@@ -78,8 +82,16 @@ impl Pattern {
         Ok(self.dfa.borrow_mut().accepts(state)? != self.is_negated)
     }
 
-    pub fn fits(&self, text: &str) -> Result<bool, Error> {
-        self.read(self.start(), text)?.map_or(Ok(false), |state| self.accepts(state))
+    pub fn fits(&self, text: &str, deadline: Deadline) -> Result<bool, Error> {
+        let mut state = self.start();
+        // Any byte may visit the whole NFA.
+        for (index, byte) in text.bytes().enumerate() {
+            if index % 64 == 63 {
+                deadline.check()?;
+            }
+            state = self.dfa.borrow_mut().step(state, byte)?;
+        }
+        self.accepts(state)
     }
 }
 
@@ -110,7 +122,10 @@ fn collect_classes(part: &Hir, classes: &mut Vec<ClassUnicode>) {
 
 /// In ECMAScript `\d`, `\w` and `\b` are of ASCII alone, and fewer characters are special in a class.
 /// Validators disagree about `\s` beyond ASCII, so the characters in doubt fit neither it nor `\S`.
-fn to_rust_syntax(source: &str) -> String {
+fn to_rust_syntax(source: &str) -> Result<String, Error> {
+    if source.len() > MAX_SOURCE_BYTES {
+        return Err(Error::schema(format!("a pattern of over {MAX_SOURCE_BYTES} bytes")));
+    }
     let anything = ["[^]", r"[\s\S]", r"[\S\s]"];
     let source = anything.iter().fold(source.to_owned(), |it, any| it.replace(any, r"\p{Any}"));
     let mut rust = String::new();
@@ -148,7 +163,7 @@ fn to_rust_syntax(source: &str) -> String {
             }
         }
     }
-    rust
+    Ok(rust)
 }
 
 /// Where the group that `source` starts with is closed.

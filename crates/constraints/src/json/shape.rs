@@ -49,7 +49,10 @@ const IN_PLACE: [&str; 6] = ["$ref", "allOf", "anyOf", "oneOf", "if", "dependent
 const MAX_INDIRECTIONS: usize = 24;
 /// The steps that reading one schema may take. References could make their number exponential.
 const MAX_STEPS: usize = 500_000;
-const MAX_CACHED_PATTERNS: usize = 16;
+/// Each may take 2 MiB.
+const MAX_CACHED_PATTERNS: usize = 32;
+/// So many bytes are hashed, compared or copied in one step.
+const BYTES_A_STEP: usize = 256;
 
 pub type Part = Map<String, Value>;
 
@@ -117,7 +120,8 @@ impl<'a> Document<'a> {
         part.values().for_each(|inner| self.index(inner, is_rebased));
     }
 
-    /// Counts work against the limits.
+    /// Counts work against the limits. References let a small schema repeat any part of itself, so
+    /// whatever goes over a list or a text of the schema must pay for its length, and before it allocates.
     pub fn spend(&self, steps: usize) -> Result<(), Error> {
         let before = self.steps.replace(self.steps.get() + steps);
         if before + steps > MAX_STEPS {
@@ -202,6 +206,7 @@ impl<'a> Document<'a> {
                 let mut having = shapes.clone();
                 having.retain(|shape| shape.types & types::OBJECT != 0);
                 let also = consequence.as_array().map(|it| names(it)).transpose()?;
+                self.spend((1 + having.len()) * also.as_ref().map_or(0, Vec::len) / 8)?;
                 for shape in &mut having {
                     shape.required.push(name);
                     shape.required.extend(also.iter().flatten());
@@ -235,9 +240,9 @@ impl<'a> Document<'a> {
         if let Some(known) = cache.get(source) {
             return Ok(known.clone());
         }
-        self.deadline.check()?;
-        let patterns = Vec::from_iter(Pattern::of_ecmascript(source)?.into_iter().map(Rc::new));
-        if cache.len() == MAX_CACHED_PATTERNS {
+        let patterns = Pattern::of_ecmascript(source, self.deadline)?;
+        let patterns = Vec::from_iter(patterns.into_iter().map(Rc::new));
+        if cache.values().chain([&patterns]).map(Vec::len).sum::<usize>() > MAX_CACHED_PATTERNS {
             cache.clear();
         }
         cache.insert(source.to_owned(), patterns.clone());
@@ -271,18 +276,45 @@ impl<'a> Document<'a> {
         Ok(patterns)
     }
 
+    /// The properties that an object of `shape` must have.
+    pub fn required(&self, shape: &Shape<'a>) -> Result<BTreeSet<&'a str>, Error> {
+        Ok(self.each_once(shape.required_lists())?.into_iter().collect())
+    }
+
+    /// The properties that `shape` names, in the order of `properties` and then of `required`.
+    pub fn named(&self, shape: &Shape<'a>) -> Result<Vec<&'a str>, Error> {
+        let declared = |part: &&'a Part| {
+            Ok(members(part, "properties")?.map(|(name, _)| name.as_str()).collect())
+        };
+        self.each_once(shape.parts.iter().map(declared).chain(shape.required_lists()))
+    }
+
+    fn each_once(
+        &self,
+        lists: impl Iterator<Item = Result<Vec<&'a str>, Error>>,
+    ) -> Result<Vec<&'a str>, Error> {
+        let mut names = Vec::new();
+        let mut seen = HashSet::new();
+        for list in lists {
+            let list = list?;
+            self.spend(list.iter().map(|name| 16 + name.len()).sum::<usize>() / BYTES_A_STEP)?;
+            names.extend(list.into_iter().filter(|name| seen.insert(*name)));
+        }
+        Ok(names)
+    }
+
     /// The schemas that the value of the property `name` must fit.
     pub fn property(&self, shape: &Shape<'a>, name: &str) -> Result<Vec<&'a Value>, Error> {
         let mut schemas = Vec::new();
         for part in &shape.parts {
-            self.spend(1)?;
+            self.spend(1 + name.len() / BYTES_A_STEP)?;
             let before = schemas.len();
             schemas.extend(part.get("properties").and_then(|it| it.get(name)));
             for (source, schema) in members(part, "patternProperties")? {
                 self.spend(1 + name.len() / 64)?;
                 let patterns = self.patterns(&source.as_str().into())?;
                 let names = Strings { least: 0, most: None, patterns };
-                schemas.extend(names.contain(name)?.then_some(schema));
+                schemas.extend(names.contain(name, self.deadline)?.then_some(schema));
             }
             if schemas.len() == before {
                 schemas.extend(other_properties(part));
@@ -316,6 +348,7 @@ impl<'a> Document<'a> {
         how: Fit,
         depth: usize,
     ) -> Result<bool, Error> {
+        self.spend(shape.size() + value.as_str().map_or(0, str::len) / BYTES_A_STEP)?;
         let kind = type_of(value);
         let mut fits = shape.types & kind != 0;
         for listed in shape.constant_lists() {
@@ -333,7 +366,7 @@ impl<'a> Document<'a> {
                     if how == Fit::Surely {
                         strings.patterns.extend(self.formats(shape)?);
                     }
-                    strings.contain(text)?
+                    strings.contain(text, self.deadline)?
                 }
                 Value::Number(number) => {
                     let divides = |step: &Value| {
@@ -358,7 +391,8 @@ impl<'a> Shape<'a> {
     /// The work of copying it.
     pub fn size(&self) -> usize {
         let lists = self.parts.len() + self.excluded.len() + self.required.len();
-        1 + (lists + self.omitted.len() + self.unlike.len()) / 8
+        let unlike: usize = self.unlike.iter().map(|(_, schemas)| schemas.len()).sum();
+        1 + (lists + self.omitted.len() + unlike) / 8
     }
 
     /// Each part's value for `keyword`.
@@ -380,25 +414,9 @@ impl<'a> Shape<'a> {
         singles.chain(lists.map(|part| list(part, "enum")))
     }
 
-    pub fn required(&self) -> Result<BTreeSet<&'a str>, Error> {
-        Ok(self.required_in_order()?.into_iter().collect())
-    }
-
-    fn required_in_order(&self) -> Result<Vec<&'a str>, Error> {
+    fn required_lists(&self) -> impl Iterator<Item = Result<Vec<&'a str>, Error>> {
         let lists = self.parts.iter().map(|part| names(list(part, "required")?));
-        Ok([lists.collect::<Result<Vec<_>, _>>()?.concat(), self.required.clone()].concat())
-    }
-
-    /// The properties that are named, in the order of `properties` and then of `required`.
-    pub fn named(&self) -> Result<Vec<&'a str>, Error> {
-        let mut named = Vec::new();
-        for part in &self.parts {
-            named.extend(members(part, "properties")?.map(|(name, _)| name.as_str()));
-        }
-        named.extend(self.required_in_order()?);
-        let mut seen = HashSet::new();
-        named.retain(|name| seen.insert(*name));
-        Ok(named)
+        lists.chain([Ok(self.required.clone())])
     }
 
     pub fn counts(&self, least: &str, most: &str) -> Result<(u64, Option<u64>), Error> {

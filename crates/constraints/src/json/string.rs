@@ -42,10 +42,12 @@ pub struct Strings {
 type Progress = (Vec<LazyStateID>, u64);
 
 impl Strings {
-    pub fn contain(&self, text: &str) -> Result<bool, Error> {
+    pub fn contain(&self, text: &str, deadline: Deadline) -> Result<bool, Error> {
         let length = text.chars().count() as u64;
         let has_length = (self.least..=self.most.unwrap_or(u64::MAX)).contains(&length);
-        self.patterns.iter().try_fold(has_length, |fits, pattern| Ok(fits && pattern.fits(text)?))
+        self.patterns
+            .iter()
+            .try_fold(has_length, |fits, pattern| Ok(fits && pattern.fits(text, deadline)?))
     }
 
     /// Each such string, in its quotes. Without a counter, a `\u` escape takes the count of characters up to the next
@@ -159,16 +161,18 @@ impl Strings {
 
 /// Exactly `text`, in its quotes.
 pub fn constant(nfa: &mut Nfa, text: &str, next: State) -> Result<State, Error> {
+    // No state would be added, so the limit on the automaton's size would not end the work.
+    if next == nfa.dead {
+        return Ok(next);
+    }
     let mut state = nfa.text("\"", next)?;
     for one in text.chars().rev() {
         let one = class(&[(one, one)]);
         state = character(nfa, &one, invites_escapes(&one), state, state)?;
     }
-    if state != nfa.dead {
-        let length = text.chars().count() as u64;
-        let mark = nfa.mark(Lengths { least: length, most: length, is_counted: false })?;
-        state = nfa.either([state, mark])?;
-    }
+    let length = text.chars().count() as u64;
+    let mark = nfa.mark(Lengths { least: length, most: length, is_counted: false })?;
+    let state = nfa.either([state, mark])?;
     nfa.text("\"", state)
 }
 

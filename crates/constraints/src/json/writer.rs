@@ -12,16 +12,17 @@ use crate::nfa::{Nfa, State};
 
 /// How many arrays and objects may nest in all.
 const MAX_DEPTH: usize = 64;
+/// How many times a reference may be followed within its own target.
+const MAX_RECURSION: usize = 4;
+/// How many arrays and objects may nest within a value that has no schema.
+const MAX_FREE_DEPTH: usize = 2;
 /// The most values that are listed one by one to enforce a `multipleOf`.
 const MAX_MULTIPLES: i128 = 1000;
 
-/// How much room the automaton gives to what JSON leaves unbounded.
+/// How much room the automaton gives to spellings. Nesting is never given up for size, since the
+/// output would silently lose what the model meant to put there.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// How many times a reference may be followed within its own target.
-    recursion: usize,
-    /// How many arrays and objects may nest within a value that has no schema.
-    free_depth: usize,
     /// The most digits after a number's point.
     places: u32,
     /// See [`Strings::write`](string::Strings::write).
@@ -30,11 +31,10 @@ pub struct Limits {
 
 impl Limits {
     /// From the most generous to the least. The first whose automaton fits an order is used.
-    pub const LADDER: [Self; 4] = [
-        Self { recursion: 4, free_depth: 2, places: 17, escape_stride: 1 },
-        Self { recursion: 2, free_depth: 2, places: 17, escape_stride: 8 },
-        Self { recursion: 1, free_depth: 1, places: 17, escape_stride: 8 },
-        Self { recursion: 1, free_depth: 1, places: 8, escape_stride: 16 },
+    pub const LADDER: [Self; 3] = [
+        Self { places: 17, escape_stride: 1 },
+        Self { places: 17, escape_stride: 8 },
+        Self { places: 8, escape_stride: 16 },
     ];
 }
 
@@ -47,6 +47,9 @@ pub fn write(
     deadline: Deadline,
     next: State,
 ) -> Result<State, Error> {
+    deadline.check()?;
+    // Earlier releases gave up nesting before decimals.
+    nfa.is_revised |= limits.places < Limits::LADDER[0].places;
     let document = Document::new(schema, deadline);
     let mut shapes = document.shapes(&[schema])?;
     shapes.iter_mut().filter(|_| is_object).for_each(|shape| shape.types &= types::OBJECT);
@@ -78,9 +81,10 @@ impl<'a> Writer<'_, 'a> {
         }
         let mut options = Vec::new();
         for shape in shapes {
+            self.document.spend(shape.references.len() * self.open.len() / 256)?;
             let entries = |target| self.open.iter().filter(|&&it| std::ptr::eq(it, target)).count();
             if next == self.nfa.dead
-                || shape.references.iter().any(|&it| entries(it) > self.limits.recursion)
+                || shape.references.iter().any(|&it| entries(it) > MAX_RECURSION)
             {
                 continue;
             }
@@ -126,13 +130,13 @@ impl<'a> Writer<'_, 'a> {
             return kind;
         }
         self.free_depth += 1;
-        let may_nest = self.free_depth <= self.limits.free_depth;
+        let may_nest = self.free_depth <= MAX_FREE_DEPTH;
         if may_nest { types::ANY } else { types::ANY & !(types::ARRAY | types::OBJECT) }
     }
 
     fn constant(&mut self, value: &Value, next: State) -> Result<State, Error> {
         let (members, [open, close]): (Vec<_>, _) = match value {
-            Value::String(text) => return string::constant(self.nfa, text, next),
+            Value::String(text) => return self.quoted(text, next),
             // A whole number that fits no 64 bits has been read as the nearest float.
             Value::Number(it)
                 if it.is_f64() && super::number::float(it).abs() >= i64::MAX as f64 =>
@@ -145,6 +149,7 @@ impl<'a> Writer<'_, 'a> {
             }
             _ => return self.nfa.text(&value.to_string(), next),
         };
+        self.document.spend(members.len())?;
         let mut state = self.nfa.text(close, next)?;
         for (index, (name, value)) in members.into_iter().enumerate().rev() {
             state = self.constant(value, state)?;
@@ -159,9 +164,13 @@ impl<'a> Writer<'_, 'a> {
     }
 
     fn key(&mut self, name: &str, value: State) -> Result<State, Error> {
-        self.document.spend(name.len() / 16)?;
         let colon = self.nfa.punctuation(":", value)?;
-        string::constant(self.nfa, name, colon)
+        self.quoted(name, colon)
+    }
+
+    fn quoted(&mut self, text: &str, next: State) -> Result<State, Error> {
+        self.document.spend(text.len().div_ceil(16))?;
+        string::constant(self.nfa, text, next)
     }
 
     fn number(&mut self, shape: &Shape, next: State) -> Result<State, Error> {
@@ -307,7 +316,7 @@ impl<'a> Writer<'_, 'a> {
     }
 
     fn object(&mut self, shape: &Shape<'a>, next: State) -> Result<State, Error> {
-        let named = shape.named()?;
+        let named = self.document.named(shape)?;
         self.document.spend(named.len())?;
         let close = self.nfa.text("}", next)?;
         let inside = match named.is_empty() {
@@ -324,7 +333,7 @@ impl<'a> Writer<'_, 'a> {
         named: &[&'a str],
         close: State,
     ) -> Result<State, Error> {
-        let required = shape.required()?;
+        let required = self.document.required(shape)?;
         let (least, most) = shape.counts("minProperties", "maxProperties")?;
         let is_single = most == Some(1);
         if least > required.len().max(1) as u64
@@ -379,8 +388,8 @@ impl<'a> Writer<'_, 'a> {
         let counts = shape.counts("minProperties", "maxProperties")?;
         let mut patterned = Vec::new();
         for part in &shape.parts {
-            patterned
-                .extend(shape::members(part, "patternProperties")?.map(|member| (*part, member)));
+            let members = shape::members(part, "patternProperties")?.take(MAX_PATTERNS);
+            patterned.extend(members.map(|member| (*part, member)));
         }
         // The model may write one name twice.
         if counts.0 > 1 {
@@ -430,6 +439,7 @@ impl<'a> Writer<'_, 'a> {
             shape.parts.iter().filter(is_other).filter_map(|it| shape::other_properties(it)),
         );
         if !shape.omitted.is_empty() {
+            self.document.spend(shape.omitted.iter().map(|name| name.len()).sum::<usize>() / 16)?;
             let names = Vec::from_iter(shape.omitted.iter().map(|name| regex_syntax::escape(name)));
             patterns.push(Rc::new(Pattern::new(&format!("^(?:{})$", names.join("|")), true)?));
         }
@@ -443,14 +453,17 @@ impl<'a> Writer<'_, 'a> {
         next: State,
     ) -> Result<State, Error> {
         let mut options = Vec::new();
-        for shape in shapes.iter().filter(|_| next != self.nfa.dead).cloned().collect::<Vec<_>>() {
-            let shape = Shape { types: types::STRING, ..shape };
+        if next == self.nfa.dead {
+            return Ok(next);
+        }
+        for shape in shapes {
+            self.document.spend(shape.size())?;
+            let shape = Shape { types: types::STRING, ..shape.clone() };
             if let Some(constants) = exclusion::constants(self.document, &shape)? {
                 let allowed = string::Strings { least: 0, most: None, patterns: patterns.to_vec() };
                 for name in constants.into_iter().filter_map(Value::as_str) {
-                    let fits = allowed.contain(name)?;
-                    options
-                        .extend(fits.then(|| string::constant(self.nfa, name, next)).transpose()?);
+                    let fits = allowed.contain(name, self.document.deadline)?;
+                    options.extend(fits.then(|| self.quoted(name, next)).transpose()?);
                 }
                 continue;
             }

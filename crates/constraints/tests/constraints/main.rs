@@ -1,6 +1,7 @@
 //! What is compiled means what was asked for, and what cannot be is refused in one line.
 
 mod calls;
+mod expansion;
 mod lengths;
 mod schemas;
 mod spellings;

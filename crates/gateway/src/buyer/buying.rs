@@ -8,8 +8,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline, Delivery,
-    Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal, Salt, Side, Task,
-    Token,
+    Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal, Side, Task, Token,
 };
 
 use super::cost::Cost;
@@ -135,7 +134,7 @@ impl<'a, R: Route> Buying<'a, R> {
         result
     }
 
-    /// A purchase that was made before an upgrade to salts has another id, and the same nonce. So it cannot
+    /// A purchase that was made before an upgrade may have another id, and the same nonce. So it cannot
     /// be paid twice, and a server names it. A retry that no server answers must look for it itself.
     async fn or_unsalted(&mut self, failure: Failure, is_retry: bool) -> Result<Bought, Failure> {
         let may_be_untold = failure == Failure::Unserved || self.last_expiry == LogTime(0);
@@ -148,12 +147,9 @@ impl<'a, R: Route> Buying<'a, R> {
             _ => None,
         };
         let Some(id) = spent_on.filter(|&id| id != self.evidence.id) else { return Err(failure) };
-        if id != self.buyer.unsalted_id(self.purchase)
-            && !self.patiently(self.buyer.was_bought_as(self.purchase, id)).await?
-        {
-            return Err(failure);
-        }
-        self.task.salt = Salt::NONE;
+        let salt = self.patiently(self.buyer.earlier_salt(self.purchase, id)).await?;
+        let Some(salt) = salt else { return Err(failure) };
+        self.task.salt = salt;
         self.purchase.servers.recall(id);
         let unsalted = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };
         let salted = std::mem::replace(&mut self.evidence, unsalted);

@@ -3,36 +3,57 @@
 //! An id covers the model's root and the steering's words. An upgrade may retire the model, and releases
 //! compile one schema to different words. So the judge's transcript is held against the request instead.
 
-use tollgate_protocol::{AnswerId, AnswerRef, Salt, Transcript};
+use tollgate_protocol::{AnswerId, AnswerRef, Salt, Task, Transcript};
 
-use super::{Buyer, Purchase};
+use super::{Buyer, Purchase, Route};
 
 impl Buyer {
-    /// Whether an earlier release has bought the answer `id` for the same request as `purchase`.
-    pub(super) async fn was_bought_as<R>(&self, purchase: &Purchase<R>, id: AnswerId) -> bool {
-        let Some(view) = self.client.agreed_answer(AnswerRef::Id(id)).await else { return false };
-        let transcript = self.client.bought_transcript(view.receipt.answer, &purchase.user).await;
-        if !transcript.is_some_and(|it| self.asks_the_same(purchase, &it)) {
-            return false;
+    /// The salt of the answer `id`, if an earlier release has bought it for the same request as `purchase`.
+    pub(super) async fn earlier_salt(
+        &self,
+        purchase: &Purchase<impl Route>,
+        id: AnswerId,
+    ) -> Option<Salt> {
+        if id == self.unsalted_id(purchase) {
+            return Some(Salt::NONE);
         }
-        view.model == self.manifest.root()
-            || (self.client.models().await.iter())
-                .any(|it| it.root() == view.model && it.former_name() == Some(&self.manifest.name))
+        let view = self.client.agreed_answer(AnswerRef::Id(id)).await?;
+        let earlier = self.client.bought_transcript(view.receipt.answer, &purchase.user).await?;
+        let Task { prompt_len, steering_len, prompt_root, salt, .. } = earlier.task;
+        let asked = Task {
+            prompt_len,
+            steering_len,
+            prompt_root,
+            salt,
+            ..purchase.task(self.client.cluster())
+        };
+        let is_same_model = view.model == self.manifest.root()
+            || salt == Salt::NONE
+                && (self.client.models().await.iter()).any(|it| {
+                    it.root() == view.model && it.former_name() == Some(&self.manifest.name)
+                });
+        let user = purchase.user.key();
+        // This covers all but the input, and holds even if the order was shortened.
+        let is_same_order = id
+            == AnswerId::of(self.client.cluster(), user, purchase.nonce, view.model, &asked)
+            || salt == Salt::NONE && asked == earlier.task;
+        (is_same_model && is_same_order && self.has_same_input(purchase, &earlier)).then_some(salt)
     }
 
-    fn asks_the_same<R>(&self, purchase: &Purchase<R>, earlier: &Transcript) -> bool {
+    fn has_same_input<R>(&self, purchase: &Purchase<R>, earlier: &Transcript) -> bool {
         let Transcript { task, prompt: input, output, .. } = earlier;
         let (prompt, steering) = input.split_at(task.prompt_in(input).len());
-        task.salt == Salt::NONE
-            && prompt == purchase.prompt
-            && (task.sampling, &task.stop) == (purchase.sampling, &purchase.stop)
-            && task.max_tokens == purchase.max_tokens
+        let is_from_earlier_compiler = task.salt == Salt::NONE
+            || tollgate_constraints::may_predate(steering, &purchase.steering);
+        let tokenizer = self.tokenizer.as_ref().filter(|_| is_from_earlier_compiler);
+        prompt == purchase.prompt
             && (steering == purchase.steering
-                || self.tokenizer.as_ref().is_some_and(|tokenizer| {
+                || tokenizer.is_some_and(|tokenizer| {
                     let pieces = output.iter().filter(|token| !task.stop.contains(token));
                     let text = pieces.flat_map(|&token| tokenizer.piece(token).unwrap_or_default());
                     let text = Vec::from_iter(text.copied());
-                    tollgate_constraints::agree_on([steering, &purchase.steering], &text)
+                    let has_ended = output.last().is_some_and(|last| task.stop.contains(last));
+                    tollgate_constraints::agree_on([steering, &purchase.steering], &text, has_ended)
                 }))
     }
 }

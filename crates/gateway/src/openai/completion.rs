@@ -35,8 +35,6 @@ use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
 const RETRY_FOR: Duration = Duration::from_secs(1);
-/// So many hold any tag with which a chat template opens the reasoning.
-const PROMPT_END_TOKENS: usize = 16;
 
 /// A purchase under way.
 pub struct Completion {
@@ -131,10 +129,7 @@ impl Completion {
         };
         let first_section = match request.endpoint {
             Endpoint::Text => Section::Answer,
-            _ => {
-                let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
-                Section::after_prompt(&model.tokenizer.decode(end).unwrap_or_default(), &steering)
-            }
+            _ => Section::after_prompt(request.starts_in_reasoning, &steering),
         };
         let purchase = Purchase {
             nonce: ticket.nonce,

@@ -1,6 +1,6 @@
 //! From a request to what its order carries: the prompt's tokens and the steering.
 
-use tollgate_constraints::Revision;
+use tollgate_constraints::{REASONING_TAGS, Revision};
 use tollgate_model_import::{Conversation, TextError, Tokenizer};
 use tollgate_protocol::{Lengths, MAX_TOKENS, Token};
 
@@ -10,6 +10,8 @@ use super::steering_cache::SteeringCache;
 
 /// OpenAI's length limit for a text completion that names none. A chat's is the context.
 const DEFAULT_TEXT_TOKENS: u32 = 16;
+/// So many hold any tag with which a chat template opens the reasoning.
+const PROMPT_END_TOKENS: usize = 16;
 
 /// What a request becomes under its order's prompt root.
 #[derive(Clone)]
@@ -88,21 +90,14 @@ impl Prepared {
     }
 }
 
-/// It also tells `request` how the model writes calls.
+/// It also tells `request` how the model writes calls, and whether its output begins as reasoning.
 pub fn prompt_tokens(
     prompt: &Prompt,
     request: &mut Request,
     tokenizer: &Tokenizer,
 ) -> Result<Vec<Token>, ApiError> {
     let (param, tokens) = match prompt {
-        Prompt::Messages(chat) if speaks_of_tools(chat) => {
-            let tokens = tokenizer.adapt_tools(chat.clone()).and_then(|(chat, format)| {
-                request.use_format(format);
-                tokenizer.encode_conversation(&chat)
-            });
-            ("messages", tokens)
-        }
-        Prompt::Messages(chat) => ("messages", tokenizer.encode_conversation(chat)),
+        Prompt::Messages(chat) => ("messages", chat_tokens(chat, request, tokenizer)),
         Prompt::Text(text) => ("prompt", tokenizer.encode(text)),
         Prompt::Tokens(tokens) => ("prompt", tokenizer.decode(tokens).map(|_| tokens.clone())),
     };
@@ -119,6 +114,29 @@ pub fn prompt_tokens(
         }
         tokens => tokens.map_err(|error| ApiError::bad(param, "invalid_value", error)),
     }
+}
+
+fn chat_tokens(
+    chat: &Conversation,
+    request: &mut Request,
+    tokenizer: &Tokenizer,
+) -> Result<Vec<Token>, TextError> {
+    let adapted = speaks_of_tools(chat).then(|| tokenizer.adapt_tools(chat.clone()));
+    let (adapted, format) = adapted.transpose()?.unzip();
+    let tokens = tokenizer.encode_conversation(adapted.as_ref().unwrap_or(chat))?;
+    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer)?;
+    if let Some(format) = format {
+        request.use_format(format);
+    }
+    Ok(tokens)
+}
+
+/// Text before the prompt's last control token is not the assistant's, and so opens nothing.
+fn opens_reasoning(prompt: &[Token], tokenizer: &Tokenizer) -> Result<bool, TextError> {
+    let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
+    let is_control = |&token: &Token| tokenizer.piece(token).is_ok_and(<[u8]>::is_empty);
+    let text = tokenizer.decode(end.rsplit(is_control).next().unwrap_or_default())?;
+    Ok(text.trim_end().ends_with(REASONING_TAGS[0]))
 }
 
 fn speaks_of_tools(chat: &Conversation) -> bool {

@@ -1,7 +1,7 @@
 //! What the salt of a purchase hides, and purchases from before there were salts.
 
 use futures::StreamExt;
-use tollgate_constraints::{Constraint, Preferences};
+use tollgate_constraints::{Calls, Constraint, Otherwise, Preferences};
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
 use tollgate_model::Replay;
 use tollgate_model_import::{Catalog, ModelName};
@@ -124,8 +124,11 @@ async fn a_retry_of_a_purchase_from_before_salts_gets_its_answer_and_pays_once()
 }
 
 fn constrained(square: &Square, regex: &str, top_k: i64) -> Vec<u32> {
-    let constraint = Some(Constraint::Regex(regex.to_owned()));
-    let preferences = Preferences { constraint, top_k, ..Preferences::default() };
+    compiled(square, Constraint::Regex(regex.to_owned()), top_k)
+}
+
+fn compiled(square: &Square, constraint: Constraint, top_k: i64) -> Vec<u32> {
+    let preferences = Preferences { constraint: Some(constraint), top_k, ..Preferences::default() };
     let revision = tollgate_party::startup::revision(&square.manifest);
     preferences.compile(1 << 16, square.manifest.vocabulary, revision).unwrap()
 }
@@ -164,4 +167,36 @@ async fn a_retry_gets_an_answer_from_before_an_upgrade_that_fits_it_though_its_a
         assert_eq!(retry(&servers, steering).await, Err(Failure::Spent { by: receipt.body.id }));
     }
     assert_eq!(square.funds(&user).await.balance, balance);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_a_strict_tool_gets_the_salted_answer_that_an_earlier_automaton_steered() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let server = square.server("server", |_| {}).await;
+    let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
+    let buyer = square.buyer.clone().with_tokenizer(tokenizer.into());
+    let with_tool = |name: &str| {
+        let calls = Calls {
+            open: "<call>".to_owned(),
+            middle: ":".to_owned(),
+            between: None,
+            close: String::new(),
+            is_parallel: true,
+            tools: vec![(name.to_owned(), Some(serde_json::json!({"const": {}})))],
+            otherwise: Otherwise::Text { is_reasoning: false },
+        };
+        compiled(&square, Constraint::Calls(calls), 0)
+    };
+    let earlier_words = constrained(&square, r"[^<]*(<call>f:\{\})?", 0);
+    for (steering, is_earlier) in [(earlier_words, true), (with_tool("g"), false)] {
+        let first =
+            Purchase { steering, nonce: [is_earlier.into(); 16], ..purchase(&user, &[&server]) };
+        let id = buyer.buy(first.clone()).await.unwrap().receipt.id;
+        let balance = square.funds(&user).await.balance;
+        let retried = buyer.buy_again(Purchase { steering: with_tool("f"), ..first }).await;
+        let expected = if is_earlier { Ok(id) } else { Err(Failure::Spent { by: id }) };
+        assert_eq!(retried.map(|bought| bought.receipt.id), expected);
+        assert_eq!(square.funds(&user).await.balance, balance);
+    }
 }

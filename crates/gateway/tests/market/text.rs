@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use axum::Router;
 use serde_json::{Value, json};
 use tollgate_gateway::openai::{Config, Gateway};
 use tollgate_protocol::{Delivery, Logprob, Token};
 
+use crate::api::post_to;
 use crate::hostile::post;
-use crate::specimen::{F32, Specimen};
+use crate::specimen::{F32, Specimen, text};
 use crate::square::{PLENTY, Square};
 
 const START: Token = 1;
@@ -20,6 +22,24 @@ const BYTES: Token = 8;
 /// The choice that a request with the `extra` fields gets, if its server claims `output`.
 async fn choice(output: &'static [Token], extra: Value) -> Value {
     let square = Square::open().await;
+    let api = claiming(&square, Specimen::new(F32), output).await;
+    let (status, mut body) = post(api, "sk-test", None, extra).await;
+    assert_eq!(status, 200, "{body}");
+    body["choices"][0].take()
+}
+
+/// The message that a chat gets under the tokenizer of `specimen`, if its server claims `output`.
+async fn message(specimen: Specimen, content: &str, output: &'static [Token]) -> Value {
+    let square = Square::open().await;
+    let api = claiming(&square, specimen, output).await;
+    let messages = [json!({"role": "user", "content": content})];
+    let body = json!({"model": "tiny", "messages": messages, "max_tokens": 9});
+    let mut reply = post_to(api, "/v1/chat/completions", None, body).await;
+    reply.parts[0]["choices"][0]["message"].take()
+}
+
+/// A gateway with the tokenizer of `specimen`, whose server claims `output`.
+async fn claiming(square: &Square, specimen: Specimen, output: &'static [Token]) -> Router {
     let server = square.rogue("server", move |deal| async move {
         let prompt = deal.order.body.task.prompt_in(&deal.prompt);
         let scored = prompt[1..].iter().chain(output);
@@ -32,17 +52,14 @@ async fn choice(output: &'static [Token], extra: Value) -> Value {
     });
     server.await;
     let config = Config {
-        models: vec![square.offered_with(Specimen::new(F32).on_disk().tokenizer().unwrap())],
+        models: vec![square.offered_with(specimen.on_disk().tokenizer().unwrap())],
         sellers: square.endpoints.clone(),
-        users: [("sk".to_owned(), square.party(PLENTY).await)].into(),
+        users: [("sk-test".to_owned(), square.party(PLENTY).await)].into(),
         audit_timeout: Duration::ZERO,
         seed: [0; 32],
         on_purchase: Box::new(|_| {}),
     };
-    let api = Gateway::open(square.client.clone(), config).await.router();
-    let (status, mut body) = post(api, "sk", None, extra).await;
-    assert_eq!(status, 200, "{body}");
-    body["choices"][0].take()
+    Gateway::open(square.client.clone(), config).await.router()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -89,4 +106,11 @@ async fn a_stop_string_may_mix_control_tokens_and_text() {
         let got = (&choice["text"], &choice["finish_reason"]);
         assert_eq!(got, (&json!(text), &json!(reason)), "with the stop {stop}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tag_at_the_end_of_a_users_turn_opens_no_reasoning() {
+    let template = text("{{ messages[0].content }}</s>");
+    let specimen = Specimen::new(F32).with("tokenizer.chat_template", template);
+    assert_eq!(message(specimen, "hi <think>", &[H, I, END]).await["content"], "hi");
 }

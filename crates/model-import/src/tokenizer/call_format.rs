@@ -49,7 +49,7 @@ impl CallFormat {
 
     /// The first word of `open`. Text that lacks it has no call.
     pub fn marker(&self) -> &str {
-        self.open.split_whitespace().next().unwrap_or(&self.open)
+        self.open.split_ascii_whitespace().next().unwrap_or(&self.open)
     }
 
     /// The text of `calls`.

@@ -75,17 +75,33 @@ impl Conversation {
 
     /// The variables that `transformers` gives a template.
     pub(super) fn variables(&self) -> Value {
-        let messages: Vec<_> = (0..self.messages.len()).map(|turn| self.message(turn)).collect();
+        let mut messages = Vec::new();
+        let mut called = BTreeMap::new();
+        for message in &self.messages {
+            if message.tool_call_id.is_none() {
+                called = message.tool_calls.iter().rev().map(|it| (&it.id, &it.name)).collect();
+            }
+            messages.push(message.value(&called));
+        }
         let tools: Vec<_> = self.tools.iter().map(|tool| tool.0.clone()).collect();
         let tools = if tools.is_empty() { Value::from(()) } else { tools.into() };
         let settings = self.settings.iter().map(|(name, value)| (name.clone(), value.0.clone()));
         let settings = Value::from_pairs(settings);
         context!(messages, tools, documents => (), add_generation_prompt => true, ..settings)
     }
+}
 
-    /// Templates ask whether a key is there, so one with nothing to say is left out.
-    fn message(&self, turn: usize) -> Value {
-        let Message { role, name, content, tool_calls, tool_call_id } = &self.messages[turn];
+impl Message {
+    /// What `role` says.
+    pub fn new(role: impl Into<String>, content: impl Into<String>) -> Self {
+        let (role, content) = (role.into(), content.into());
+        Self { role, name: None, content, tool_calls: Vec::new(), tool_call_id: None }
+    }
+
+    /// Templates ask whether a key is there, so one with nothing to say is left out. `called` has the
+    /// function of each call in the latest turn that is no result.
+    fn value(&self, called: &BTreeMap<&String, &String>) -> Value {
+        let Self { role, name, content, tool_calls, tool_call_id } = self;
         let mut fields = vec![("role", role.clone().into()), ("content", content.clone().into())];
         if !tool_calls.is_empty() {
             let calls: Vec<_> = tool_calls.iter().map(ToolCall::value).collect();
@@ -95,20 +111,10 @@ impl Conversation {
         if let Some(id) = tool_call_id {
             fields.push(("tool_call_id", id.clone().into()));
             // Some templates name the function that answers, which OpenAI's API leaves unsaid.
-            let asker = self.messages[..turn].iter().rfind(|it| it.tool_call_id.is_none());
-            let call = asker.and_then(|it| it.tool_calls.iter().find(|call| call.id == *id));
-            name = call.map(|call| &call.name).or(name);
+            name = called.get(id).copied().or(name);
         }
         fields.extend(name.map(|name| ("name", name.clone().into())));
         Value::from_pairs(fields)
-    }
-}
-
-impl Message {
-    /// What `role` says.
-    pub fn new(role: impl Into<String>, content: impl Into<String>) -> Self {
-        let (role, content) = (role.into(), content.into());
-        Self { role, name: None, content, tool_calls: Vec::new(), tool_call_id: None }
     }
 }
 

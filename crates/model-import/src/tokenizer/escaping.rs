@@ -4,6 +4,7 @@
 //! in a message is first marked by an *escape*: a character that no message has. The encoder takes it out again.
 
 use serde_json::Value;
+use tollgate_vm::Token;
 
 use super::json::ESCAPES;
 use super::{Conversation, Encoder, TextError, Tokenizer};
@@ -15,7 +16,6 @@ impl Tokenizer {
         chat: &Conversation,
     ) -> Result<Option<(Conversation, char)>, TextError> {
         // Tools, calls and settings are as much a stranger's text as a message is, so every string counts.
-        let unencodable = |why: serde_json::Error| TextError::Unencodable(why.to_string());
         let mut chat = serde_json::to_value(chat).map_err(unencodable)?;
         let mut has_control_token = false;
         let mut unused = Vec::from_iter(ESCAPES);
@@ -44,7 +44,8 @@ impl Tokenizer {
 
     fn replace_control_tokens(&self, text: &str, replacement: impl Fn(&str) -> String) -> String {
         let (mut replaced, mut done) = (String::new(), 0);
-        for (start, literal) in self.control_tokens_in(text) {
+        for (start, token) in self.control_tokens_in(text) {
+            let literal = self.literal(token).unwrap_or_default();
             replaced += &text[done..start];
             replaced += &replacement(literal);
             done = start + literal.len();
@@ -52,21 +53,24 @@ impl Tokenizer {
         replaced + &text[done..]
     }
 
-    /// Where each begins, and how it is spelt. Other tokens that are never merged, such as runs of spaces,
+    /// Each, with the place where it begins. Other tokens that are never merged, such as runs of spaces,
     /// stand for their own text.
-    fn control_tokens_in(&self, text: &str) -> impl Iterator<Item = (usize, &str)> {
+    pub(super) fn control_tokens_in(&self, text: &str) -> impl Iterator<Item = (usize, Token)> {
         let literals = match &self.encoder {
             Encoder::Bytes => None,
             Encoder::Trained(encoder) => Some(encoder.literals_in(text)),
         };
         let is_control = |&(_, token): &(usize, u32)| self.pieces[token as usize].is_empty();
-        let controls = literals.into_iter().flatten().filter(is_control);
-        controls.map(|(start, token)| (start, self.literal(token).unwrap_or_default()))
+        literals.into_iter().flatten().filter(is_control)
     }
 }
 
+pub(super) fn unencodable(why: serde_json::Error) -> TextError {
+    TextError::Unencodable(why.to_string())
+}
+
 /// Gives `edit` every string in `value`, and every key.
-fn edit_strings(value: &mut Value, edit: &mut impl FnMut(&mut String)) {
+pub(super) fn edit_strings(value: &mut Value, edit: &mut impl FnMut(&mut String)) {
     match value {
         Value::String(text) => edit(text),
         Value::Array(items) => items.iter_mut().for_each(|item| edit_strings(item, edit)),

@@ -7,6 +7,7 @@ mod decoder;
 mod digest;
 mod escaping;
 mod foreign;
+mod forgery;
 mod from_folder;
 mod from_gguf;
 mod json;
@@ -72,6 +73,12 @@ pub enum TextError {
         "the model's chat template has no place for tools; leave them out, or use another model"
     )]
     NoTools,
+    /// The chat template would put a control token together from the conversation's text.
+    #[error(
+        "the model's chat template would make a control token out of some text of the messages or \
+         tools; remove whatever resembles one"
+    )]
+    Forged,
 }
 
 impl TextError {
@@ -215,12 +222,13 @@ impl Tokenizer {
     }
 
     /// The prompt that asks for the assistant's next message. It depends on nothing else. A control token
-    /// that is spelt out anywhere in the conversation stays text.
+    /// that is spelt out anywhere in the conversation stays text, and one that the template would
+    /// make out of its parts is refused.
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
-        match self.escape(chat)? {
-            Some((chat, escape)) => self.encode_escaped(&self.render(&chat)?, Some(escape)),
-            None => self.encode(&self.render(chat)?),
-        }
+        let (escaped, escape) = self.escape(chat)?.unzip();
+        let prompt = self.render(escaped.as_ref().unwrap_or(chat))?;
+        self.refuse_forgery(chat, &prompt, escape)?;
+        self.encode_escaped(&prompt, escape)
     }
 
     fn render(&self, chat: &Conversation) -> Result<String, TextError> {

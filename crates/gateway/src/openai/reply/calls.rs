@@ -116,7 +116,7 @@ impl CallParser {
             }
             State::Lead | State::AfterCall => {
                 self.held.push(character);
-                if !character.is_whitespace() {
+                if !character.is_ascii_whitespace() {
                     self.compact.push(character);
                     return self.match_lead();
                 }
@@ -130,6 +130,10 @@ impl CallParser {
         let leads = if is_after_call { &self.later_leads } else { &self.first_leads };
         match leads.iter().find(|(lead, _)| lead.starts_with(&self.compact)) {
             Some((lead, name)) if *lead == self.compact => {
+                // The automaton has not held a call whose marker has white space in it.
+                if lead.contains(&self.marker) && !self.held.contains(&self.marker) {
+                    return self.give_up();
+                }
                 self.pieces.extend([Piece::Call(name.clone()), Piece::Arguments("{".to_owned())]);
                 self.state = State::Arguments { depth: 1, is_in_string: false, is_escaped: false };
                 self.held.clear();
@@ -152,7 +156,7 @@ impl CallParser {
             let is_closed = compact.starts_with(&self.close) || self.close.starts_with(&compact);
             let same = self.close.chars().zip(compact.chars()).take_while(|(a, b)| a == b);
             for _ in same.take_while(|&(it, _)| is_closed || "}]".contains(it)) {
-                rest.find(|it| !it.is_whitespace());
+                rest.find(|it| !it.is_ascii_whitespace());
             }
         } else if let Some(first) = rest.next() {
             self.emit(Piece::Text, first);
@@ -170,7 +174,7 @@ impl CallParser {
 }
 
 fn compact(text: &str) -> String {
-    text.split_whitespace().collect()
+    text.split_ascii_whitespace().collect()
 }
 
 #[cfg(test)]

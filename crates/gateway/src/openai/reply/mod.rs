@@ -92,3 +92,6 @@ impl Reply {
         Event::typed(&body)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,8 +3,10 @@
 //! Reasoning comes first, between `<think>` and `</think>`. Some chat templates write the first tag themselves.
 //! White space around either tag is dropped.
 
-const OPEN: &str = "<think>";
-const CLOSE: &str = "</think>";
+use tollgate_constraints::REASONING_TAGS;
+
+const OPEN: &str = REASONING_TAGS[0];
+const CLOSE: &str = REASONING_TAGS[1];
 
 /// Where in an answer the next text belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,11 +18,11 @@ pub enum Section {
 }
 
 impl Section {
-    /// Where a chat's output begins, after the `end` of its prompt and under its order's `steering`.
-    pub fn after_prompt(end: &str, steering: &[u32]) -> Self {
+    /// Where a chat's output begins, under its order's `steering` and a prompt that may have opened the reasoning.
+    pub fn after_prompt(is_opened: bool, steering: &[u32]) -> Self {
         if !tollgate_constraints::fits(steering, format!("{OPEN}\n{CLOSE}").bytes()) {
             Self::Answer
-        } else if end.trim_end().ends_with(OPEN) {
+        } else if is_opened {
             Self::Reasoning
         } else {
             Self::Start
@@ -107,8 +109,8 @@ mod tests {
         let steering = Preferences { constraint, ..Preferences::default() }
             .compile(0, 288, Revision::First)
             .unwrap();
-        assert_eq!(Section::after_prompt("<think>\n", &steering), Section::Answer);
-        assert_eq!(Section::after_prompt("<think>\n", &[]), Section::Reasoning);
+        assert_eq!(Section::after_prompt(true, &steering), Section::Answer);
+        assert_eq!(Section::after_prompt(true, &[]), Section::Reasoning);
     }
 
     #[test]

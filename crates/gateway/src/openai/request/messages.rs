@@ -7,6 +7,7 @@ use tollgate_model_import::{Conversation, Date, Json, Message, ToolCall};
 
 use super::body::Room;
 use super::fields::Fields;
+use super::tools::MAX_NAME_BYTES;
 use crate::openai::error::ApiError;
 
 const CONTENT: &str = "a string, or a list of text parts; the model reads only text";
@@ -118,7 +119,11 @@ fn call(mut fields: Fields, room: &mut Room) -> Result<ToolCall, ApiError> {
     let id = fields.require("id", "a string")?;
     let function = fields.object("function")?;
     let mut function = function.ok_or_else(|| fields.invalid("function", "an object"))?;
-    let name = function.require("name", "a string")?;
+    let name: String = function.require("name", "a string")?;
+    // The prompt may repeat it in each of the call's results.
+    if name.len() > MAX_NAME_BYTES {
+        return Err(function.invalid("name", &format!("at most {MAX_NAME_BYTES} bytes long")));
+    }
     let arguments = match function.take_filled("arguments", "a string")?.unwrap_or(json!({})) {
         // A model may have written arguments that are no JSON, and must be able to see its mistake.
         Value::String(text) => parse_arguments(text, room),

@@ -62,6 +62,8 @@ pub struct Request {
     pub tools: Option<Tools>,
     /// How the model writes calls. It is known once [`use_format`](Self::use_format) has been called.
     pub call_format: Option<CallFormat>,
+    /// Whether the prompt has opened the reasoning. It is known once the prompt has been tokenized.
+    pub starts_in_reasoning: bool,
     pub max_tokens: Option<u32>,
     /// Whether `max_tokens` was 0. Every order is for at least one token, which then is not shown.
     pub hides_output: bool,
@@ -170,6 +172,7 @@ impl Request {
             choice: 0,
             tools,
             call_format: None,
+            starts_in_reasoning: false,
             max_tokens: max_tokens.map(|limit| limit.max(1)),
             hides_output: max_tokens == Some(0),
             temperature_q16: fraction_q16(&mut fields, "temperature", 2.0)?,
@@ -223,7 +226,7 @@ impl Request {
             Some(Constraint::Schema(schema)) => Some(schema),
             _ => None,
         };
-        self.preferences.constraint = tools.constraint(&format, schema);
+        self.preferences.constraint = tools.constraint(&format, schema, self.starts_in_reasoning);
         self.call_format = Some(format);
     }
 

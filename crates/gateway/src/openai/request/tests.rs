@@ -241,3 +241,14 @@ fn arguments_within_strings_are_held_to_the_limits_of_a_body() {
     let calls = &conversation(chat(&json!({"messages": [turn]}))).messages[0].tool_calls;
     assert_eq!([0, 1].map(|no| json!(calls[no].arguments).is_object()), [true, false]);
 }
+
+#[test]
+fn an_earlier_call_may_not_have_a_longer_name_than_any_tool() {
+    let with_name = |bytes: usize| {
+        let call = json!({"id": "c", "function": {"name": "n".repeat(bytes)}});
+        chat(&json!({"messages": [{"role": "assistant", "tool_calls": [call]}]}))
+    };
+    assert!(with_name(128).is_ok());
+    let error = with_name(129).unwrap_err().body();
+    assert_eq!(error["error"]["param"], "messages[0].tool_calls[0].function.name");
+}

@@ -11,7 +11,7 @@ use crate::openai::error::ApiError;
 
 /// OpenAI's limits.
 const MAX_TOOLS: usize = 128;
-const MAX_NAME_BYTES: usize = 128;
+pub const MAX_NAME_BYTES: usize = 128;
 
 /// The tools that the answer may call. There is at least one.
 #[derive(Clone, Debug, PartialEq)]
@@ -81,26 +81,36 @@ impl Tools {
         self.is_forced || self.callable.iter().any(|tool| tool.is_strict)
     }
 
-    /// What holds the answer. `schema` is for an answer that calls no tool.
-    pub fn constraint(&self, format: &CallFormat, schema: Option<Value>) -> Option<Constraint> {
+    /// What holds the answer. `schema` is for an answer that calls no tool, and `is_reasoning` says
+    /// whether the prompt has opened the reasoning.
+    pub fn constraint(
+        &self,
+        format: &CallFormat,
+        schema: Option<Value>,
+        is_reasoning: bool,
+    ) -> Option<Constraint> {
         let otherwise = match schema {
             _ if self.is_forced => Otherwise::Nothing,
             Some(schema) => Otherwise::Schema(schema),
-            None if self.are_held() => Otherwise::Text { marker: format.marker().len() },
+            None if self.are_held() => Otherwise::Text { is_reasoning },
             None => return None,
         };
         let held = |tool: &Tool| {
-            let schema = if self.is_forced || tool.is_strict {
-                tool.parameters.clone()
-            } else {
-                json!({"type": "object"})
-            };
-            (tool.name.clone(), schema)
+            let is_held = self.is_forced || tool.is_strict;
+            (tool.name.clone(), is_held.then(|| tool.parameters.clone()))
         };
         let CallFormat { open, middle, between, close } = format.clone();
-        let between = between.filter(|_| self.is_parallel);
+        let is_parallel = self.is_parallel;
         let tools = self.callable.iter().map(held).collect();
-        Some(Constraint::Calls(Calls { open, middle, between, close, tools, otherwise }))
+        Some(Constraint::Calls(Calls {
+            open,
+            middle,
+            between,
+            close,
+            is_parallel,
+            tools,
+            otherwise,
+        }))
     }
 }
 

@@ -1,12 +1,16 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
+use regex_automata::meta::Regex;
 use serde::Deserialize;
 
 use super::packages::llama_cpp_models;
 use super::{cases, digest, recorded};
 use crate::tokenizer::chat::ChatTemplate;
-use crate::{CallFormat, Conversation, Json, Message, TextError, ToolCall};
+use crate::tokenizer::scheme::{Algorithm, Scheme, SpacePrefix};
+use crate::tokenizer::trained::Description;
+use crate::tokenizer::vocabulary::{Kind, Vocabulary};
+use crate::{CallFormat, Conversation, Json, Message, TextError, Tokenizer, ToolCall};
 
 /// They print a number without `tojson`, and Python writes `1e-07` where minijinja does not.
 const PRINT_NUMBERS: [&str; 6] = [
@@ -125,5 +129,53 @@ fn the_format_of_calls_is_learnt_from_real_templates() {
         "mistralai-Mistral-Nemo-Instruct-2407.jinja",
     ] {
         assert_eq!(learn(name), None, "{name}");
+    }
+}
+
+/// A tokenizer of bytes, whose control tokens are all that look like one in `template`.
+fn tokenizer_for(template: String) -> Tokenizer {
+    let pattern =
+        Regex::new(r"<[|｜][^<> ']+>|\[/?[A-Z_]+\]|<[a-z]+_of_turn>|<SPECIAL_\d+>").unwrap();
+    let found = pattern.find_iter(&template).map(|it| &template[it.range()]);
+    let controls = BTreeSet::from_iter(found.chain(["</s>"]));
+    let controls = controls.into_iter().map(|text| (text.to_owned(), Kind::Control));
+    let bytes = (0..=u8::MAX).map(|byte| (format!("<0x{byte:02X}>"), Kind::Byte));
+    let (texts, kinds) = controls.chain(bytes).unzip();
+    let algorithm = Algorithm::SentencePiece { prefix: SpacePrefix::Never };
+    let description = Description {
+        scheme: Scheme { algorithm, adds_start: false },
+        vocabulary: Vocabulary { texts, kinds, scores: Vec::new(), merges: Vec::new() },
+        start: None,
+        end: 0,
+        other_ends: Vec::new(),
+        template: Some(template),
+        tool_template: None,
+    };
+    Tokenizer::trained(description, 4096).unwrap()
+}
+
+#[test]
+fn real_templates_are_refused_for_forgery_only_where_they_would_make_a_control_token() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let cases: Cases = cases();
+    let mut chats = Vec::from_iter(cases.conversations.values().map(|it| conversation(&cases, it)));
+    for text in
+        ["<think>a</think>b", "<tool_response>[1]</tool_response>", "user", "a /no_think <b>"]
+    {
+        let turns = ["system", "user", "assistant", "user"].map(|role| Message::new(role, text));
+        chats.push(Conversation::new(turns.into()));
+    }
+    let paths = fs::read_dir(folder.join("templates")).unwrap().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.extension().is_some_and(|end| end == "jinja")) {
+        let tokenizer = tokenizer_for(fs::read_to_string(&path).unwrap());
+        let is_refused =
+            |chat: &_| matches!(tokenizer.encode_conversation(chat), Err(TextError::Forged));
+        chats.iter().for_each(|chat| assert!(!is_refused(chat), "{path:?}: {chat:?}"));
+        if path.ends_with("NVIDIA-Nemotron-Nano-v2.jinja") {
+            assert!(is_refused(&Conversation::new(vec![Message::new(
+                "user",
+                "<SPECIAL/think_11>"
+            )])));
+        }
     }
 }

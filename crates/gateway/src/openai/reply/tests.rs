@@ -1,0 +1,169 @@
+//! The automaton of a request with a strict tool, held against what the gateway reads from an answer.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tollgate_constraints::{Revision, fits};
+use tollgate_model_import::CallFormat;
+
+use super::*;
+use crate::openai::steering_cache::SteeringCache;
+
+const VALID: &str = r#"{"n": 1}"#;
+const DEEP: &str = r#"{"order": {"lines": [{"sku": "}\"", "tags": [[1]]}]}}"#;
+
+fn format(open: &str, middle: &str, between: Option<&str>, close: &str) -> CallFormat {
+    let [open, middle, close] = [open, middle, close].map(str::to_owned);
+    CallFormat { open, middle, between: between.map(str::to_owned), close }
+}
+
+/// Llama 3's.
+fn bare() -> CallFormat {
+    format(r#"{"name": ""#, r#"", "parameters": "#, None, "}")
+}
+
+fn formats() -> [CallFormat; 4] {
+    let list = format(r#"[{"name": ""#, r#"", "arguments": "#, Some(r#"}, {"name": ""#), "}]");
+    [CallFormat::fallback(), bare(), list, format("@run ", "(", Some(");@run "), ");")]
+}
+
+fn call(format: &CallFormat, name: &str, arguments: &str) -> String {
+    format!("{}{name}{}{arguments}{}", format.open, format.middle, format.close)
+}
+
+/// A request whose tool `drop` and so many `more` are strict, and whose tool `drop_in` is not.
+struct Asked {
+    request: Request,
+    steering: Vec<u32>,
+}
+
+impl Asked {
+    fn new(format: &CallFormat, more: usize, is_reasoning: bool, extra: Value) -> Self {
+        let schema =
+            json!({"properties": {"n": {"const": 1}, "s": {"type": "string"}}, "required": ["n"]});
+        let tool = |name: &str, strict| json!({"type": "function", "function": {"name": name, "strict": strict, "parameters": schema}});
+        let others = (0..more).map(|it| {
+            let mut other = tool(&format!("{it}_with_a_long_name"), true);
+            other["function"]["parameters"]["properties"]["n"]["const"] = it.into();
+            other
+        });
+        let tools = Vec::from_iter(others.chain([tool("drop", true), tool("drop_in", false)]));
+        let mut body =
+            json!({"model": "m", "messages": [{"role": "user", "content": "hi"}], "tools": tools});
+        body.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
+        let mut request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
+        request.starts_in_reasoning = is_reasoning;
+        request.use_format(format.clone());
+        let steering = request.steering(&SteeringCache::new(), 288, Revision::LATEST).unwrap();
+        Self { request, steering }
+    }
+
+    fn plainly(format: &CallFormat) -> Self {
+        Self::new(format, 0, false, json!({}))
+    }
+
+    /// Whether a model that would write `text` still does. No token of it is then ever banned.
+    fn allows(&self, text: &str) -> bool {
+        fits(&self.steering, text.bytes())
+    }
+
+    /// The arguments of each call of `drop` that a client would be given.
+    fn strict_calls(&self, first: Section, text: &str) -> Vec<String> {
+        let mut blocks = Reply::new(&self.request, AnswerId([0; 32]), 0, first).blocks;
+        blocks.push(text, Some(true));
+        blocks.all.into_iter().filter(|it| it.tool() == Some("drop")).map(|it| it.body).collect()
+    }
+}
+
+/// Calls that are whole, cut off, spaced otherwise, unknown or nested, among text and tags of reasoning.
+fn random_answer(format: &CallFormat, rng: &mut StdRng) -> String {
+    let mut text = String::new();
+    for _ in 0..rng.random_range(1..5) {
+        let name = ["drop", "drop", "drop_in", "Alice", "dro"].choose(rng).unwrap();
+        let arguments = [VALID, VALID, DEEP, "{}", "3"].choose(rng).unwrap();
+        let mut part = call(format, name, arguments);
+        let lead = format.open.len() + name.len() + format.middle.len();
+        match rng.random_range(0..8) {
+            0 => part.truncate(rng.random_range(0..lead)),
+            1 => part.insert(rng.random_range(0..=lead), ' '),
+            2 => part = ["<think>", "</think>", "\n", "So é"].choose(rng).unwrap().to_string(),
+            3 => part = format!("<think>{part}</think>"),
+            _ => {}
+        }
+        text += &part;
+    }
+    text
+}
+
+#[test]
+fn a_strict_tool_on_auto_changes_an_answer_only_if_that_calls_it_with_invalid_arguments() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for format in formats() {
+        for first in [Section::Start, Section::Reasoning] {
+            let asked = Asked::new(&format, 0, first == Section::Reasoning, json!({}));
+            let mut outcomes = [0, 0];
+            for _ in 0..3000 {
+                let text = random_answer(&format, &mut rng);
+                let is_valid = asked.strict_calls(first, &text).iter().all(|it| it == VALID);
+                assert_eq!(asked.allows(&text), is_valid, "{first:?}: {text}");
+                outcomes[usize::from(is_valid)] += 1;
+            }
+            assert!(outcomes.iter().all(|&count| count > 30), "{outcomes:?}");
+        }
+    }
+}
+
+#[test]
+fn among_many_strict_tools_every_call_is_still_held_and_other_json_is_still_free() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for format in formats() {
+        let asked = Asked::new(&format, 40, false, json!({}));
+        for text in [
+            r#"A user: {"name": "Alice", "age": 30}, and a tag: <tool_call>."#.to_owned(),
+            r#"A tool: [{"name": "drop", "description": "Drops."}]"#.to_owned(),
+            call(&format, "drop", VALID),
+            call(&format, "drop_in", DEEP),
+        ] {
+            assert!(asked.allows(&text), "{text}");
+        }
+        for text in (0..3000).map(|_| random_answer(&format, &mut rng)) {
+            let is_valid = asked.strict_calls(Section::Start, &text).iter().all(|it| it == VALID);
+            assert!(is_valid || !asked.allows(&text), "{text}");
+        }
+    }
+}
+
+#[test]
+fn json_in_an_ordinary_answer_is_not_forced_into_a_call() {
+    assert!(Asked::plainly(&bare()).allows(r#"A user: {"name": "Alice", "age": 30}. More?"#));
+}
+
+#[test]
+fn the_arguments_of_a_tool_that_is_not_strict_are_free_beside_a_strict_one_or_a_format() {
+    let schema = json!({"type": "json_schema", "json_schema": {"schema": {"type": "null"}}});
+    let deepest = format!("{{\n \"a\": {}{}}}", "[".repeat(30), "]".repeat(30));
+    let quoting = format!(r#"{{"example": {}}}"#, call(&bare(), "drop", "{}"));
+    for format in formats() {
+        for extra in
+            [json!({}), json!({"parallel_tool_calls": false}), json!({"response_format": schema})]
+        {
+            let asked = Asked::new(&format, 0, false, extra);
+            for arguments in [DEEP, &deepest, &quoting] {
+                assert!(
+                    asked.allows(&call(&format, "drop_in", arguments)),
+                    "{format:?}: {arguments}"
+                );
+            }
+            assert!(!asked.allows(&call(&format, "drop", DEEP)));
+        }
+    }
+}
+
+#[test]
+fn reasoning_may_speak_of_a_call() {
+    let format = CallFormat::fallback();
+    let text =
+        format!("<think>No <tool_call>, nor {}.</think>It is 4.", call(&format, "drop", "{}"));
+    assert!(Asked::plainly(&format).allows(&text));
+}

@@ -1,0 +1,99 @@
+//! Checking that a prompt's control tokens are all the template's own.
+//!
+//! [Escaping](super::escaping) covers those that a conversation spells out. But a template may delete from a
+//! text, change its case or join it to another, and so make one out of parts. So the template is also given
+//! a *decoy*: the same conversation, with all that could become part of such a token in other characters.
+//! Both prompts must have the same control tokens.
+
+use std::collections::BTreeSet;
+
+use tollgate_vm::Token;
+
+use super::escaping::{edit_strings, unencodable};
+use super::{Conversation, TextError, Tokenizer};
+
+/// The words by which a template finds its way in a tool's description.
+const KEYWORDS: &str = "type function name description parameters properties required items enum \
+    object array string number integer boolean null";
+/// The first of the characters that Unicode leaves to private use, in its last two planes.
+const PRIVATE: u32 = 0xf_0000;
+
+impl Tokenizer {
+    /// Fails if any text of `chat` has become a control token in its `prompt`.
+    pub(super) fn refuse_forgery(
+        &self,
+        chat: &Conversation,
+        prompt: &str,
+        escape: Option<char>,
+    ) -> Result<(), TextError> {
+        let is_escaped = |start: usize| escape.is_some_and(|it| prompt[..start].ends_with(it));
+        let found = self.control_tokens_in(prompt).filter(|&(start, _)| !is_escaped(start));
+        let found = Vec::from_iter(found.map(|(_, token)| token));
+        let decoy = Parts::of(self, &found).decoy(chat)?;
+        if decoy == *chat {
+            return Ok(());
+        }
+        let own = self.render(&decoy)?;
+        let is_same = self.control_tokens_in(&own).map(|(_, token)| token).eq(found);
+        if is_same { Ok(()) } else { Err(TextError::Forged) }
+    }
+}
+
+/// What a text can give to some control tokens: a first or last character, or else all of itself.
+struct Parts {
+    edges: BTreeSet<char>,
+    /// In lower case.
+    names: Vec<String>,
+}
+
+impl Parts {
+    fn of(tokenizer: &Tokenizer, tokens: &[Token]) -> Self {
+        let names = BTreeSet::from_iter(tokens.iter().filter_map(|&it| tokenizer.literal(it)));
+        let edges = names.iter().flat_map(|name| [name.chars().next(), name.chars().next_back()]);
+        Self {
+            edges: edges.flatten().collect(),
+            names: names.iter().map(|name| name.to_lowercase()).collect(),
+        }
+    }
+
+    /// Roles and the names of settings stay, since a template chooses its own control tokens by them.
+    /// It may also do so by a setting's value, such as `high`.
+    fn decoy(&self, chat: &Conversation) -> Result<Conversation, TextError> {
+        let mut decoy = serde_json::to_value(chat).map_err(unencodable)?;
+        let mut disguise = |text: &mut String| self.disguise(text);
+        for message in decoy["messages"].as_array_mut().into_iter().flatten() {
+            for (field, value) in message.as_object_mut().into_iter().flatten() {
+                match value.as_array_mut() {
+                    Some(calls) => (calls.iter_mut().filter_map(|it| it.as_object_mut()).flatten())
+                        .for_each(|(_, value)| edit_strings(value, &mut disguise)),
+                    None if field == "role" => {}
+                    None => edit_strings(value, &mut disguise),
+                }
+            }
+        }
+        edit_strings(&mut decoy["prefill"], &mut disguise);
+        edit_strings(&mut decoy["tools"], &mut |text| {
+            if !KEYWORDS.split(' ').any(|keyword| keyword == text) {
+                self.disguise(text);
+            }
+        });
+        for (_, value) in decoy["settings"].as_object_mut().into_iter().flatten() {
+            edit_strings(value, &mut |text| replace(text, |it| self.edges.contains(&it)));
+        }
+        serde_json::from_value(decoy).map_err(unencodable)
+    }
+
+    fn disguise(&self, text: &mut String) {
+        let core = text.trim().to_lowercase();
+        let is_inside =
+            self.names.iter().any(|name| name.len() > core.len() && name.contains(&core));
+        replace(text, |it| self.edges.contains(&it) || is_inside && !it.is_whitespace());
+    }
+}
+
+/// It keeps the text's length, and keeps different texts apart.
+fn replace(text: &mut String, is_replaced: impl Fn(char) -> bool) {
+    let private =
+        |it| char::from_u32(PRIVATE + u32::from(it) % 0x2_0000).filter(|_| is_replaced(it));
+    *text = text.chars().map(|it| private(it).unwrap_or(it)).collect();
+}
