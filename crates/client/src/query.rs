@@ -1,6 +1,7 @@
 //! Asking the judge. Every reply is linearizable, and every call waits until it has one.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -279,30 +280,43 @@ impl Client {
         }
     }
 
-    /// The same. If it is refused, it waits until the operator has admitted the connection's key.
-    pub async fn transcripts(&self, scope: Scope) -> Page<Transcript> {
-        loop {
-            match self.transcripts_or_warn(scope.clone()).await {
-                Some(page) => return page,
-                None => sleep(ADMISSION_POLL).await,
-            }
-        }
-    }
-
-    async fn transcripts_or_warn(&self, scope: Scope) -> Option<Page<Transcript>> {
-        self.try_transcripts(scope).await.inspect_err(|refusal| self.warn_once(refusal)).ok()
-    }
-
     pub(crate) fn warn_once(&self, refusal: &Refusal) {
         self.0.has_warned.call_once(|| tracing::warn!("{refusal}"));
     }
 
-    /// The transcripts of all those `answers` that exist, have not been pruned, and may be read.
-    pub async fn transcripts_of(&self, answers: Vec<AnswerNo>) -> Vec<Transcript> {
+    /// The transcripts of all those `answers` that exist, have not been pruned, and may be read just now.
+    /// It is refused if the judge withholds them all.
+    pub async fn try_transcripts_of(
+        &self,
+        answers: Vec<AnswerNo>,
+    ) -> Result<Vec<Transcript>, Refusal> {
+        let refused = &OnceLock::new();
         let page = |scope| async move {
-            self.transcripts_or_warn(scope).await.unwrap_or(Page { items: vec![], next: None })
+            self.try_transcripts(scope).await.unwrap_or_else(|refusal| {
+                self.warn_once(refused.get_or_init(|| refusal));
+                Page { items: vec![], next: None }
+            })
         };
-        all_pages(Scope::Only(answers), page).await
+        let found = all_pages(Scope::Only(answers), page).await;
+        refused.get().filter(|_| found.is_empty()).cloned().map_or(Ok(found), Err)
+    }
+
+    /// The transcripts of all those `answers` that exist and have not been pruned. If any is withheld, it
+    /// waits until the connection's key may read it.
+    pub async fn transcripts_of(&self, mut answers: Vec<AnswerNo>) -> Vec<Transcript> {
+        let mut all = vec![];
+        // The judge refuses a query only if it withholds every answer, so the rest are asked for by themselves.
+        loop {
+            match self.try_transcripts_of(answers.clone()).await {
+                Ok(found) if found.is_empty() => return all,
+                Ok(found) => {
+                    let shown = BTreeSet::from_iter(found.iter().map(|it| it.answer));
+                    answers.retain(|answer| !shown.contains(answer));
+                    all.extend(found);
+                }
+                Err(_) => sleep(ADMISSION_POLL).await,
+            }
+        }
     }
 
     /// One page of the notes of claims, `from` one on.

@@ -23,7 +23,7 @@ pub(crate) enum Message {
     Outcomes(PartyNo, Vec<(Transaction, Outcome)>),
     PendingMoves(PartyNo, Scope, Vec<PendingMove>),
     Status(AnswerNo, Status),
-    LateServer(LateServer),
+    LateServers(u64, Vec<LateServer>),
 }
 
 /// It needs no bound: all but calls and news are replies to what its shard has asked for.
@@ -62,6 +62,13 @@ impl Inboxes {
             iter::zip(&self.0, self.sort(pending_moves, |pending_move| pending_move.answer))
         {
             _ = inbox.send(Message::PendingMoves(party, scope.clone(), pending_moves));
+        }
+    }
+
+    /// Gives each shard its part of all the late servers' answers.
+    pub fn send_late_servers(&self, gaps: u64, listed: Vec<LateServer>) {
+        for (inbox, listed) in iter::zip(&self.0, self.sort(listed, |late| late.answer)) {
+            _ = inbox.send(Message::LateServers(gaps, listed));
         }
     }
 

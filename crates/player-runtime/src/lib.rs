@@ -12,6 +12,7 @@ mod cache;
 mod fitness;
 mod inboxes;
 mod move_time;
+mod naming;
 mod scheduler;
 mod setup;
 mod shard;
@@ -203,6 +204,11 @@ impl<D> PlayerRuntime<D> {
             tasks.spawn(Shard::new(shared.clone(), number, tracker()).run(messages));
         }
         tasks.spawn(keep_up_with_declared_speeds(shared.clone()));
+        if let Role::Standby(servers) = role {
+            for server in servers {
+                tasks.spawn(naming::follow(shared.clone(), server));
+            }
+        }
         Self(Arc::new(Handle { shared, _tasks: tasks }), PhantomData)
     }
 

@@ -187,6 +187,8 @@ pub enum Notice {
         /// If so, the first party is about to volunteer for it.
         is_right: bool,
     },
+    /// The judge has taken the first party as a defender of a late server's answer.
+    Enrolled(AnswerNo),
     /// One of the parties has lost a game as a defender. This is not said if the feed skips it.
     DefenceLost(AnswerNo, By),
     /// A transaction on an answer was refused for a reason that someone should know of.

@@ -228,7 +228,7 @@ impl Shard {
                 }
                 self.tracker.handle_pending_moves(party, &scope, pending_moves);
             }
-            Message::LateServer(late) => self.tracker.handle_late_server(late),
+            Message::LateServers(gaps, listed) => self.tracker.handle_late_servers(gaps, listed),
             Message::Status(answer, status) => {
                 self.tracker.handle_status(answer, status);
                 if status != Status::Pending {
@@ -308,9 +308,10 @@ impl Shard {
                     discarded.extend(scheduler.abandon(answer));
                     Some(request)
                 }
-                Request::Reread(..) | Request::ListLateServers | Request::Report(..) => {
-                    Some(request)
-                }
+                Request::Reread(..)
+                | Request::ListLateServers(_)
+                | Request::Report(..)
+                | Request::ReportEnrolment(_) => Some(request),
             };
             let rest = requests.into_iter().filter_map(plan).collect();
             to_fetch.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
@@ -320,8 +321,11 @@ impl Shard {
             let (client, solver) = (self.shared.client.clone(), self.shared.solver.clone());
             let inbox = self.shared.inboxes.of_shard(self.number).clone();
             self.ask(async move {
-                let found = client.transcripts_of(answers.clone()).await;
-                solver.supply(answers, found);
+                // To wait for an admission here would hold up the queries that open games need.
+                match client.try_transcripts_of(answers.clone()).await {
+                    Ok(found) => solver.supply(answers, found),
+                    Err(_) => solver.plan(|scheduler| scheduler.fetch_later(answers)),
+                }
                 _ = inbox.send(Message::Fetched);
             });
         }
@@ -336,11 +340,9 @@ impl Shard {
             | Request::Withdraw(..)
             | Request::Forget(_) => {}
             // All shards want these at the same moments, so the first asks for them all.
-            Request::Reread(_, Scope::From(_)) | Request::ListLateServers if number > 0 => {}
-            Request::ListLateServers => self.ask(async move {
-                for late in shared.client.late_servers().await {
-                    shared.inboxes.send(late.answer, Message::LateServer(late));
-                }
+            Request::Reread(_, Scope::From(_)) | Request::ListLateServers(_) if number > 0 => {}
+            Request::ListLateServers(gaps) => self.ask(async move {
+                shared.inboxes.send_late_servers(gaps, shared.client.late_servers().await);
             }),
             Request::Reread(party, scope) => self.ask(async move {
                 let key = shared.parties[party.index()].key();
@@ -371,6 +373,7 @@ impl Shard {
                 let key = self.shared.parties[party.index()].key();
                 self.notify(Notice::Refused(answer, key, refusal));
             }
+            Request::ReportEnrolment(answer) => self.notify(Notice::Enrolled(answer)),
         }
     }
 

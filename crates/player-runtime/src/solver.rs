@@ -111,16 +111,20 @@ impl Solver {
         self.plan(|scheduler| scheduler.open(transcript));
     }
 
-    /// Takes what the judge had of the transcripts of `asked`.
+    /// Takes what the judge has shown of the transcripts of `asked`. It may only be withholding the rest.
     pub fn supply(self: &Arc<Self>, mut asked: Vec<AnswerNo>, mut found: Vec<Transcript>) {
+        asked.retain(|&answer| found.iter().all(|found| found.answer != answer));
         for foreign in found.extract_if(.., |found| found.model != self.manifest.root()) {
             let (answer, model) = (foreign.answer, foreign.model);
-            tracing::error!(%answer, %model, "cannot play this game; run a party with its model");
+            // Every watcher hears of every late server, whatever its model.
+            if self.lock().scheduler.owes_move(answer) {
+                tracing::error!(%answer, %model, "cannot play this game; run a party with its model");
+            }
+            self.plan(|scheduler| scheduler.abandon(answer));
         }
-        asked.retain(|&answer| found.iter().all(|found| found.answer != answer));
         self.plan(|scheduler| {
             found.into_iter().for_each(|transcript| scheduler.supply(Arc::new(transcript)));
-            asked.into_iter().for_each(|answer| drop(scheduler.abandon(answer)));
+            scheduler.fetch_later(asked);
         });
     }
 

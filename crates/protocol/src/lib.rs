@@ -83,7 +83,7 @@ pub use query::{
     LateServer, Obligation, Overview, Page, PendingMove, Processes, PurchaseView, Query,
     RecentSales, Record, Reply, Scope, Turn,
 };
-pub use refusal::{BadPayload, Fund, Refusal};
+pub use refusal::{BadPayload, Fund, Refusal, Retry};
 pub use sale::{BusyCause, CROWDING, Decline, Delivery, Lack};
 pub use settings::{GameParams, Genesis, REPLICAS};
 pub use signed::{Identity, Signable, Signed};

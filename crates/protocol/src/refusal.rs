@@ -157,6 +157,21 @@ pub enum Refusal {
     /// The answer's retention has ended, so there is nothing left to publish.
     #[error("the judge no longer keeps this answer's tokens, so it cannot publish them")]
     Pruned,
+    /// The signer would play only as the standby, and the answer's server does not name it.
+    #[error("the answer's server does not name this key; restart the server with `--standby KEY`")]
+    NotStandby,
+}
+
+/// Whether a transaction that was refused may be taken if it is sent again, unchanged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// The judge has not looked at it, and will after so many milliseconds.
+    AfterMs(u32),
+    /// It lacks something that can still be given: credits, room, or somebody's consent. No event
+    /// says when, so a sender that still needs it must keep trying.
+    Later,
+    /// It is done, too late or wrong.
+    Never,
 }
 
 /// Why no claim could have this [`Payload`](crate::Payload).
@@ -183,6 +198,47 @@ impl Refusal {
     /// A refusal of something that could never be accepted.
     pub fn malformed(why: &str) -> Self {
         Self::Malformed(why.to_owned())
+    }
+
+    /// Tells "not now" from "never".
+    pub fn retry(&self) -> Retry {
+        match self {
+            Self::Busy { retry_after_ms } => Retry::AfterMs(*retry_after_ms),
+            Self::NotBonded { .. }
+            | Self::Unfunded { .. }
+            | Self::UnknownModel
+            | Self::OverCap { .. }
+            | Self::SpeedInUse { .. }
+            | Self::Underpriced { .. }
+            | Self::NoSeat
+            | Self::SellerAndAuditor
+            | Self::NotAdmitted
+            | Self::NotStandby => Retry::Later,
+            Self::Malformed(_)
+            | Self::Oversized
+            | Self::BadSignature
+            | Self::Repeated
+            | Self::NotOperator
+            | Self::UnknownAnswer
+            | Self::Expired
+            | Self::Superseded { .. }
+            | Self::WrongRoot
+            | Self::Late
+            | Self::Settled(_)
+            | Self::GameOver
+            | Self::OutOfTurn
+            | Self::BadProof
+            | Self::NoContradiction
+            | Self::BadPass
+            | Self::Overtaken
+            | Self::Forgotten
+            | Self::Moot
+            | Self::UnknownDissection
+            | Self::TimedOut { .. }
+            | Self::NotBuyer
+            | Self::BadPayload(_)
+            | Self::Pruned => Retry::Never,
+        }
     }
 }
 

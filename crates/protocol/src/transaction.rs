@@ -219,6 +219,15 @@ pub enum Transaction {
     /// The operator lets anyone read every answer's tokens, for good. That is refused once an answer has been
     /// claimed, since its buyer was promised a private market.
     MakePublic,
+    /// A [`Volunteer`](Self::Volunteer) that is taken only from the server's standby, and so never locks
+    /// a bond. A server can drop its standby at any moment, so one that has yet to replay the answer
+    /// must send this.
+    StandBy {
+        /// The answer.
+        answer: AnswerNo,
+        /// As for a volunteer.
+        contest: AssertionNo,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -293,6 +302,7 @@ impl Transaction {
         match self {
             Self::Move(_)
             | Self::Volunteer { .. }
+            | Self::StandBy { .. }
             | Self::Prove { .. }
             | Self::Pass { .. }
             | Self::Report { .. } => TrafficClass::Moves,
@@ -331,6 +341,7 @@ impl Transaction {
             | Self::ChallengeMany { .. }
             | Self::Move(_)
             | Self::Volunteer { .. }
+            | Self::StandBy { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
@@ -373,6 +384,7 @@ impl Transaction {
             | Self::ChallengeAgain { answer, .. }
             | Self::Move(Move { answer, .. })
             | Self::Volunteer { answer, .. }
+            | Self::StandBy { answer, .. }
             | Self::Pass { answer, .. }
             | Self::Prove { answer, .. } => Some(*answer),
             Self::Contradict(contradiction) => Some(contradiction.answer),
@@ -445,6 +457,7 @@ impl Transaction {
             | Self::ChallengeMany { .. }
             | Self::Move(_)
             | Self::Volunteer { .. }
+            | Self::StandBy { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }

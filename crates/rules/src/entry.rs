@@ -17,6 +17,16 @@ use crate::players::{
 };
 use crate::state::State;
 
+/// How many horizons of work a known watcher may volunteer for.
+///
+/// It must have room for all the answers of a lost server with the same cores. The server declares by its
+/// batches on all of them, and the watcher by its slowest work on half, which gives about a fifth as much.
+/// The watcher's load also counts each answer as decoded, which is up to four times the work.
+///
+/// Its deadlines still allow for all that it owes, at its own speed. So this is also how many horizons a
+/// false one can take over a move.
+const WATCHER_HORIZONS: u64 = 32;
+
 /// What is looked up once for all the challenges of a transaction.
 #[derive(Clone, Copy)]
 pub(crate) struct Challenger {
@@ -173,7 +183,7 @@ impl State {
         self.check_may_read(self.ledger[party].key, answer)?;
         let mut bond = Credits::ZERO;
         if !is_standby {
-            self.check_cap(self.bonded(signer)?, Side::Challenger, answer)?;
+            self.check_volunteers_cap(self.bonded(signer)?, answer)?;
             bond = self.quote(answer, self.ledger[party].clock.speed).volunteer_bond();
             let kept_free = self.ledger[party].volunteer_bonds + bond;
             self.ledger.covering(signer, Fund::Stake, bond + kept_free)?;
@@ -189,6 +199,34 @@ impl State {
             self.ledger[party].obligations.open(Side::Challenger, &dispute.answer);
         }
         Ok(())
+    }
+
+    /// The same, but only as the server's standby.
+    pub fn stand_by(
+        &mut self,
+        dispute: &mut Dispute,
+        signer: Option<AccountNo>,
+        contest: AssertionNo,
+    ) -> Result<(), Refusal> {
+        if !self.is_standby(&dispute.answer, self.account_of(signer)?) {
+            return Err(Refusal::NotStandby);
+        }
+        self.volunteer(dispute, signer, contest)
+    }
+
+    /// A stranger has the usual cap. A key that has a seat, or that the operator has admitted, has room
+    /// for [more horizons](WATCHER_HORIZONS).
+    fn check_volunteers_cap(&self, party: AccountNo, answer: &Answer) -> Result<(), Refusal> {
+        let is_known = self.has_seat(party, answer.model)
+            || self.access(self.ledger[party].key).admission.is_admitted;
+        match self.check_cap(party, Side::Challenger, answer) {
+            Err(Refusal::OverCap { needed }) if is_known => {
+                let needed = Speed::new(needed.floors().div_ceil(WATCHER_HORIZONS));
+                let has_room = needed <= self.ledger[party].clock.speed;
+                if has_room { Ok(()) } else { Err(Refusal::OverCap { needed }) }
+            }
+            checked => checked,
+        }
     }
 
     pub fn is_standby(&self, answer: &Answer, party: AccountNo) -> bool {

@@ -227,6 +227,9 @@ impl<S: Store> Rules<S> {
             Transaction::Volunteer { answer, contest } => {
                 self.play(*answer, observer, |state, d| state.volunteer(d, party, *contest))
             }
+            Transaction::StandBy { answer, contest } => {
+                self.play(*answer, observer, |state, d| state.stand_by(d, party, *contest))
+            }
             Transaction::Prove { answer, assertion, proof } => {
                 self.play(*answer, observer, |state, d| state.prove(d, *assertion, proof))
             }

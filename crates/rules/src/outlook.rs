@@ -19,7 +19,8 @@ pub struct Outlook {
     pub stalling_ms: u64,
     /// If it then misses its last move, and its standby stalls through the game again. False volunteers
     /// as fast as the server add the same, however many they are, and each loses a bond. Slower ones
-    /// lose larger bonds, and their other games can add about a horizon to each move.
+    /// lose larger bonds, and their other games can add about a horizon to each move, or 32 horizons if
+    /// they have a seat or the operator's admission.
     pub through_standby_ms: u64,
 }
 

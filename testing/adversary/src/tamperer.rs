@@ -36,7 +36,9 @@ impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Tamperer<F> {
             let moved_in = transaction.answer().filter(|_| {
                 !matches!(
                     transaction,
-                    Transaction::Challenge { .. } | Transaction::Volunteer { .. }
+                    Transaction::Challenge { .. }
+                        | Transaction::Volunteer { .. }
+                        | Transaction::StandBy { .. }
                 )
             });
             moved_in.map_or(Play::Prompt, |answer| (self.play)(party.key(), answer))

@@ -136,6 +136,19 @@ fn watchers_save_the_right_answers_of_a_lost_server_whatever_false_volunteers_do
 }
 
 #[test]
+fn nothing_is_lost_if_a_party_is_admitted_permitted_or_named_late_or_only_at_times() {
+    let events = [
+        "changes of admission",
+        "changes of permit",
+        "changes of standby",
+        "audits passed",
+        "standby's moves",
+        "volunteers that won",
+    ];
+    assert_holds_through(&conduct(Kind::Consents, 32, cores()), &events);
+}
+
+#[test]
 fn finality_waits_for_a_majority_of_honest_seats_and_for_no_others() {
     let events = [
         "forced audits",
@@ -266,6 +279,7 @@ fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
         (Kind::Audits, 4),
         (Kind::Orphans, 3),
         (Kind::Finality, 3),
+        (Kind::Consents, 2),
         (Kind::Restores, 2),
         (Kind::Clock, 2),
         (Kind::Leaders, 2),
@@ -290,6 +304,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Audits, 2000),
         (Kind::Orphans, 2000),
         (Kind::Finality, 2000),
+        (Kind::Consents, 1000),
         (Kind::Links, 2000),
         (Kind::Hangs, 1000),
         (Kind::Reads, 500),

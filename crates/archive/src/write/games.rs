@@ -82,7 +82,8 @@ impl Entry<'_> {
                 }
                 return;
             }
-            Transaction::Volunteer { answer, contest } => {
+            Transaction::Volunteer { answer, contest }
+            | Transaction::StandBy { answer, contest } => {
                 let challenge = AssertionNo(contest.0 + 1);
                 let (party, serial) = match self.server_of_standby(answer, signer) {
                     Some(server) => (server, challenge.0),

@@ -79,3 +79,18 @@ async fn a_watcher_that_is_not_admitted_waits_and_skips_nothing() {
     stage.edit(|script| script.transcripts = Some(Arc::new(|_, no| page(vec![transcript(no)]))));
     assert_eq!(timeout(MINUTE, fetching).await.unwrap().unwrap(), three());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_withheld_transcript_is_waited_for_even_if_another_is_shown() {
+    let (stage, party) = Stage::open().await;
+    let show_one = |_, no| match no {
+        AnswerNo(3) => Reply::Transcripts(Page { items: vec![transcript(no)], next: None }),
+        _ => Reply::Refused(Refusal::NotAdmitted),
+    };
+    stage.edit(|script| script.transcripts = Some(Arc::new(show_one)));
+    let answers = Vec::from_iter(three().iter().map(|it| it.answer));
+    let fetching = tokio::spawn(async move { party.client().transcripts_of(answers).await });
+    sleep(MINUTE).await;
+    stage.edit(|script| script.transcripts = Some(Arc::new(|_, no| page(vec![transcript(no)]))));
+    assert_eq!(timeout(MINUTE, fetching).await.unwrap().unwrap(), three());
+}

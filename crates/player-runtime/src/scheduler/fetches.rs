@@ -4,14 +4,20 @@
 //! moves have theirs, up to a budget, and the others get theirs as those are worked out.
 
 use std::collections::BTreeSet;
+use std::mem;
 
 use rustc_hash::FxHashMap;
-use tollgate_protocol::AnswerNo;
+use tollgate_protocol::{AnswerNo, LogTime};
 
 use super::{Candidate, TRANSCRIPT_BYTES};
 
 /// As many as a player runtime's queries can ask for at once.
 const MOST_UNDER_WAY: usize = 4096;
+
+/// A transcript that the judge has withheld is asked for again so many times in a response window, and
+/// after [`LONGEST_PAUSE_MS`] at the latest.
+const TRIES_A_WINDOW: u64 = 16;
+const LONGEST_PAUSE_MS: u64 = 2000;
 
 #[derive(Default)]
 pub(super) struct Fetches {
@@ -24,11 +30,39 @@ pub(super) struct Fetches {
     under_way_bytes: usize,
     /// That of the last to come, which stands in for any that has never been here.
     latest_bytes: usize,
+    /// The answers whose transcripts did not come. They are all wanted again at `resume_at`.
+    paused: BTreeSet<AnswerNo>,
+    resume_at: LogTime,
+    pause_ms: u64,
 }
 
 impl Fetches {
-    pub fn is_under_way(&self, answer: AnswerNo) -> bool {
-        self.under_way.contains_key(&answer)
+    pub fn new(window_ms: u64) -> Self {
+        Self {
+            pause_ms: (window_ms / TRIES_A_WINDOW).clamp(1, LONGEST_PAUSE_MS),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_under_way_or_paused(&self, answer: AnswerNo) -> bool {
+        self.under_way.contains_key(&answer) || self.paused.contains(&answer)
+    }
+
+    /// A fetch has brought nothing. Its room goes to others meanwhile.
+    pub fn pause(&mut self, answer: AnswerNo) {
+        if self.under_way.contains_key(&answer) {
+            self.end(answer);
+            self.paused.insert(answer);
+        }
+    }
+
+    /// Gives the answers whose pause is over.
+    pub fn handle_time(&mut self, now: LogTime) -> BTreeSet<AnswerNo> {
+        if now < self.resume_at {
+            return BTreeSet::new();
+        }
+        self.resume_at = now.after(self.pause_ms);
+        mem::take(&mut self.paused)
     }
 
     /// Says whether a wanted transcript of `known_bytes`, or 0 if unknown, is to be fetched now. One that
@@ -58,6 +92,7 @@ impl Fetches {
     }
 
     pub fn end(&mut self, answer: AnswerNo) {
+        self.paused.remove(&answer);
         self.under_way_bytes -= self.under_way.remove(&answer).unwrap_or(0);
     }
 }

@@ -167,7 +167,8 @@ impl Scheduler {
     pub fn new(hands: RunningJobs, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
         let (entries, fresh, begun, occupied, in_check, audited, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        let (turns, transcript_bytes, fetches, lag) = Default::default();
+        let (turns, transcript_bytes, lag) = Default::default();
+        let fetches = Fetches::new(window_ms);
         Self {
             entries,
             fresh,
@@ -193,6 +194,7 @@ impl Scheduler {
     pub fn handle_time(&mut self, now: LogTime) {
         self.pace.handle_time(now, self.most_urgent().is_none() && self.occupied.is_empty());
         self.lag.handle_time(now, self.stats.backlog == 0);
+        self.fetches.handle_time(now).into_iter().for_each(|answer| self.relist(answer));
     }
 
     /// From now on a move [is late](Self::is_late) once it is further behind than `margin`.
@@ -262,6 +264,18 @@ impl Scheduler {
         let Some(wanted) = wanted.map(|urgency| (urgency, answer)) else { return false };
         self.fetches.wanted.contains(&wanted)
             && self.fetches.begin(wanted, entry.known_bytes, self.least_urgent())
+    }
+
+    /// The judge has not shown these transcripts. Each is asked for again for as long as it has a
+    /// pending move, since only the game tracker knows when a move is no longer needed.
+    pub fn fetch_later(&mut self, answers: Vec<AnswerNo>) {
+        answers.into_iter().for_each(|answer| self.fetches.pause(answer));
+    }
+
+    /// Whether the judge has demanded a move that waits on `answer`.
+    pub fn owes_move(&self, answer: AnswerNo) -> bool {
+        let first = self.entries.get(&answer).and_then(|entry| entry.pending_moves.front());
+        first.is_some_and(|(_, pending_move)| Urgency::of(pending_move).is_owed())
     }
 
     /// Takes in who owes an answer's moves, in a process with several keys.
@@ -574,7 +588,7 @@ impl Scheduler {
         let Some((_, pending_move)) = entry.pending_moves.front() else { return };
         let urgency = Urgency::of(pending_move);
         if entry.transcript.is_none() {
-            if !self.fetches.is_under_way(answer) {
+            if !self.fetches.is_under_way_or_paused(answer) {
                 entry.listed_at = Some(urgency);
                 self.fetches.wanted.insert((urgency, answer));
             }

@@ -147,11 +147,11 @@ impl GameTracker {
         let Some(&Audit { sequence, stage: AuditStage::Passing(_), .. }) = audit else { return };
         match outcome {
             Ok(_) | Err(Refusal::Repeated | Refusal::OutOfTurn | Refusal::Settled(_)) => {}
-            Err(Refusal::Busy { retry_after_ms }) => {
-                let from = self.now.after(retry_after_ms.into());
-                return self.passes.push(party, from, (sequence, answer));
+            Err(refusal) => {
+                if let Some(from) = self.handle_refusal(party, answer, refusal) {
+                    return self.passes.push(party, from, (sequence, answer));
+                }
             }
-            Err(refusal) => self.report(party, answer, refusal),
         }
         self.end_audit(answer);
     }

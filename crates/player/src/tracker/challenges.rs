@@ -3,8 +3,8 @@
 use std::{iter, mem};
 
 use tollgate_protocol::{
-    AnswerNo, Answers, Credits, Effect, LogTime, Outcome, Refusal, Side, Status, Transaction,
-    Transcript,
+    AnswerNo, Answers, Credits, Effect, LogTime, Outcome, Refusal, Retry, Side, Status,
+    Transaction, Transcript,
 };
 
 use super::dispute::{Game, Stage};
@@ -31,7 +31,8 @@ impl GameTracker {
         answers.copied().filter(|&answer| answer >= from).min()
     }
 
-    /// Whether challenges that have been refused for want of stake stay where they are, whatever comes free.
+    /// Whether challenges that have been refused for now stay where they are, whatever comes free.
+    /// Enrolments wait with them.
     pub fn keep_parked(&mut self, is_shut: bool) {
         let is_shut = is_shut || self.has_stopped_challenging;
         self.parked.iter_mut().for_each(|parked| parked.is_shut = is_shut);
@@ -154,28 +155,27 @@ impl GameTracker {
                 game.stage = Stage::Playing;
                 self.doubt(party, answer);
             }
-            Err(Refusal::Busy { retry_after_ms }) => {
-                return resend(now.after(retry_after_ms.into()));
-            }
             Err(Refusal::TimedOut { next_serial }) if self.strategy.plays_again() => {
                 game.stage = Stage::Challenging(next_serial);
                 return resend(now);
             }
-            // Stake comes back as other games end.
-            Err(refusal @ (Refusal::Unfunded { .. } | Refusal::NotBonded { .. })) => {
-                let parked = &mut self.parked[party.index()];
-                match refusal {
-                    _ if of_audit.is_some() => resend(retry_at),
-                    Refusal::Unfunded { needed, .. } => parked.insert(answer, needed, retry_at),
-                    _ => parked.insert(answer, Credits::ZERO, retry_at),
+            Err(refusal) => match refusal.retry() {
+                Retry::AfterMs(ms) => return resend(now.after(ms.into())),
+                Retry::Later => {
+                    let parked = &mut self.parked[party.index()];
+                    match refusal {
+                        _ if of_audit.is_some() => resend(retry_at),
+                        Refusal::Unfunded { needed, .. } => parked.insert(answer, needed, retry_at),
+                        _ => parked.insert(answer, Credits::ZERO, retry_at),
+                    }
+                    return self.report(party, answer, refusal);
                 }
-                return self.report(party, answer, refusal);
-            }
-            Err(refusal) => {
-                self.report(party, answer, refusal);
-                self.challenge_answered(answer);
-                return self.leave(party, answer);
-            }
+                Retry::Never => {
+                    self.report(party, answer, refusal);
+                    self.challenge_answered(answer);
+                    return self.leave(party, answer);
+                }
+            },
         }
         self.challenge_answered(answer);
     }

@@ -46,8 +46,10 @@ impl GameTracker {
 
     /// The feed has started, or has skipped events. It runs unbroken from `now` on.
     pub fn handle_gap(&mut self, now: LogTime) {
+        self.gaps += 1;
         self.doubt_all_games();
         self.audits.values_mut().for_each(|audit| audit.is_in_doubt = true);
+        self.orphans.values_mut().for_each(|orphan| orphan.is_in_doubt = true);
         self.handle_feed_time(now);
         self.handle_time(now);
         self.look_for_games();
@@ -60,11 +62,11 @@ impl GameTracker {
         games.for_each(|game| game.is_in_doubt = true);
     }
 
-    fn look_for_games(&mut self) {
+    pub(super) fn look_for_games(&mut self) {
         self.looked_at = self.now;
         let reread = |&party| Request::Reread(party, Scope::From(AnswerNo(0)));
         self.requests.extend(self.parties.values().map(reread));
-        self.requests.extend(self.volunteers().then_some(Request::ListLateServers));
+        self.requests.extend(self.volunteers().then_some(Request::ListLateServers(self.gaps)));
     }
 
     /// The feed has brought every event from its last gap up to `now`.
@@ -301,7 +303,8 @@ impl GameTracker {
             | Transaction::Prove { answer, assertion: at, .. } => {
                 self.moved(party, answer, at, outcome)
             }
-            Transaction::Volunteer { answer, contest } => {
+            Transaction::Volunteer { answer, contest }
+            | Transaction::StandBy { answer, contest } => {
                 self.enrolled(party, answer, contest, outcome)
             }
             Transaction::Pass { answer, .. } => self.passed(party, answer, outcome),

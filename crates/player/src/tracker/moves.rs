@@ -265,9 +265,6 @@ impl GameTracker {
             Ok(Effect::Backed { ahead, .. }) => game.ahead = ahead,
             Ok(_) | Err(Refusal::Repeated | Refusal::Moot) => {}
             Err(Refusal::Settled(status)) => self.close(answer, Some(status)),
-            Err(Refusal::Busy { retry_after_ms }) => {
-                self.queue(party, answer, at, self.now.after(retry_after_ms.into()));
-            }
             // The judge has lost entries that we were told of.
             Err(Refusal::UnknownDissection) => {
                 self.heard.forget(answer);
@@ -287,7 +284,9 @@ impl GameTracker {
             }
             Err(refusal) => {
                 game.is_hopeless |= refusal == Refusal::BadProof;
-                self.report(party, answer, refusal);
+                if let Some(from) = self.handle_refusal(party, answer, refusal) {
+                    self.queue(party, answer, at, from);
+                }
             }
         }
     }

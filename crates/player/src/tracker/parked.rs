@@ -1,4 +1,4 @@
-//! Challenges that were refused for want of stake.
+//! Challenges that were refused for now: for want of stake, or of an admission.
 //!
 //! A cheater can make any number of lies that a watcher cannot afford. So they are tried again only a few
 //! at a time, in turn, which also finds those whose windows have closed. The cheapest is tried every time,

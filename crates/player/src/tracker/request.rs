@@ -48,9 +48,10 @@ pub enum Request {
     Promote(Line, AnswerNo, Subject, SequenceNo),
     /// A move that has been asked for is no longer needed.
     Withdraw(AnswerNo, Subject),
-    /// Ask the judge which servers are late, and hand each to
-    /// [`GameTracker::handle_late_server`](crate::GameTracker::handle_late_server).
-    ListLateServers,
+    /// Ask the judge which servers are late, for
+    /// [`GameTracker::handle_late_servers`](crate::GameTracker::handle_late_servers).
+    /// That must also be given this count of the feed's gaps.
+    ListLateServers(u64),
     /// Ask the judge for a party's pending moves, for [`GameTracker::handle_pending_moves`](crate::GameTracker::handle_pending_moves).
     Reread(PartyNo, Scope),
     /// Drop all work on an answer. Its status comes along if the judge has given it. If not, ask for it, for
@@ -61,6 +62,8 @@ pub enum Request {
     /// Tell someone that a transaction on an answer was refused, and not for being late or
     /// needless.
     Report(PartyNo, AnswerNo, Refusal),
+    /// Tell someone that the judge has taken a party as a defender of this answer.
+    ReportEnrolment(AnswerNo),
 }
 
 /// A party's clock runs for the moves on an answer, where it may be only following for others.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, GameParams, LogTime, PartyKey, Refusal, SequenceNo, Transaction,
+    AnswerNo, AssertionNo, GameParams, LogTime, PartyKey, Refusal, Retry, SequenceNo, Transaction,
 };
 
 use super::dispute::Dispute;
@@ -47,6 +47,8 @@ pub struct GameTracker {
     pub(super) now: LogTime,
     /// The feed has brought every event up to then.
     pub(super) heard_until: LogTime,
+    /// How often the feed has started, or has skipped events.
+    pub(super) gaps: u64,
     /// When to ask the judge for all the parties' games again.
     pub(super) look_at: Option<LogTime>,
     pub(super) looked_at: LogTime,
@@ -115,6 +117,8 @@ pub(super) struct Orphan {
     pub is_right: bool,
     /// Whether the enrolment is on its way, or has been accepted.
     pub is_sent: bool,
+    /// Its contest may have ended in a gap in the feed.
+    pub is_in_doubt: bool,
 }
 
 impl GameTracker {
@@ -133,6 +137,7 @@ impl GameTracker {
             strategy,
             now: LogTime(0),
             heard_until: LogTime(0),
+            gaps: 0,
             look_at: None,
             looked_at: LogTime(0),
             disputes: FxHashMap::default(),
@@ -186,6 +191,23 @@ impl GameTracker {
 
     pub(super) fn doubt(&mut self, party: PartyNo, answer: AnswerNo) {
         self.doubts.entry(party).or_default().insert(answer);
+    }
+
+    /// When to send a transaction again, unless it has been refused for good. Someone is told of any
+    /// refusal but a busy judge's.
+    pub(super) fn handle_refusal(
+        &mut self,
+        party: PartyNo,
+        answer: AnswerNo,
+        refusal: Refusal,
+    ) -> Option<LogTime> {
+        let again_at = match refusal.retry() {
+            Retry::AfterMs(ms) => return Some(self.now.after(ms.into())),
+            Retry::Later => Some(self.retry_at()),
+            Retry::Never => None,
+        };
+        self.report(party, answer, refusal);
+        again_at
     }
 
     pub(super) fn report(&mut self, party: PartyNo, answer: AnswerNo, refusal: Refusal) {

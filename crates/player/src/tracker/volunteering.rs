@@ -6,20 +6,37 @@
 //!
 //! A standby replays the answer at once. It may have all of its server's answers to replay, and it risks no
 //! bond, so it waits only a moment for the result. Its deadlines then give it the time that the server had.
+//!
+//! An orphan is dropped only if it is wrong, or once the judge says that nobody can enrol for it any more.
 
-use tollgate_protocol::{AnswerNo, AssertionNo, LateServer, Outcome, Refusal, Side, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, LateServer, Outcome, Refusal, Retry, Side, Transaction,
+};
 
-use super::request::PartyNo;
+use super::request::{PartyNo, Request};
 use super::state::{GameTracker, Orphan, Role};
 
 /// A crowd volunteers with its first key. More would add bonds, and no safety.
 const VOLUNTEER: PartyNo = PartyNo(0);
 
 impl GameTracker {
-    /// One item of the judge's reply to a [`Request::ListLateServers`](crate::Request::ListLateServers).
-    /// That does not say since when, so the replay starts at once.
-    pub fn handle_late_server(&mut self, late: LateServer) {
-        self.adopt(late, false);
+    /// All the pages of the judge's reply to a [`Request::ListLateServers`](crate::Request::ListLateServers).
+    /// That does not say since when, so the replays start at once.
+    pub fn handle_late_servers(&mut self, gaps: u64, listed: Vec<LateServer>) {
+        // It may list contests that have ended in a later gap, after which the judge was asked again.
+        if gaps < self.gaps {
+            return;
+        }
+        listed.into_iter().for_each(|late| self.adopt(late, false));
+        let ended = self.orphans.extract_if(.., |_, orphan| orphan.is_in_doubt);
+        for (answer, _) in Vec::from_iter(ended) {
+            self.forget_replay(answer);
+        }
+    }
+
+    /// A server has newly named this standby. The judge did not list that server's games before.
+    pub fn handle_naming(&mut self) {
+        self.look_for_games();
     }
 
     pub(super) fn volunteers(&self) -> bool {
@@ -39,17 +56,22 @@ impl GameTracker {
         };
         // After an absence the feed brings old news, so the delay counts from the feed's own time.
         let due_at = if is_fresh { self.heard_until.after(delay_ms) } else { self.now };
-        let is_known = self.orphans.get(&answer).is_some_and(|orphan| orphan.contest >= contest);
+        if let Some(known) = self.orphans.get_mut(&answer).filter(|it| it.contest >= contest) {
+            known.is_in_doubt = false;
+            return;
+        }
         let mut games = self.disputes.get(&answer).into_iter().flat_map(|it| it.games.values());
         let is_challenged_by_us = games.any(|game| game.side == Side::Challenger);
-        if !(is_known
-            || is_challenged_by_us
-            || self.has_stopped_challenging
-            || self.settled.contains(answer))
-        {
+        if !(is_challenged_by_us || self.has_stopped_challenging || self.settled.contains(answer)) {
             self.orphans.insert(
                 answer,
-                Orphan { contest, is_replaying: false, is_right: false, is_sent: false },
+                Orphan {
+                    contest,
+                    is_replaying: false,
+                    is_right: false,
+                    is_sent: false,
+                    is_in_doubt: false,
+                },
             );
             self.lots.insert((due_at, answer));
             if !is_fresh {
@@ -91,12 +113,19 @@ impl GameTracker {
     }
 
     pub(super) fn poll_enrolments(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
-        let needs_replay = self.is_watching();
+        let is_watching = self.is_watching();
+        if self.parked.get(VOLUNTEER.index())?.is_shut {
+            return None;
+        }
         self.enrolments.poll(|_, answer, transactions| {
             let Some(orphan) = self.orphans.get_mut(&answer) else { return };
-            if !orphan.is_sent && (orphan.is_right || !needs_replay) {
+            if !orphan.is_sent && (orphan.is_right || !is_watching) {
                 orphan.is_sent = true;
-                transactions.push(Transaction::Volunteer { answer, contest: orphan.contest });
+                let contest = orphan.contest;
+                transactions.push(match is_watching {
+                    true => Transaction::Volunteer { answer, contest },
+                    false => Transaction::StandBy { answer, contest },
+                });
             }
         })
     }
@@ -118,26 +147,26 @@ impl GameTracker {
             None => {}
         }
         match outcome {
-            Ok(_) | Err(Refusal::Repeated) if !self.settled.contains(answer) => {
-                self.open_game(party, answer, Side::Server);
-            }
-            Err(Refusal::Busy { retry_after_ms }) => {
-                self.enrolments.push(party, self.now.after(retry_after_ms.into()), answer);
-            }
-            // Stake and room come back as other games end, and a server may yet name its standby.
-            Err(
-                refusal @ (Refusal::Unfunded { .. }
-                | Refusal::NotBonded { .. }
-                | Refusal::OverCap { .. }),
-            ) => {
-                self.enrolments.push(party, self.now.after(self.patience_ms()), answer);
-                self.report(party, answer, refusal);
+            Ok(_) | Err(Refusal::Repeated) => {
+                self.requests.push_back(Request::ReportEnrolment(answer));
+                if !self.settled.contains(answer) {
+                    self.open_game(party, answer, Side::Server);
+                }
             }
             Err(Refusal::Settled(status)) => self.close(answer, Some(status)),
-            Ok(_) | Err(_) => {
-                self.orphans.remove(&answer);
-                self.forget_replay(answer);
-            }
+            Err(refusal) => match refusal.retry() {
+                Retry::AfterMs(ms) => {
+                    self.enrolments.push(party, self.now.after(ms.into()), answer)
+                }
+                Retry::Later => {
+                    self.enrolments.push(party, self.now.after(self.patience_ms()), answer);
+                    self.report(party, answer, refusal);
+                }
+                Retry::Never => {
+                    self.orphans.remove(&answer);
+                    self.forget_replay(answer);
+                }
+            },
         }
     }
 }

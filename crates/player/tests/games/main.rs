@@ -2,6 +2,7 @@
 
 mod absences;
 mod liar;
+mod refusals;
 mod strangers;
 mod world;
 
@@ -197,7 +198,7 @@ fn a_standby_that_has_enrolled_for_a_lie_makes_no_move_whether_or_not_the_cheate
             world.add(Role::Servers, &[SERVER], liar(20, 9));
         }
         assert_eq!(world.settle(answer), Status::Overturned(By::Timeout));
-        assert!(matches!(world.processes[standby].sent[..], [Transaction::Volunteer { .. }]));
+        assert!(matches!(world.processes[standby].sent[..], [Transaction::StandBy { .. }]));
         let standbys_game = games(&world, answer, SERVER)[0];
         assert_eq!(standbys_game.verdict, Some(Verdict { winner: Side::Challenger, by }));
     }

@@ -29,7 +29,7 @@ pub const PARAMS: GameParams = GameParams {
     retention_ms: 60_000,
     horizon_ms: GameParams::NO_HORIZON_MS,
 };
-const OPERATOR: u8 = 0;
+pub const OPERATOR: u8 = 0;
 const USER: u8 = 1;
 pub const SERVER: u8 = 2;
 const PARTIES: u8 = 12;
@@ -91,6 +91,12 @@ macro_rules! ask {
 
 impl World {
     pub fn new(seed: u64) -> Self {
+        let mut world = Self::private(seed);
+        world.must(OPERATOR, Transaction::MakePublic);
+        world
+    }
+
+    pub fn private(seed: u64) -> Self {
         let terms = Economics { seat_ration: 4, ..Economics::default() };
         let (operator, settings) = (key(OPERATOR), PARAMS);
         let genesis =
@@ -106,7 +112,6 @@ impl World {
             audiences: Audiences::new(&PARAMS),
             orders: 0,
         };
-        world.must(OPERATOR, Transaction::MakePublic);
         world.must(OPERATOR, Transaction::Register(Box::new(world.manifest.clone())));
         for party in USER..PARTIES {
             world.must(OPERATOR, Transaction::Issue { to: key(party), total: Credits(1 << 40) });
@@ -187,6 +192,18 @@ impl World {
         let process = &mut self.processes[process];
         process.tracker = None;
         process.inbox.clear();
+    }
+
+    /// Has a process miss all that happens `meanwhile`, and then hear of a gap.
+    pub fn cut_off(&mut self, process: usize, meanwhile: impl FnOnce(&mut Self)) {
+        let mut tracker = self.processes[process].tracker.take().unwrap();
+        meanwhile(self);
+        tracker.handle_gap(self.rules.now());
+        self.processes[process].tracker = Some(tracker);
+    }
+
+    pub fn tracker(&mut self, process: usize) -> &mut GameTracker {
+        self.processes[process].tracker.as_mut().unwrap()
     }
 
     pub fn restart(&mut self, no: usize) {
@@ -301,11 +318,9 @@ impl World {
                     ask!(self.rules, PendingMoves { party: key, scope: scope.clone() }).items;
                 self.deliver(process, move |it| it.handle_pending_moves(party, &scope, moves));
             }
-            Request::ListLateServers => {
+            Request::ListLateServers(gaps) => {
                 let late = ask!(self.rules, LateServers(AnswerNo(0))).items;
-                self.deliver(process, |it| {
-                    late.into_iter().for_each(|late| it.handle_late_server(late))
-                });
+                self.deliver(process, move |it| it.handle_late_servers(gaps, late));
             }
             Request::Close(answer, None) => {
                 let status = self.answer(answer).status;
@@ -315,7 +330,8 @@ impl World {
             | Request::Promote(..)
             | Request::Withdraw(..)
             | Request::Forget(_)
-            | Request::Report(..) => {}
+            | Request::Report(..)
+            | Request::ReportEnrolment(_) => {}
         }
     }
 

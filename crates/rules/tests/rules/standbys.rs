@@ -1,6 +1,8 @@
 //! A standby is a volunteer that plays on its server's clock and collateral.
 
-use tollgate_protocol::{AnswerNo, By, Credits, Query, Refusal, Reply, Speed, Status, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AssertionNo, By, Credits, Query, Refusal, Reply, Speed, Status, Transaction,
+};
 use tollgate_rules::Outlook;
 
 use crate::deadlines::{FLOOR, SLOW, room_at};
@@ -153,4 +155,18 @@ fn a_standby_is_another_key_and_is_named_by_one_with_an_account() {
     let mut room = Harness::new();
     assert!(matches!(room.refusal(SERVER, &name(1, Some(SERVER))), Refusal::Malformed(_)));
     assert!(matches!(room.refusal(STRANGER, &name(1, Some(SERVER))), Refusal::NotBonded { .. }));
+}
+
+#[test]
+fn an_enrolment_as_the_standby_is_taken_only_while_the_key_is_named_and_never_locks_a_bond() {
+    let (mut room, answer) = challenged(&Run::honest());
+    let stand_by = Transaction::StandBy { answer, contest: AssertionNo(0) };
+    for (version, named) in [(1, None), (2, Some(SUCCESSOR))] {
+        room.must(SERVER, name(version, named));
+        assert_eq!(room.refusal(STANDBY, &stand_by), Refusal::NotStandby);
+    }
+    room.must(SERVER, name(3, Some(STANDBY)));
+    room.must(STANDBY, stand_by.clone());
+    assert_eq!(room.refusal(STANDBY, &stand_by), Refusal::Repeated);
+    assert_eq!(room.account(STANDBY).funds.locked, Credits::ZERO);
 }

@@ -1,9 +1,9 @@
 //! Anyone may defend an answer whose server is away.
 
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, By, Credits, Dissection, Equivocation, Event, Fingerprint, Fund,
-    GameParams, LateServer, LogTime, Query, Refusal, Reply, Side, SignedTokens, Speed, Status,
-    Transaction, Turn, Verdict,
+    Admission, AnswerNo, AssertionNo, By, Credits, Dissection, Equivocation, Event, Fingerprint,
+    Fund, GameParams, LateServer, LogTime, Query, Refusal, Reply, Side, SignedTokens, Speed,
+    Status, Transaction, Turn, Verdict,
 };
 use tollgate_rules::{Quote, Store, Table, audit_price};
 
@@ -263,6 +263,28 @@ fn a_volunteer_needs_the_least_stake_a_bond_for_its_own_speed_and_room_under_its
     assert_eq!(room.account(VOLUNTEER).funds.locked, bond.times(57));
     let needed = Speed::new(2);
     assert_eq!(room.refusal(VOLUNTEER, &volunteer(answers[57])), Refusal::OverCap { needed });
+}
+
+#[test]
+fn a_watcher_with_a_seat_or_an_admission_has_room_for_all_answers_of_a_far_faster_server() {
+    // The toy's moves take a challenger 7 ms, so a horizon holds four at the floor speed.
+    let mut room = Harness::with(GameParams { horizon_ms: 28, ..SETTINGS }, 7);
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(100) });
+    let admission = Admission { version: 1, is_admitted: true };
+    room.must(OPERATOR, Transaction::Admit { to: VOLUNTEER.key(), admission });
+    let answers = [(); 200].map(|()| room.sell(&Run::honest()));
+    answers.iter().for_each(|&answer| room.challenge(RIVAL, answer));
+    room.must(OTHER, Transaction::Seat { version: 1, model: TOY.manifest.root(), is_taken: true });
+
+    let each = TOY.manifest.worst_move(Side::Challenger, LENGTHS);
+    let room_for = (32 * room.genesis.settings.cap(Speed::FLOOR).0 / each.0) as usize;
+    for party in [VOLUNTEER, OTHER] {
+        answers[..room_for].iter().for_each(|&answer| _ = room.must(party, volunteer(answer)));
+        let (next, needed) = (volunteer(answers[room_for]), Speed::new(2));
+        assert_eq!(room.refusal(party, &next), Refusal::OverCap { needed });
+        room.must(party, Transaction::Declare { version: 1, speed: needed });
+        room.must(party, next);
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::cell::OnceCell;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
@@ -36,7 +36,7 @@ use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
 
 use self::bookmark::{Bookmark, Find, Watch};
-use self::notices::{counter, listener};
+use self::notices::{counter, listener, noting_cap};
 use self::seat::Seat;
 use crate::{Config, Progress, Watcher, secret_share};
 
@@ -232,8 +232,9 @@ async fn start(
     starting.seat.get_or_init(|| seat.clone());
     let soundness = Arc::<Soundness>::default();
     let first_new = AnswerNo(overview.counts.claimed);
-    setup.notify =
-        Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
+    let listener = listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes);
+    let was_over_cap = Arc::<AtomicBool>::default();
+    setup.notify = Arc::new(noting_cap(was_over_cap.clone(), listener));
     setup.lot = lot;
     let setup = hooks.adapt_games(&client, &engine, setup);
     let player_runtime = PlayerRuntime::prosecute(&client, vec![party.clone()], setup);
@@ -274,7 +275,7 @@ async fn start(
         if is_bonded {
             staking().await;
         }
-        adjust(&party, &player_runtime, &seat, speeds).await;
+        adjust(&party, &player_runtime, &seat, speeds, false).await;
         (speeds, config, watcher)
     };
     let ((is_kept, is_early), (speeds, config, mut watcher)) = tokio::join!(inheriting, preparing);
@@ -285,7 +286,14 @@ async fn start(
     }
     watcher.unmute();
     account.refresh();
-    mind_speed_and_seat(party.clone(), player_runtime.clone(), seat.clone(), engine, speeds);
+    mind_speed_and_seat(
+        party.clone(),
+        player_runtime.clone(),
+        seat.clone(),
+        engine,
+        speeds,
+        was_over_cap,
+    );
 
     if !is_early {
         challenge_finds(&client, &player_runtime, &bookmark).await;
@@ -366,6 +374,7 @@ fn mind_speed_and_seat(
     seat: Arc<Seat>,
     engine: Engine,
     speeds: Speeds,
+    was_over_cap: Arc<AtomicBool>,
 ) {
     // After a slow spell it declares by what it has measured since.
     let (remeasured, latest) = watch::channel(speeds);
@@ -381,7 +390,8 @@ fn mind_speed_and_seat(
             // What it measured of a device says nothing of the processor that has taken over.
             let speeds = *latest.borrow();
             let speeds = engine.device_failure().map_or(speeds, |_| Speeds::exactly(Speed::FLOOR));
-            adjust(&party, &player_runtime, &seat, speeds).await;
+            let needs_room = was_over_cap.swap(false, Ordering::Relaxed);
+            adjust(&party, &player_runtime, &seat, speeds, needs_room).await;
         }
     });
 }
@@ -424,7 +434,8 @@ async fn challenge_finds(
     bookmark: &Bookmark,
 ) {
     for answers in bookmark.earlier_finds().chunks(FINDS_AT_ONCE) {
-        let mut standing = client.transcripts_of(answers.to_vec()).await;
+        // A start must not wait here for an admission. The checks do, and they select every find.
+        let Ok(mut standing) = client.try_transcripts_of(answers.to_vec()).await else { continue };
         let now = client.now();
         standing
             .retain(|it| it.window_closes_at > now && bookmark.has_find(it.answer, Find::of(it)));
@@ -487,15 +498,19 @@ fn accuser(
 }
 
 /// Declares what its games and audits call for, and sees to its seat.
+///
+/// It `needs_room` if the judge has refused it as a volunteer at its cap. Its load does not show that, since
+/// a refusal adds nothing to it.
 async fn adjust(
     party: &Party,
     player_runtime: &PlayerRuntime<Challenger>,
     seat: &Seat,
     speeds: Speeds,
+    needs_room: bool,
 ) {
     let Some(account) = party.client().account(party.key()).await else { return };
     let needed = party.client().genesis().settings.least_speed(account.load);
-    let speed = speeds.choose(&account, needed);
+    let speed = speeds.choose(&account, if needs_room { speeds.most } else { needed });
     if speed != account.speed
         && let Err(refusal) = player_runtime.declare(party, speed).await
     {

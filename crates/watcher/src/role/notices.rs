@@ -2,14 +2,14 @@
 //! a machine that has lost a step.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use tokio::task::spawn_blocking;
 use tollgate_client::Client;
 use tollgate_party::soundness::Soundness;
 use tollgate_player_runtime::Notice;
-use tollgate_protocol::{AnswerNo, AnswerRef, By, Refusal, Staffing, Status};
+use tollgate_protocol::{AnswerNo, AnswerRef, By, Refusal, Retry, Staffing, Status};
 use tollgate_service::Probes;
 
 use super::bookmark::{Bookmark, Find};
@@ -31,7 +31,7 @@ pub fn listener(
     let failed = counter(probes, "watcher_audits_failed", "Audits that found a wrong one");
     let orphans =
         counter(probes, "watcher_orphans", "Answers replayed since their server was late");
-    let volunteered = counter(probes, "watcher_volunteered", "Those that it offered to defend");
+    let volunteered = counter(probes, "watcher_volunteered", "Those that it has bonded to defend");
     let defences_lost = counter(probes, "watcher_defences_lost", "Games lost as a volunteer");
     let held = seat.clone();
     probes
@@ -65,10 +65,10 @@ pub fn listener(
                 orphans.fetch_add(1, Ordering::Relaxed);
                 if is_right {
                     tracing::info!(%answer, "right, and its server is late; volunteering");
-                    volunteered.fetch_add(1, Ordering::Relaxed);
                     adopted.extend((answer < first_new).then_some(answer));
                 }
             }
+            Notice::Enrolled(_) => _ = volunteered.fetch_add(1, Ordering::Relaxed),
             Notice::DefenceLost(answer, by) => {
                 defences_lost.fetch_add(1, Ordering::Relaxed);
                 if by == By::Step && (answer >= first_new || adopted.contains(&answer)) {
@@ -106,7 +106,7 @@ pub fn listener(
                     ));
                 }
                 // If its replays are wrong, the stake is all that bounds these, so they are not handed on.
-                if matches!(refusal, Refusal::Unfunded { .. } | Refusal::NotBonded { .. }) {
+                if refusal.retry() == Retry::Later {
                     bookmark.put_back(answer);
                 }
                 if refusal == Refusal::BadProof {
@@ -122,6 +122,16 @@ pub fn listener(
                 }
             }
         }
+    }
+}
+
+/// `listener`, which also raises `was_over_cap` whenever the judge refuses an enrolment at the cap.
+pub fn noting_cap(was_over_cap: Arc<AtomicBool>, listener: impl Fn(Notice)) -> impl Fn(Notice) {
+    move |notice| {
+        if matches!(notice, Notice::Refused(_, _, Refusal::OverCap { .. })) {
+            was_over_cap.store(true, Ordering::Relaxed);
+        }
+        listener(notice);
     }
 }
 

@@ -416,3 +416,22 @@ async fn a_watcher_that_stops_as_it_takes_its_seat_leaves_it() {
     sleep(4 * TRIP).await;
     assert!(!account().seats[0].is_taken);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_watcher_that_is_refused_at_its_cap_declares_all_the_speed_that_it_may() {
+    let judge = FarJudge::new(TRIP);
+    let (party, model) = (judge.client().party(new_identity()), Arc::new(Model::tiny()));
+    let engine = Engine::single_threaded(model.clone());
+    let setup =
+        Setup::honest(tollgate_player::manifest(&model, "tiny"), &engine, NonZeroUsize::MIN);
+    let player_runtime = PlayerRuntime::prosecute(party.client(), vec![party.clone()], setup);
+    let seat = Arc::new(Seat::new(party.clone(), model.root(), false));
+    let speeds = Speeds { opening: Speed::new(3), ..Speeds::exactly(Speed::new(4)) };
+    let was_over_cap = Arc::<AtomicBool>::default();
+    let notify = noting_cap(was_over_cap.clone(), drop);
+    mind_speed_and_seat(party.clone(), player_runtime, seat, engine, speeds, was_over_cap);
+    let declared = || judge.account.lock().unwrap().speed;
+    until(async || declared() == speeds.opening).await;
+    notify(Notice::Refused(LIE, party.key(), Refusal::OverCap { needed: speeds.most }));
+    until(async || declared() == speeds.most).await;
+}

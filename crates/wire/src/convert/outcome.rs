@@ -160,5 +160,5 @@ macro_rules! refusals {
 refusals! {
     Oversized, BadSignature, Repeated, NotOperator, UnknownModel, UnknownAnswer, Expired, WrongRoot,
     Late, GameOver, OutOfTurn, BadProof, NoContradiction, BadPass, NoSeat, SellerAndAuditor,
-    Overtaken, Forgotten, Moot, UnknownDissection, NotAdmitted, NotBuyer, Pruned
+    Overtaken, Forgotten, Moot, UnknownDissection, NotAdmitted, NotBuyer, Pruned, NotStandby
 }

@@ -124,5 +124,5 @@ fn a_standby_enrols_in_time_though_its_replay_has_not_ended() {
     assert_eq!(tracker.poll_transactions(), None, "a quick replay may yet show a lie");
     tracker.handle_time(LogTime(60_000 + params.response_window_ms / 4));
     let sent = tracker.poll_transactions().map(|(_, sent)| sent);
-    assert_eq!(sent, Some(vec![Transaction::Volunteer { answer, contest }]));
+    assert_eq!(sent, Some(vec![Transaction::StandBy { answer, contest }]));
 }

@@ -252,11 +252,11 @@ impl Side {
                     self.tracker.handle_move(line, transaction);
                 }
             }
-            Request::ListLateServers => {
+            Request::ListLateServers(gaps) => {
                 let reply = world.arena.rules.query(&Query::LateServers(AnswerNo(0)));
                 let Reply::LateServers(page) = reply else { unreachable!() };
                 self.later(world, move |side, _| {
-                    page.items.into_iter().for_each(|late| side.tracker.handle_late_server(late))
+                    side.tracker.handle_late_servers(gaps, page.items)
                 });
             }
             Request::Reread(party, scope) => {
@@ -280,7 +280,8 @@ impl Side {
             Request::Promote(..)
             | Request::Withdraw(..)
             | Request::Close(..)
-            | Request::Forget(_) => {}
+            | Request::Forget(_)
+            | Request::ReportEnrolment(_) => {}
             Request::Report(_, answer, refusal) => panic!("{answer}: {refusal}"),
         }
     }

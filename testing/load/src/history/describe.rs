@@ -72,7 +72,7 @@ fn transaction(transaction: &Transaction) -> Value {
         Transaction::ChallengeAgain { answer, refunds, serial } => {
             json!({ "act": "challenge", "answer": answer, "refunds": refunds, "serial": serial })
         }
-        Transaction::Volunteer { answer, contest } => {
+        Transaction::Volunteer { answer, contest } | Transaction::StandBy { answer, contest } => {
             json!({ "act": "volunteer", "answer": answer, "contest": contest.0 })
         }
         Transaction::Move(Move { answer, reply_to, segment, dissection }) => json!({
@@ -172,6 +172,7 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::NotAdmitted => "not_admitted",
         Refusal::NotBuyer => "not_buyer",
         Refusal::Pruned => "pruned",
+        Refusal::NotStandby => "not_standby",
         Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::Overtaken => "overtaken",
         Refusal::Forgotten => "forgotten",

@@ -121,6 +121,7 @@ impl Targets {
             | Notice::Audited { .. }
             | Notice::Inherited(_)
             | Notice::OrphanReplayed { .. }
+            | Notice::Enrolled(_)
             | Notice::DefenceLost(..) => {}
         }
     }

@@ -32,6 +32,9 @@ impl Actor {
         if self.world.scenario.kind == Kind::Restores {
             self.back_up().await;
         }
+        if let Some(consents) = &self.world.scenario.consents {
+            self.vary_consent(&parties[0], consents).await;
+        }
         if self.world.scenario.kind == Kind::Finality {
             self.milestones.lock().awaited = "the cheater's answers to settle".to_owned();
             self.contradict_final_answers(&parties[0]).await;

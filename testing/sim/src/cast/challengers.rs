@@ -25,7 +25,8 @@ impl Actor {
     pub(super) async fn watch(self) {
         let (client, parties) = self.connect();
         self.number_process(&parties[0]).await;
-        let setup = Setup { lot: Some(self.world.rng.bytes()), ..self.setup(&client).await };
+        let lot = self.world.scenario.watchers_volunteer().then(|| self.world.rng.bytes());
+        let setup = Setup { lot, ..self.setup(&client).await };
         let all = (0..parties.len() as u32).map(PartyNo);
         let identity = parties[0].identity().clone();
         let keys = Vec::from_iter(parties.iter().map(Party::key));
@@ -71,7 +72,7 @@ impl Actor {
             tokio::spawn(self.clone().flood(parties[0].clone()));
             tokio::spawn(self.clone().overdraw(parties[0].clone()));
         }
-        let has_orphans = scenario.server_lost_at_ms.is_some();
+        let has_orphans = scenario.server_lost_at_ms.is_some() || scenario.consents.is_some();
         let mut feed = client.feed(Topics { claims: true, ..Topics::default() });
         loop {
             let News::Events { events, .. } = feed.next().await else { continue };

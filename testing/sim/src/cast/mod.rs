@@ -3,6 +3,7 @@
 mod accomplices;
 mod auditor;
 mod challengers;
+mod consents;
 mod crowd;
 mod flooders;
 mod freeloader;

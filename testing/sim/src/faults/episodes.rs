@@ -194,9 +194,12 @@ impl Nemesis {
                 (&EPISODES[..], [3000, 6000, 12_000])
             }
             _ if scenario.has_outages => (&OUTAGES[..], [6000, 12_000, 24_000]),
-            Kind::Deadlines | Kind::Overload | Kind::Standby | Kind::Orphans | Kind::Finality => {
-                (&[HAND_OVER][..], [3000, 6000, 24_000])
-            }
+            Kind::Deadlines
+            | Kind::Overload
+            | Kind::Standby
+            | Kind::Orphans
+            | Kind::Finality
+            | Kind::Consents => (&[HAND_OVER][..], [3000, 6000, 24_000]),
         };
         let (episodes, gap_ms) = (rng.some_of(episodes), rng.choose(&gaps_ms));
         // Only parties that have staked and connected can be missed.

@@ -83,6 +83,9 @@ pub enum Kind {
     /// Claims are long, the log is short, disks are lost one after another, and one disk's segments rot.
     /// Only when asked for.
     Tokens,
+    /// The honest server is lost. Its standby is named, or the watchers are admitted or permitted, only
+    /// late, and that is taken back and given again. Only when asked for.
+    Consents,
 }
 
 /// What the servers' standby is like.
@@ -115,7 +118,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 22] = [
+    const ALL: [Self; 23] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -138,6 +141,7 @@ impl Kind {
         Self::Vouches,
         Self::Salvages,
         Self::Tokens,
+        Self::Consents,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -174,7 +178,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, tokens, orphans and finality",
+             vouches, salvages, tokens, consents, orphans and finality",
         )
     }
 }

@@ -2,6 +2,7 @@
 
 mod absences;
 mod auditing;
+mod consents;
 mod crowd;
 mod flood;
 mod kinds;
@@ -24,6 +25,7 @@ use tollgate_vm::tokens_root;
 pub use self::absences::Reporting;
 pub use self::auditing::Auditing;
 use self::auditing::BUYERS_PATIENCE;
+pub use self::consents::{Consent, Consents};
 pub use self::crowd::Crowd;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
 pub use self::kinds::{Kind, PartyMachine, SLOWEST_READ_MS, Standby};
@@ -84,6 +86,7 @@ pub struct Scenario {
     /// One for each of the attacker's identities, in a run with no other attack.
     pub accomplices: Vec<Accomplice>,
     pub reporting: Option<Reporting>,
+    pub consents: Option<Consents>,
     /// Whether the cheater forges receipts with the keys of two replicas.
     pub has_thief: bool,
     lies: Vec<Lie>,
@@ -170,6 +173,7 @@ impl Scenario {
             server_lost_at_ms: None,
             accomplices: vec![],
             reporting: None,
+            consents: None,
             has_thief: false,
             identities,
         };
@@ -188,6 +192,7 @@ impl Scenario {
             Kind::Siege => scenario.lay_siege(&rng),
             Kind::Orphans => scenario.lose_the_server(&rng),
             Kind::Finality => scenario.send_the_watchers_away(&rng),
+            Kind::Consents => scenario.withhold_consents(&rng),
             Kind::Standby => scenario.name_a_standby(&rng),
         }
         scenario
