@@ -27,6 +27,8 @@ pub struct Connection {
     pub(crate) unread: Bytes,
     /// Its place among its listener's open files, which it keeps even after an eviction.
     pub(crate) file: Option<OwnedSemaphorePermit>,
+    /// What [TLS](crate::tls) has written since all content was sent. None while some is unsent, and without TLS.
+    pub(crate) trailing_bytes: Option<usize>,
 }
 
 impl Connection {
@@ -58,6 +60,13 @@ impl Connection {
         }
     }
 
+    fn note_write(&mut self, polled: Polled<usize>) -> Polled<usize> {
+        if let (Poll::Ready(Ok(written)), Some(trailing)) = (&polled, &mut self.trailing_bytes) {
+            *trailing += written;
+        }
+        self.note_reset(count_sent(polled))
+    }
+
     /// A reset is told only once. After that it would look like a close.
     fn note_reset<T>(&self, polled: Polled<T>) -> Polled<T> {
         if matches!(&polled, Poll::Ready(Err(it)) if it.kind() == io::ErrorKind::ConnectionReset) {
@@ -71,7 +80,7 @@ impl Drop for Connection {
     fn drop(&mut self) {
         self.usage.close();
         if let Some(on_loss) = self.usage.take_on_loss() {
-            unreceived::watch(&self.stream, on_loss);
+            unreceived::watch(&self.stream, self.trailing_bytes.unwrap_or(0), on_loss);
         }
     }
 }
@@ -101,8 +110,8 @@ impl AsyncRead for Connection {
 
 impl AsyncWrite for Connection {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
-        let polled = count_sent(self.stream(cx)?.poll_write(cx, bytes));
-        self.note_reset(polled)
+        let polled = self.stream(cx)?.poll_write(cx, bytes);
+        self.note_write(polled)
     }
 
     fn poll_write_vectored(
@@ -110,8 +119,8 @@ impl AsyncWrite for Connection {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Polled<usize> {
-        let polled = count_sent(self.stream(cx)?.poll_write_vectored(cx, slices));
-        self.note_reset(polled)
+        let polled = self.stream(cx)?.poll_write_vectored(cx, slices);
+        self.note_write(polled)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -21,6 +21,7 @@ mod scheduler;
 mod semaphore;
 mod sent;
 mod tables;
+mod tls;
 mod unreceived;
 mod usage;
 mod usage_table;

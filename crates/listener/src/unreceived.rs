@@ -18,8 +18,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::open_files::files;
 
-/// Some clients hang up before the end of the chunked framing, `\r\n0\r\n\r\n`. This side's close counts as one more.
-const FRAMING_BYTES: usize = 8;
+/// Some clients hang up before the end of the chunked framing, `\r\n0\r\n\r\n`.
+pub(crate) const CHUNKED_END_BYTES: usize = 7;
+/// This side's close is acknowledged as a byte is.
+const CLOSE_BYTES: usize = 1;
 /// Several round trips on any network.
 const LINGER: Duration = Duration::from_secs(2);
 /// Nothing wakes a task when bytes are acknowledged.
@@ -32,15 +34,16 @@ static MOST_FILES: LazyLock<usize> = LazyLock::new(|| (files() / 16).min(1024));
 pub(crate) type Callback = Box<dyn FnOnce() + Send>;
 
 /// Calls `on_loss` if the peer of a connection that is being dropped turns out to have closed too soon. It
-/// may keep the socket for a moment.
-pub(crate) fn watch(socket: &impl AsFd, on_loss: Callback) {
-    if !is_outstanding(socket) {
+/// may keep the socket for a moment. The last `trailing_bytes` that were written are no part of the response.
+pub(crate) fn watch(socket: &impl AsFd, trailing_bytes: usize, on_loss: Callback) {
+    let framing_bytes = CHUNKED_END_BYTES + trailing_bytes + CLOSE_BYTES;
+    if unacknowledged_bytes(socket) <= framing_bytes {
         return;
     }
     let Ok(runtime) = Handle::try_current() else { return };
     let Ok(socket) = socket.as_fd().try_clone_to_owned().map(TcpStream::from) else { return };
     _ = socket.shutdown(Shutdown::Write);
-    let mut fate = Fate { socket, has_closed: false };
+    let mut fate = Fate { socket, framing_bytes, has_closed: false };
     match fate.is_lost() {
         Some(true) => on_loss(),
         Some(false) => {}
@@ -73,6 +76,8 @@ pub(crate) async fn until_none_lingers() {
 
 struct Fate {
     socket: TcpStream,
+    /// How much the peer can have missed, and still have the whole response.
+    framing_bytes: usize,
     has_closed: bool,
 }
 
@@ -86,15 +91,11 @@ impl Fate {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             _ => return Some(false),
         }
-        match is_outstanding(&self.socket) {
+        match unacknowledged_bytes(&self.socket) > self.framing_bytes {
             true => has_ended.then_some(self.has_closed),
             false => Some(false),
         }
     }
-}
-
-fn is_outstanding(socket: &impl AsFd) -> bool {
-    unacknowledged_bytes(socket) > FRAMING_BYTES
 }
 
 #[cfg(target_os = "linux")]

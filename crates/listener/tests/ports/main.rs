@@ -2,6 +2,7 @@
 
 mod http;
 mod http2;
+mod tls;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -1,0 +1,80 @@
+//! Whether a response under TLS counts as received.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::{Extension, Router};
+use futures::StreamExt;
+use futures::channel::{mpsc, oneshot};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tollgate_listener::{Usage, http};
+
+use crate::{eventually, listen};
+
+const FIRST: &str = "the first piece of the answer";
+
+#[allow(deprecated, reason = "the gateway serves with this provider")]
+fn both_ends() -> (TlsAcceptor, TlsConnector) {
+    let issued = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let key = PrivatePkcs8KeyDer::from(issued.signing_key.serialize_der());
+    let provider = Arc::new(ring::default_provider());
+    let mut roots = RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    let server = ServerConfig::builder_with_provider(provider.clone());
+    let server = server.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let server = server.with_single_cert(vec![issued.cert.der().clone()], key.into()).unwrap();
+    let client = ClientConfig::builder_with_provider(provider);
+    let client =
+        client.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    (Arc::new(server).into(), Arc::new(client.with_no_client_auth()).into())
+}
+
+/// The peer reads the first piece of a response, and closes just as the `rest` is sent.
+async fn is_lost(rest: &'static str) -> bool {
+    let (listener, address) = listen().await;
+    let (acceptor, connector) = both_ends();
+    let (pieces, body) = mpsc::unbounded();
+    let (report, loss) = oneshot::channel();
+    let once = Arc::new(Mutex::new(Some((body, report))));
+    let peer = Arc::new(Mutex::new(None));
+    let closing = peer.clone();
+    let respond = async move |Extension(tab): Extension<Usage>| {
+        let (body, report) = once.lock().take().unwrap();
+        tab.if_unreceived(|| _ = report.send(()));
+        Body::from_stream(body.map(move |piece| {
+            closing.lock().take();
+            std::io::Result::Ok(piece)
+        }))
+    };
+    tokio::spawn(http::serve_tls(listener, acceptor, Router::new().fallback(respond), pending()));
+
+    let socket = TcpStream::connect(address).await.unwrap();
+    let mut stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    pieces.unbounded_send(FIRST).unwrap();
+    let mut received = vec![];
+    while !String::from_utf8_lossy(&received).contains(FIRST) {
+        assert_ne!(stream.read_buf(&mut received).await.unwrap(), 0);
+    }
+    *peer.lock() = Some(stream);
+    pieces.unbounded_send(rest).unwrap();
+    drop(pieces);
+    eventually("the response's fate is known", loss).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_peer_that_misses_only_the_framing_and_the_goodbye_has_received_its_response() {
+    assert!(!is_lost("").await);
+}
+
+#[tokio::test]
+async fn a_peer_that_misses_the_last_event_has_not_received_its_response() {
+    assert!(is_lost("data: [DONE]\n\n").await);
+}
