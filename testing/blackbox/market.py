@@ -193,6 +193,7 @@ class Market:
             self.cli("operator", "permit", node.key)
         if role == "gateway":
             node.argv += ["--api-keys", self.dir / "keys/api-keys.json", "--listen", f"{node.host}:8400", "--allow-network", "10.0.0.0/8"]
+            node.argv += ["--data", self.dir / "books" / node.name]  # As under `up`, they are apart from the disk that is wiped.
         node.argv += ["--relay", f"{node.host}:8470"] if role == "mirror" else ["--model", self.model]
         node.argv += [] if role in ("gateway", "standby") else ["--data", node.data]
         return node

@@ -65,7 +65,7 @@ struct Shared {
 #[derive(Default)]
 struct KeySet {
     valid: BTreeMap<KeyHash, Arc<ApiKey>>,
-    suspended: BTreeSet<KeyHash>,
+    suspended: BTreeMap<KeyHash, Arc<ApiKey>>,
     /// How many users the valid keys have.
     users: usize,
     first_user: Option<Identity>,
@@ -142,8 +142,15 @@ impl ApiKeys {
     pub fn find(&self, api_key: &str) -> Result<Arc<ApiKey>, Denial> {
         let (keys, hash) = (self.0.keys.read(), hash(api_key));
         let denial =
-            if keys.suspended.contains(&hash) { Denial::Suspended } else { Denial::Unknown };
+            if keys.suspended.contains_key(&hash) { Denial::Suspended } else { Denial::Unknown };
         keys.valid.get(&hash).cloned().ok_or(denial)
+    }
+
+    /// What `api_key` may do, or might before it was suspended.
+    pub fn last_known(&self, api_key: &str) -> Option<Arc<ApiKey>> {
+        let keys = self.0.keys.read();
+        let hash = hash(api_key);
+        keys.valid.get(&hash).or(keys.suspended.get(&hash)).cloned()
     }
 
     /// The user of each key.
@@ -229,8 +236,7 @@ impl Source {
                 let present =
                     BTreeSet::from_iter(file::quoted(&text.unwrap_or_default()).map(hash));
                 let KeySet { valid, suspended, .. } = &mut *keys.write();
-                suspended
-                    .extend(valid.extract_if(.., |it, _| !present.contains(it)).map(|it| it.0));
+                suspended.extend(valid.extract_if(.., |it, _| !present.contains(it)));
                 vec![format!(
                     "{problem}; until it is mended, only the keys that are still in it work"
                 )]
@@ -294,7 +300,7 @@ impl LastRead {
 impl KeySet {
     fn new(valid: BTreeMap<KeyHash, Arc<ApiKey>>) -> Self {
         let users = BTreeSet::from_iter(valid.values().map(|key| key.user.key())).len();
-        Self { valid, suspended: BTreeSet::new(), users, first_user: None }
+        Self { valid, suspended: BTreeMap::new(), users, first_user: None }
     }
 }
 

@@ -117,8 +117,13 @@ impl<'a, R: Route> Buying<'a, R> {
             Err(failure) => self.or_unsalted(failure, is_retry).await,
             bought => bought,
         };
-        let may_be_claimed =
-            matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
+        let may_be_claimed = matches!(
+            result,
+            Err(Failure::Declined(_)
+                | Failure::Unserved
+                | Failure::JudgeAway
+                | Failure::Unrecorded(_))
+        );
         let has_audited_order = self.hold.is_some() && self.last_expiry > LogTime(0);
         if may_be_claimed && (has_audited_order || self.evidence.count() > 0) {
             self.save(true).await;
@@ -415,6 +420,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let cost = OptionFuture::from(cost).await.transpose()?;
         let ordered_at = client.now();
         let order = self.order(listing);
+        self.record(listing, &order).await?;
         self.last_expiry = order.expires_at;
         if self.hold.is_some() || !self.streamed.is_empty() {
             self.save(self.hold.is_some()).await;
@@ -539,6 +545,13 @@ impl<'a, R: Route> Buying<'a, R> {
             shortened_by: 0,
         };
         full.shortened_to(self.lowest_limit()).unwrap_or(full)
+    }
+
+    /// This covers the shorter forms of `order` too, which cost less and expire with it.
+    async fn record(&self, listing: &Listing, order: &Order) -> Result<(), Failure> {
+        let Some(book) = &self.buyer.order_book else { return Ok(()) };
+        let most = self.cost(listing).await?.of(self.lowest_limit());
+        book.record(self.evidence.id, most, order.expires_at).await.map_err(Failure::Unrecorded)
     }
 
     fn place_order(&self, order: Order) -> PlacedOrder {

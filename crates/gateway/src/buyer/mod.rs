@@ -11,6 +11,7 @@ mod cost;
 mod earlier;
 mod early_end;
 mod evidence;
+mod order_book;
 mod outcome;
 mod probe;
 mod queue;
@@ -38,6 +39,7 @@ use self::audit::AuditFeed;
 use self::buying::Buying;
 pub(crate) use self::buying::JUDGE_PATIENCE;
 pub use self::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings};
+pub use self::order_book::{OrderBook, Unrecorded};
 use self::queue::Queue;
 pub use self::route::{Listing, Route, Service};
 use self::unclaimed::Unclaimed;
@@ -53,6 +55,7 @@ pub struct Buyer {
     unclaimed: Arc<Unclaimed>,
     abandoned: Arc<Abandoned>,
     queue: Arc<Queue>,
+    order_book: Option<Arc<dyn OrderBook>>,
 }
 
 /// What a user wants, and from whom.
@@ -127,6 +130,9 @@ pub enum Failure {
     /// Whether there is a claim cannot be known for now.
     #[error("the judge cannot be reached")]
     JudgeAway,
+    /// Its next order could not be recorded. Earlier ones may stand.
+    #[error(transparent)]
+    Unrecorded(Unrecorded),
     /// The buyer has shown the judge the server's own signature against its claim.
     #[error("the server sent other tokens than it claimed; it is overturned, and you are refunded")]
     Contradicted,
@@ -197,6 +203,7 @@ impl Buyer {
             unclaimed,
             abandoned,
             queue,
+            order_book: None,
         }
     }
 
@@ -208,6 +215,11 @@ impl Buyer {
     /// The same buyer, which can also hold an answer from before an upgrade against a retry's schema.
     pub fn with_tokenizer(self, tokenizer: Arc<Tokenizer>) -> Self {
         Self { tokenizer: Some(tokenizer), ..self }
+    }
+
+    /// The same buyer, but it signs no order that `book` has not recorded.
+    pub fn with_order_book(&self, book: Arc<dyn OrderBook>) -> Self {
+        Self { order_book: Some(book), ..self.clone() }
     }
 
     /// A buyer of another model, with a queue of its own. The two keep their signed tokens together.

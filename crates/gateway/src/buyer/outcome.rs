@@ -16,6 +16,7 @@ pub fn service(result: &Result<Bought, Failure>, has_streamed: bool) -> Service 
         Ok(_) => Service::Sold,
         Err(
             Failure::JudgeAway
+            | Failure::Unrecorded(_)
             | Failure::Spent { .. }
             | Failure::Diverged
             | Failure::Declined(Decline::Unfunded { .. }),

@@ -33,6 +33,11 @@ pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiEr
     })
 }
 
+/// The key of a request that is denied only until the file is mended.
+pub fn suspended_key(keys: &ApiKeys, headers: &HeaderMap) -> Option<Arc<ApiKey>> {
+    keys.last_known(secret(headers)?)
+}
+
 fn secret(headers: &HeaderMap) -> Option<&str> {
     let credentials = headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
     let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));

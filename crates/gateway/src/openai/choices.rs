@@ -10,7 +10,7 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::{IntoResponse, Response};
-use futures::future::join_all;
+use futures::future::{join_all, maybe_done};
 use futures::{StreamExt, stream};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -53,17 +53,32 @@ impl Undelivered {
 }
 
 /// One response out of those to each choice. If any has failed, so has the whole.
+///
+/// Those that `are_claimed` go first. If the key has bought something else, the rest are then never ordered.
 pub async fn merge(
     purchases: Vec<impl Future<Output = Result<Response, ApiError>>>,
+    are_claimed: &[bool],
     is_stream: bool,
 ) -> Response {
     // Each is held as soon as it ends, in case the request is dropped while others are under way.
-    let holding = purchases.into_iter().map(|purchase| async {
-        let response = purchase.await.into_response();
-        let held = Dispatch::of(&response).filter(|_| response.status().is_success());
-        (Undelivered(Vec::from_iter(held)), response)
+    let holding = purchases.into_iter().map(|purchase| {
+        Box::pin(maybe_done(async {
+            let response = purchase.await.into_response();
+            let held = Dispatch::of(&response).filter(|_| response.status().is_success());
+            (Undelivered(Vec::from_iter(held)), response)
+        }))
     });
-    let (mut held, responses): (Vec<_>, Vec<_>) = join_all(holding).await.into_iter().unzip();
+    let mut holding = Vec::from_iter(holding);
+    let claimed = holding.iter_mut().zip(are_claimed).filter(|it| *it.1).map(|it| it.0);
+    join_all(Vec::from_iter(claimed)).await;
+    let has_failed = holding
+        .iter_mut()
+        .any(|it| it.as_mut().output_mut().is_some_and(|it| !it.1.status().is_success()));
+    if !has_failed {
+        join_all(&mut holding).await;
+    }
+    let ended = holding.into_iter().filter_map(|mut it| it.as_mut().take_output());
+    let (mut held, responses): (Vec<_>, Vec<_>) = ended.unzip();
     let undelivered = Undelivered(held.iter_mut().flat_map(|it| it.0.drain(..)).collect());
     let (parts, failures): (Vec<_>, Vec<_>) =
         responses.into_iter().partition(|it| it.status().is_success());

@@ -25,7 +25,7 @@ use super::idempotency::UnderWay;
 use super::input::Input;
 use super::logprobs::Echo;
 use super::models::Model;
-use super::payer::{self, Payer};
+use super::payer::{self, LoggedPurchase, Payer};
 use super::reply::{self, Ending, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
@@ -353,25 +353,22 @@ async fn buy(
     waiting: Weak<()>,
     (buying, _permit): (UnderWay, Place),
 ) -> (AnswerId, Result<Bought, Failure>) {
-    let (buyer, user) = (&model.buyer, purchase.user.key());
+    let user = purchase.user.key();
     let prompt_tokens = purchase.prompt.len() as u32;
-    payer.note_order(&gateway.purchase_log, buyer.id(&purchase));
+    let logged = LoggedPurchase::new(gateway.clone(), payer, &purchase);
+    let buyer = model.buyer.with_order_book(logged.clone());
     let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
         gateway.budgets.of(&gateway.client, user).doubt();
     }
-    if let Some(hold) = &payer.hold {
+    if let Some(hold) = &logged.payer.hold {
         hold.note_end(result.as_ref().ok().map(payer::cost));
     }
     match result {
         Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),
         _ => buying.end(result.is_ok()),
     }
-    match &result {
-        Ok(bought) => payer.note_answer(&gateway.purchase_log, bought, prompt_tokens),
-        // An audited purchase may have gone on to another answer.
-        Err(_) => payer.note_order(&gateway.purchase_log, id),
-    }
+    logged.end(id, &result, prompt_tokens).await;
     (gateway.on_purchase)(&result);
     (id, result)
 }

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 use tollgate_protocol::{AnswerId, Credits, Decline, Refusal};
 
-use crate::buyer::Failure;
+use crate::buyer::{Failure, Unrecorded};
 use crate::directory::NoRoute;
 
 /// An order that has gone out may still be claimed.
@@ -79,6 +79,7 @@ impl ApiError {
             Failure::Unserved | Failure::JudgeAway => {
                 Self::unavailable("unserved", format!("{about_answer}; {PAY_ONCE}"))
             }
+            Failure::Unrecorded(why) => Self::from(*why).of_retry(id),
             Failure::Contradicted => Self::new(StatusCode::BAD_GATEWAY, "overturned", about_answer),
             Failure::Diverged => Self::new(StatusCode::BAD_GATEWAY, "diverged", about_answer),
             Failure::NoAuditor => Self::unavailable("no_auditor", failure),
@@ -155,6 +156,15 @@ impl ApiError {
         let Self { message, param, code, .. } = self;
         // The outer `type` makes it an error in Anthropic's shape as well.
         json!({"type": "error", "error": {"message": message, "type": kind, "param": param, "code": code}})
+    }
+}
+
+impl From<Unrecorded> for ApiError {
+    fn from(why: Unrecorded) -> Self {
+        match why {
+            Unrecorded::Unavailable => Self::unavailable("no_usage", why),
+            Unrecorded::OverLimit => Self::rate_limited(why),
+        }
     }
 }
 

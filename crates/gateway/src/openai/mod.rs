@@ -19,6 +19,7 @@ mod input;
 mod logprobs;
 mod models;
 mod payer;
+mod records;
 mod reply;
 mod request;
 mod steering_cache;
@@ -52,12 +53,13 @@ pub(crate) use self::concurrency_limit::port_capacity;
 use self::concurrency_limit::{ConcurrencyLimit, Place};
 use self::dispatch::Dispatch;
 use self::error::{ApiError, KEY_REUSED};
-use self::idempotency::{Arrival, Idempotency};
-pub use self::idempotency::{keyed_nonce, table as retry_table};
+use self::idempotency::{Arrival, Idempotency, Records};
+pub use self::idempotency::{earlier_keyed_nonce, keyed_nonce, table as retry_table};
 use self::input::{Input, Prepared};
 pub use self::models::ModelConfig;
 use self::models::Models;
 use self::payer::Payer;
+use self::records::RecordsOf;
 use self::request::{Endpoint, Request};
 use self::steering_cache::SteeringCache;
 use crate::api_keys::ApiKeys;
@@ -147,10 +149,15 @@ impl Gateway {
         self.idempotency.remember_in(folder)
     }
 
-    /// Keeps what each API key has bought and spent in a file beside that `folder`, and not in memory.
-    /// It must be called before anything is bought.
-    pub fn log_purchases_beside(&self, folder: &std::path::Path) -> anyhow::Result<()> {
-        self.purchase_log.keep_beside(folder)
+    /// Keeps what each API key has bought and spent in the directory `data`, and not in memory. It takes over
+    /// the logs that an earlier release kept in the `earlier` one. It must be called before anything is bought.
+    pub async fn log_purchases_in(&self, data: PathBuf, earlier: Option<PathBuf>) {
+        self.purchase_log.keep_in(data, earlier).await;
+    }
+
+    /// Why that log cannot be used, if it cannot. Nothing is ordered meanwhile.
+    pub fn log_health(&self) -> Result<(), String> {
+        self.purchase_log.health()
     }
 
     /// Reads its users' balances in the background if the judge is far, so that no first request waits for one.
@@ -262,23 +269,30 @@ async fn complete(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let key = auth::api_key(&gateway.api_keys, &headers)?;
+    let key = match auth::api_key(&gateway.api_keys, &headers) {
+        Ok(key) => key,
+        Err(denial) => {
+            if let Some(key) = auth::suspended_key(&gateway.api_keys, &headers) {
+                note_refusal(gateway.idempotency.arrive(&key.user, &key.name, &headers), body)
+                    .await?;
+            }
+            return Err(denial);
+        }
+    };
     let user = &key.user;
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
-    let mut arrival = gateway.idempotency.arrive(user, &headers);
+    let mut arrival = gateway.idempotency.arrive(user, &key.name, &headers);
     let permit = match gateway.admit(user.key()) {
         Ok(permit) => permit,
         Err(full) => {
-            // The retry of a try that went unnoted could be taken for another call's.
-            if arrival.is_counted() {
-                arrival.note_refusal(&read_body(body).await?).await;
-            }
+            note_refusal(arrival, body).await?;
             return Err(full);
         }
     };
     let body = read_body(body).await?;
+    arrival.inherit_keyless(&body, &RecordsOf(&gateway, user.key())).await?;
     arrival.note_body(&body).await;
     let text = body.clone();
     let read = gateway.read(owner, move |gateway| {
@@ -306,6 +320,14 @@ async fn complete(
     purchase(&gateway, payer.again(), arrival, dispatch, permit, request, input).await
 }
 
+/// The retry of a try that went unnoted could be taken for another call's.
+async fn note_refusal(arrival: Arrival<'_>, body: Body) -> Result<(), ApiError> {
+    if arrival.is_counted() {
+        arrival.note_refusal(&read_body(body).await?).await;
+    }
+    Ok(())
+}
+
 /// Makes a purchase for each choice. The `first` has the request's own arrival and place.
 async fn purchase_each(
     gateway: &Arc<Gateway>,
@@ -316,12 +338,16 @@ async fn purchase_each(
     prepared: Prepared,
 ) -> Result<Response, ApiError> {
     let user = payer.user();
+    let records = RecordsOf(gateway, user.key());
     let body = blake3::hash(body);
     let later = 1..prepared.choices();
     let identities = Vec::from_iter(later.map(|index| choices::identity(headers, &body, index)));
     let mut arrivals = vec![first.0];
     for (headers, body) in &identities {
-        let mut arrival = gateway.idempotency.arrive(user, headers);
+        let mut arrival = gateway.idempotency.arrive(user, payer.key_name(), headers);
+        if arrivals[0].has_inherited {
+            arrival.inherit_keyless(body, &records).await?;
+        }
         arrival.note_choice(&arrivals[0], body);
         arrivals.push(arrival);
     }
@@ -330,14 +356,18 @@ async fn purchase_each(
     let finding = arrivals.iter_mut().map(|it| find(gateway, user, it, connection.clone()));
     let dispatches = try_join_all(finding).await?;
     let tickets = Vec::from_iter(dispatches.iter().map(|it| &it.ticket));
-    let payers = funding::fund_choices(gateway, payer, &prepared, &tickets).await?;
+    let keyed = tickets.iter().filter(|ticket| ticket.has_key);
+    let are_claimed = try_join_all(keyed.map(|ticket| records.is_claimed(ticket.nonce))).await?;
+    let mut payer = payer.again();
+    payer.nonces = tickets.iter().map(|ticket| ticket.nonce).collect();
+    let payers = funding::fund_choices(gateway, &payer, &prepared, &tickets).await?;
     let buy = |(index, (((payer, arrival), dispatch), place))| {
         let (request, input) = prepared.choice(index);
         purchase(gateway, payer, arrival, dispatch, place, request, input)
     };
     let parts = payers.into_iter().zip(arrivals).zip(dispatches).zip(places);
     let purchases = Vec::from_iter(parts.enumerate().map(buy));
-    Ok(choices::merge(purchases, prepared.is_stream()).await)
+    Ok(choices::merge(purchases, &are_claimed, prepared.is_stream()).await)
 }
 
 /// Finds the purchase that a request belongs to, which may be a new one.
@@ -347,6 +377,7 @@ async fn find(
     arrival: &mut Arrival<'_>,
     connection: Option<Usage>,
 ) -> Result<Arc<Dispatch>, ApiError> {
+    arrival.inherit_keyed(&RecordsOf(gateway, user.key())).await?;
     let turn = arrival.wait_turn(connection.as_ref()).await?;
     arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
     // Only the request's future and its response hold the ticket, so it is free for a retry once the connection is dropped.
@@ -364,9 +395,10 @@ async fn purchase(
     input: Input,
 ) -> Result<Response, ApiError> {
     let user = payer.user().key();
-    let mut start = |request, input, dispatch, permit| {
+    let mut start = |request, input, dispatch: Arc<Dispatch>, permit| {
         let next = payer.again();
-        let payer = std::mem::replace(&mut payer, next);
+        let mut payer = std::mem::replace(&mut payer, next);
+        payer.nonces = vec![dispatch.ticket.nonce];
         Completion::start(gateway.clone(), request, input, payer, dispatch, permit)
     };
     // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.

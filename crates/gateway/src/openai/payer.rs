@@ -2,25 +2,36 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::time::timeout;
-use tollgate_protocol::{AnswerId, Credits, Identity};
+use tollgate_protocol::{AnswerId, Credits, Identity, LogTime};
 
-use super::LONGEST_QUEUE_WAIT;
 use super::budget::Hold;
 use super::error::ApiError;
 use super::headers::REQUEST_ID;
+use super::retry_table::Nonce;
+use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
-use crate::buyer::Bought;
+use crate::buyer::{Bought, Failure, OrderBook, Purchase, Unrecorded};
 use crate::purchase_log::{
-    Claim, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, audit_price, unix_s,
+    Claim, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, audit_price,
+    unix_s,
 };
+
+/// How long a purchase waits for its row to be brought up to date. That goes on without it.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The API key that one purchase is charged to.
 pub struct Payer {
     key: Arc<ApiKey>,
     origin: Origin,
+    /// Of the purchases that it pays for, whose earlier tries may hold a part of the limit already.
+    pub nonces: Vec<Nonce>,
     /// Its part of the key's limit, once that has been set aside.
     pub reservation: Option<Reservation>,
     /// Its user's credits, which all the choices of a request hold together.
@@ -39,7 +50,7 @@ impl Payer {
             created: unix_s(),
             model: model.to_owned(),
         };
-        Self { key, origin, reservation: None, hold: None, share: None }
+        Self { key, origin, nonces: Vec::new(), reservation: None, hold: None, share: None }
     }
 
     /// For another purchase of the same request.
@@ -47,6 +58,7 @@ impl Payer {
         Self {
             key: self.key.clone(),
             origin: self.origin.clone(),
+            nonces: Vec::new(),
             reservation: None,
             hold: None,
             share: self.share,
@@ -55,6 +67,10 @@ impl Payer {
 
     pub fn user(&self) -> &Identity {
         &self.key.user
+    }
+
+    pub fn key_name(&self) -> &str {
+        &self.key.name
     }
 
     /// Lowers its share to `credits`.
@@ -70,10 +86,9 @@ impl Payer {
         wanted: RangeInclusive<Credits>,
     ) -> Result<Option<Reservation>, ApiError> {
         let Some(limit) = self.key.limit else { return Ok(None) };
-        let reserving = log.reserve(&self.origin.spender, limit, least, wanted);
-        let message = "this API key's other requests may use the rest of its limit; try again";
+        let reserving = log.reserve((&self.origin.spender, limit), &self.nonces, least, wanted);
         let reserved = timeout(LONGEST_QUEUE_WAIT, reserving).await;
-        match reserved.map_err(|_| ApiError::rate_limited(message))?? {
+        match reserved.map_err(|_| Unrecorded::OverLimit)?? {
             Ok(reservation) => Ok(Some(reservation)),
             Err(OverLimit { left }) => {
                 let message = format!(
@@ -84,24 +99,89 @@ impl Payer {
             }
         }
     }
+}
 
-    pub fn note_order(&self, log: &PurchaseLog, id: AnswerId) {
-        log.note_order(id, self.origin.clone());
+/// One try at a purchase, as the log of purchases has it.
+pub struct LoggedPurchase {
+    gateway: Arc<Gateway>,
+    pub payer: Payer,
+    nonce: Nonce,
+    may_buy_again: bool,
+    /// The answer that it has ordered last. After a failed audit, it orders another.
+    ordered: Mutex<Option<AnswerId>>,
+}
+
+impl LoggedPurchase {
+    pub fn new<R>(gateway: Arc<Gateway>, payer: Payer, purchase: &Purchase<R>) -> Arc<Self> {
+        let may_buy_again = purchase.audit.is_some() && purchase.stream.is_none();
+        Arc::new(Self {
+            gateway,
+            payer,
+            nonce: purchase.nonce,
+            may_buy_again,
+            ordered: Mutex::default(),
+        })
     }
 
-    pub fn note_answer(self, log: &PurchaseLog, bought: &Bought, prompt_tokens: u32) {
-        let Bought { receipt, server, .. } = bought;
-        let claim = Claim {
-            id: receipt.id,
-            number: receipt.answer,
-            server: *server,
-            prompt_tokens,
-            completion_tokens: receipt.output_len,
-            price: cost(bought),
-            refunded: false,
-            overturned: false,
+    /// It has ended on answer `id`. The row stays open unless the judge has a claim.
+    pub async fn end(&self, id: AnswerId, result: &Result<Bought, Failure>, prompt_tokens: u32) {
+        let log = &self.gateway.purchase_log;
+        let is_ordered = *self.ordered.lock() == Some(id);
+        let id = match result {
+            Ok(bought) if is_ordered => return log.note_receipt(claim(bought, prompt_tokens)),
+            Ok(_) | Err(Failure::Contradicted | Failure::Overturned | Failure::Diverged) => id,
+            Err(
+                Failure::Challenged { id }
+                | Failure::AuditOverdue { id }
+                | Failure::Unaudited { id },
+            ) => *id,
+            Err(_) => return,
         };
-        log.note_claim(self.origin, claim, self.reservation);
+        log.adopt(id, self.payer.origin.clone());
+        _ = timeout(REFRESH_PATIENCE, log.refresh(id)).await;
+    }
+
+    async fn record_order(&self, order: Order) -> Result<(), Unrecorded> {
+        let log = &self.gateway.purchase_log;
+        let Payer { key, origin, reservation, .. } = &self.payer;
+        let refunded = self.ordered.lock().filter(|&last| last != order.id);
+        if let Some(refunded) = refunded {
+            _ = timeout(REFRESH_PATIENCE, log.refresh(refunded)).await;
+        }
+        let recorded = log.record(order, origin.clone(), key.limit).await;
+        recorded.map_err(|_| Unrecorded::Unavailable)?.map_err(|_| Unrecorded::OverLimit)?;
+        *self.ordered.lock() = Some(order.id);
+        // Otherwise another request could take the refund of an answer that fails its audit.
+        if let Some(reservation) = reservation.as_ref().filter(|_| !self.may_buy_again) {
+            reservation.set_recorded(order.most);
+        }
+        Ok(())
+    }
+}
+
+impl OrderBook for LoggedPurchase {
+    fn record(
+        &self,
+        id: AnswerId,
+        most: Credits,
+        expires_at: LogTime,
+    ) -> BoxFuture<'_, Result<(), Unrecorded>> {
+        self.record_order(Order { id, nonce: self.nonce, most, expires_at }).boxed()
+    }
+}
+
+fn claim(bought: &Bought, prompt_tokens: u32) -> Claim {
+    let Bought { receipt, server, .. } = bought;
+    Claim {
+        id: receipt.id,
+        number: receipt.answer,
+        server: *server,
+        prompt_tokens,
+        completion_tokens: receipt.output_len,
+        price: cost(bought),
+        cost: cost(bought),
+        refunded: false,
+        overturned: false,
     }
 }
 
@@ -116,6 +196,6 @@ pub fn spender(key: &ApiKey) -> Spender {
 
 impl From<Unavailable> for ApiError {
     fn from(_: Unavailable) -> Self {
-        Self::unavailable("no_usage", "the gateway cannot read its log of purchases; try again")
+        Unrecorded::Unavailable.into()
     }
 }

@@ -1,133 +1,220 @@
-//! One SQLite database, and the thread that runs jobs on it in the order in which they came.
+//! One SQLite database, and the thread that runs jobs on it.
+//!
+//! A write is reported only once it has been committed and flushed. A read sees every write that was queued before it.
 
-use std::path::Path;
-use std::sync::mpsc;
-use std::thread::{self, Thread};
-use std::time::Duration;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::ensure;
-use rusqlite::Connection;
+use anyhow::{Context, anyhow};
+use parking_lot::Mutex;
+use rusqlite::{Connection, Transaction, TransactionBehavior};
 use tokio::sync::oneshot;
 
-use super::rows;
+use super::file::{Location, OpenFile};
+use super::{damage, rows};
 
-/// With a disk that hangs, later jobs are dropped.
+/// With a disk that hangs, later jobs are refused.
 const WAITING_JOBS: usize = 1 << 16;
-/// The most jobs that share a transaction.
+/// The most jobs that share a flush.
 const BATCH: usize = 1024;
-/// How long jobs gather after a commit, unless someone waits for one. A commit costs more than its jobs.
-const GATHERING: Duration = Duration::from_millis(10);
+/// A disk that takes longer over one batch counts as hung.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
+/// The least time between two attempts to open the file, each of which may read all of it.
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+
+/// Reports a job's result. If it is dropped instead, the job has failed.
+type Report = Box<dyn FnOnce() + Send>;
+type Work = Box<dyn FnOnce(&Connection) -> rusqlite::Result<Report> + Send>;
 
 enum Job {
-    Run(Box<dyn FnOnce(&Connection) + Send>),
-    MoveTo(Connection),
+    Read(Work),
+    Write(Work),
+    MoveTo(Location),
 }
 
-/// It is in memory until it is [given a file](Self::move_to). Its thread ends with its last clone.
-#[derive(Clone)]
+/// It is in memory until it is [given a file](Self::move_to). Its thread ends when it is dropped.
 pub struct Database {
     jobs: mpsc::SyncSender<Job>,
-    thread: Thread,
+    health: Arc<Mutex<Health>>,
 }
 
-/// The database could not do a job. The cause has been logged.
+/// The database could not do a job. [`Database::health`] says why.
 #[derive(Debug)]
 pub struct Unavailable;
 
-/// The file was written by a later release.
-#[derive(Debug, thiserror::Error)]
-#[error("it has format {0}, and this release reads {ours}; run the release that wrote it", ours = rows::FORMAT)]
-pub struct LaterFormat(i64);
+#[derive(Default)]
+struct Health {
+    /// Why a job has failed, unless a write has succeeded since.
+    fault: Option<String>,
+    busy_since: Option<Instant>,
+}
+
+impl Health {
+    fn is_hung(&self) -> bool {
+        self.busy_since.is_some_and(|since| since.elapsed() > HUNG_AFTER)
+    }
+}
 
 impl Database {
     pub fn new() -> Self {
         let (jobs, waiting) = mpsc::sync_channel(WAITING_JOBS);
         let db = Connection::open_in_memory().expect("there is memory");
         db.execute_batch(rows::SCHEMA).expect("the schema is sound");
-        let thread = thread::spawn(move || serve(db, &waiting)).thread().clone();
-        Self { jobs, thread }
+        let health = Arc::<Mutex<Health>>::default();
+        let worker = Worker { store: Store::Memory(db), health: health.clone() };
+        thread::spawn(move || worker.serve(&waiting));
+        Self { jobs, health }
     }
 
-    /// Later jobs run on the file at `path`, which is made if need be. It blocks.
-    pub fn move_to(&self, path: &Path) -> anyhow::Result<()> {
-        // Only the gateway's own account may read who bought what. Closing any descriptor of an open
-        // database would free its locks, so one that exists is left alone.
-        if !path.exists() {
-            crate::disk::open(path)?;
+    /// Later jobs run on the file at `location`, and fail for as long as that cannot be used.
+    pub fn move_to(&self, location: Location) {
+        self.jobs.send(Job::MoveTo(location)).expect("its thread lives as long as it does");
+    }
+
+    /// Why it cannot be used, if it cannot.
+    pub fn health(&self) -> Result<(), String> {
+        let health = self.health.lock();
+        if health.is_hung() {
+            return Err("the log of purchases has waited over 30 s for its disk".to_owned());
         }
-        let db = Connection::open(path)?;
-        let format = db.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        ensure!(format <= rows::FORMAT, LaterFormat(format));
-        // A kill loses nothing that is committed. A power cut can lose the last moments.
-        db.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")?;
-        db.execute_batch(&format!(
-            "BEGIN IMMEDIATE; {} PRAGMA user_version = {}; COMMIT",
-            rows::SCHEMA,
-            rows::FORMAT
-        ))?;
-        self.jobs.send(Job::MoveTo(db)).map_err(|_| anyhow::anyhow!("its thread has ended"))
+        health.fault.clone().map_or(Ok(()), Err)
     }
 
-    /// Queues `job` at once. It runs whether or not anyone waits for its result.
-    pub fn run<T, J>(&self, job: J) -> impl Future<Output = Result<T, Unavailable>> + use<T, J>
+    /// Queues `job` at once.
+    pub fn read<T, J>(&self, job: J) -> impl Future<Output = Result<T, Unavailable>> + use<T, J>
     where
         T: Send + 'static,
         J: FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     {
-        let (reply, result) = oneshot::channel();
-        let job = move |db: &Connection| _ = reply.send(job(db).map_err(failed));
-        if self.jobs.try_send(Job::Run(Box::new(job))).is_err() {
-            failed("its disk is too far behind");
-        }
-        let thread = self.thread.clone();
-        async move {
-            thread.unpark();
-            result.await.unwrap_or(Err(Unavailable))
-        }
+        self.queue(Job::Read, job)
     }
-}
 
-fn serve(mut db: Connection, jobs: &mpsc::Receiver<Job>) {
-    while let Ok(first) = jobs.recv() {
-        let mut next_db = None;
-        // The last gateway may still be writing, which this waits for.
-        let begun = db.execute_batch("BEGIN IMMEDIATE").map_err(failed);
-        let mut done = 0;
-        for job in std::iter::once(first).chain(jobs.try_iter()).take(BATCH) {
-            done += 1;
-            match job {
-                Job::Run(job) => job(&db),
-                Job::MoveTo(file) => {
-                    next_db = Some(file);
-                    break;
+    /// Queues `job` at once. It runs whether or not anyone waits for its result.
+    pub fn write<T, J>(&self, job: J) -> impl Future<Output = Result<T, Unavailable>> + use<T, J>
+    where
+        T: Send + 'static,
+        J: FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    {
+        self.queue(Job::Write, job)
+    }
+
+    fn queue<T, J>(
+        &self,
+        kind: fn(Work) -> Job,
+        job: J,
+    ) -> impl Future<Output = Result<T, Unavailable>> + use<T, J>
+    where
+        T: Send + 'static,
+        J: FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    {
+        let (reply, mut result) = oneshot::channel();
+        let report = move |value| Box::new(move || _ = reply.send(value)) as Report;
+        _ = self.jobs.try_send(kind(Box::new(move |db| job(db).map(report))));
+        let health = self.health.clone();
+        async move {
+            while !health.lock().is_hung() {
+                if let Ok(result) = tokio::time::timeout(HUNG_AFTER / 30, &mut result).await {
+                    return result.map_err(|_| Unavailable);
                 }
             }
-        }
-        if begun.is_ok() && db.execute_batch("COMMIT").map_err(failed).is_err() {
-            _ = db.execute_batch("ROLLBACK");
-        }
-        db = next_db.unwrap_or(db);
-        if (2..BATCH).contains(&done) {
-            thread::park_timeout(GATHERING);
+            Err(Unavailable)
         }
     }
 }
 
-fn failed(error: impl std::fmt::Display) -> Unavailable {
-    tracing::warn!(%error, "cannot use the log of purchases; lists and spending may lack some");
-    Unavailable
+struct Worker {
+    store: Store,
+    health: Arc<Mutex<Health>>,
 }
 
-#[tokio::test]
-async fn a_job_that_is_queued_behind_a_move_runs_on_the_file() {
-    let folder = tempfile::tempdir().unwrap();
-    let db = Database::new();
-    let (release, held) = mpsc::channel::<()>();
-    let (begin, begun) = oneshot::channel();
-    drop(db.run(move |_| Ok((begin.send(()), held.recv()))));
-    begun.await.unwrap();
-    db.move_to(&folder.path().join("log")).unwrap();
-    let path = db.run(|db| Ok(db.path().map(str::to_owned)));
-    drop(release);
-    assert!(path.await.unwrap().unwrap().ends_with("log"));
+enum Store {
+    Memory(Connection),
+    Open(Location, OpenFile),
+    /// With when and why the last attempt to open it failed.
+    Closed(Location, Option<(Instant, String)>),
+}
+
+impl Worker {
+    fn serve(mut self, jobs: &mpsc::Receiver<Job>) {
+        while let Ok(first) = jobs.recv() {
+            self.health.lock().busy_since = Some(Instant::now());
+            let mut writes = Vec::new();
+            let mut reads = Vec::new();
+            for job in std::iter::once(first).chain(jobs.try_iter()).take(BATCH) {
+                match job {
+                    Job::Read(work) => reads.push(work),
+                    Job::Write(work) => writes.push(work),
+                    Job::MoveTo(location) => self.store = Store::Closed(location, None),
+                }
+            }
+            if !writes.is_empty() {
+                match self.store.commit(writes) {
+                    Ok(reports) => {
+                        if self.health.lock().fault.take().is_some() {
+                            tracing::info!("the log of purchases can be used again");
+                        }
+                        reports.into_iter().for_each(|report| report());
+                    }
+                    Err(error) => self.handle_failure(error),
+                }
+            }
+            for work in reads {
+                match self.store.connection().and_then(|db| Ok(work(db)?)) {
+                    Ok(report) => report(),
+                    Err(error) => self.handle_failure(error),
+                }
+            }
+            self.health.lock().busy_since = None;
+        }
+    }
+
+    fn handle_failure(&mut self, error: anyhow::Error) {
+        let fault = match &self.store {
+            Store::Memory(_) => format!("{error:#}"),
+            Store::Open(location, _) | Store::Closed(location, _) => {
+                format!("cannot use the log of purchases, {}: {error:#}", location.path().display())
+            }
+        };
+        if let Store::Open(location, _) = &self.store
+            && damage::must_reopen(&error)
+        {
+            self.store = Store::Closed(location.clone(), None);
+        }
+        if self.health.lock().fault.replace(fault.clone()).as_ref() != Some(&fault) {
+            tracing::error!("nothing is ordered until this is mended: {fault}");
+        }
+    }
+}
+
+impl Store {
+    fn connection(&mut self) -> anyhow::Result<&Connection> {
+        if let Self::Closed(location, failure) = self
+            && failure.as_ref().is_none_or(|(at, _)| at.elapsed() >= REOPEN_PAUSE)
+        {
+            match location.open() {
+                Ok(file) => *self = Self::Open(location.clone(), file),
+                Err(error) => *failure = Some((Instant::now(), format!("{error:#}"))),
+            }
+        }
+        match self {
+            Self::Memory(db) | Self::Open(_, OpenFile { db, .. }) => Ok(db),
+            Self::Closed(_, failure) => Err(anyhow!(failure.clone().expect("it has been tried").1)),
+        }
+    }
+
+    /// Makes all of the `writes`, or none.
+    fn commit(&mut self, writes: Vec<Work>) -> anyhow::Result<Vec<Report>> {
+        if let Self::Open(location, file) = self
+            && !location.holds(file)?
+        {
+            location.put_back(file).context("it has been removed, and cannot be put back")?;
+            *self = Self::Closed(location.clone(), None);
+        }
+        // Another gateway may be writing, which this waits for.
+        let db = Transaction::new_unchecked(self.connection()?, TransactionBehavior::Immediate)?;
+        let reports = writes.into_iter().map(|work| work(&db)).collect::<Result<_, _>>()?;
+        db.commit()?;
+        Ok(reports)
+    }
 }

@@ -1,148 +1,191 @@
-//! The tasks that keep the log in step with the judge, and pass its news on.
+//! The tasks that keep the log in step with the judge.
+//!
+//! They only choose which rows to [`refresh`], which replaces a row's claim with the judge's.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join_all;
-use futures::{StreamExt, stream};
-use serde_json::json;
-use tokio::time::sleep;
-use tollgate_client::{Client, News};
-use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, Event, Status, Topics};
+use futures::{StreamExt, TryStreamExt, stream};
+use rusqlite::Connection;
+use tokio::time::{Instant, sleep, sleep_until};
+use tollgate_client::News;
+use tollgate_protocol::{
+    AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Credits, Event, Status, Topics,
+};
 
-use super::rows::{self, Answer, Claim, Origin};
-use super::{Shared, Unavailable, Webhook, audit_price, unix_s};
+use super::rows::{self, Claim, Origin, Spender};
+use super::{Shared, Unavailable, audit_price, notices, unix_s};
 
-const ASKED_AT_ONCE: usize = 16;
-/// The most orders that are asked about in a second. An overload can leave thousands.
-const LOOKS_PER_SECOND: i64 = 50;
-/// An order with no claim is asked about again at this many times its age.
-const LOOK_BACKOFF: i64 = 8;
-/// No order is claimed so long after it was placed.
-const LAST_LOOK_S: i64 = 3600;
-const POSTED_AT_ONCE: u32 = 16;
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+const ASKED_AT_ONCE: usize = 50;
+/// The most open orders that are asked about in a second. An overload can leave thousands.
+const LOOKS_PER_SECOND: u32 = 50;
+/// The most rows that are read again in a second, after a gap in the feed.
+const REVIEWS_PER_SECOND: u32 = 200;
+const SECOND: Duration = Duration::from_secs(1);
+/// The longest between two looks at an open order or audit.
+const LONGEST_PAUSE_S: i64 = 300;
+/// How long an order is taken to stand if another gateway or an earlier release signed it.
+const UNKNOWN_LIFETIME_MS: u64 = 3_600_000;
+/// Older answers are deleted.
+const ANSWERS_KEPT: i64 = 5_000_000;
 
 /// Notes each refund and each verdict against an answer that was bought here.
-pub async fn verdicts(log: Arc<Shared>, client: Client) {
+pub async fn verdicts(log: Arc<Shared>) {
     let topics = Topics { overturnings: true, refunds: true, resting: true, ..Topics::default() };
-    let mut feed = client.feed(topics);
+    let mut feed = log.client.feed(topics);
     loop {
-        let news = tokio::select! {
-            news = feed.next() => Some(news),
-            () = log.moved.notified() => None,
-        };
-        if let Some(News::Events { events, .. }) = news {
+        if let News::Events { events, .. } = feed.next().await {
             let ids = events.iter().filter_map(|event| match *event {
                 Event::Refunded { id, .. } | Event::Settled { id, .. } => Some(id),
                 _ => None,
             });
-            if refresh_own(&log, &client, ids.collect()).await.is_ok() {
+            if refresh_all(&log, ids.collect()).await.is_ok() {
                 continue;
             }
         }
-        while catch_up(&log, &client).await.is_err() {
-            sleep(FIRST_PAUSE).await;
-        }
+        log.gap.notify_one();
     }
 }
 
-/// Finds the verdicts that the feed has missed.
-async fn catch_up(log: &Arc<Shared>, client: &Client) -> Result<(), Unavailable> {
-    let mut from = log.db.run(rows::lowest_number).await?;
+/// Makes up for each gap in what the log has been told. Every start is one.
+pub async fn gaps(log: Arc<Shared>) {
+    let mut is_behind = false;
+    loop {
+        let catching_up = async {
+            while catch_up(&log).await.is_err() {
+                sleep(SECOND).await;
+            }
+        };
+        is_behind = tokio::select! {
+            () = log.gap.notified() => true,
+            () = catching_up, if is_behind => false,
+        };
+    }
+}
+
+/// The judge lists its verdicts, so those come first. It lists no refunds, and nothing that a restore has undone.
+async fn catch_up(log: &Arc<Shared>) -> Result<(), Unavailable> {
+    let mut from = log.db.read(rows::lowest_number).await?;
     while let Some(first) = from {
-        let page = client.overturned(first).await;
+        let page = log.client.overturned(first).await;
         from = page.next.map(AnswerNo);
         let own =
             move |db: &_| page.items.into_iter().map(|number| rows::standing(db, number)).collect();
-        let own: Vec<Vec<AnswerId>> = log.db.run(own).await?;
-        refresh_own(log, client, own.concat()).await?;
+        let own: Vec<Vec<AnswerId>> = log.db.read(own).await?;
+        refresh_all(log, own.concat()).await?;
+    }
+    let epoch = log.client.epoch().ok_or(Unavailable)?;
+    log.db.write(move |db| rows::enter_epoch(db, epoch)).await?;
+    let mut below = i64::MAX;
+    loop {
+        let next_page_at = Instant::now() + SECOND;
+        let page = log.db.read(move |db| rows::unclosed(db, below, REVIEWS_PER_SECOND)).await?;
+        let Some(&(last, _)) = page.last() else { return Ok(()) };
+        below = last;
+        refresh_all(log, page.into_iter().map(|(_, id)| id).collect()).await?;
+        sleep_until(next_page_at).await;
+    }
+}
+
+/// Finds what the feed does not tell: the claims and expiries of open orders, and the ends of audits.
+pub async fn open_orders(log: Arc<Shared>) {
+    loop {
+        sleep(SECOND).await;
+        let due = |db: &_| rows::looks_due(db, unix_s(), LONGEST_PAUSE_S, LOOKS_PER_SECOND);
+        // Those that fail stay due.
+        _ = refresh_all(&log, log.db.read(due).await.unwrap_or_default()).await;
+    }
+}
+
+/// Prunes the log, or else finds out when a faulty one can be written again.
+pub async fn upkeep(log: Arc<Shared>) {
+    loop {
+        sleep(SECOND).await;
+        _ = match log.db.health() {
+            Ok(()) => log.db.write(|db| rows::prune(db, ANSWERS_KEPT)).await,
+            Err(_) => log.db.write(rows::probe).await,
+        };
+    }
+}
+
+async fn refresh_all(log: &Arc<Shared>, ids: Vec<AnswerId>) -> Result<(), Unavailable> {
+    stream::iter(ids).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, |id| refresh(log, id)).await
+}
+
+/// Brings the row of answer `id`, if it has one, to what two replicas have.
+///
+/// The judge's word is written only if the row is still as it was before the judge was asked.
+/// So an earlier word never replaces a later one, even from another process.
+pub async fn refresh(log: &Arc<Shared>, id: AnswerId) -> Result<(), Unavailable> {
+    while let Some(known) = log.db.read(move |db| rows::claim(db, id)).await? {
+        let asked_at = log.client.ready().await;
+        let view = log.client.agreed_answer(AnswerRef::Id(id)).await;
+        let claim = view.as_ref().map(claim_of);
+        let server = claim.as_ref().map(|it| it.server);
+        let retention_ms = log.client.genesis().settings.retention_ms;
+        let webhook = log.webhook.get().copied();
+        let correct = move |db: &Connection| {
+            if rows::claim(db, id)?.as_ref() != Some(&known) {
+                return Ok(None);
+            }
+            let mut origin = None;
+            if let Some((view, claim)) = view.as_ref().zip(claim.as_ref()) {
+                origin = rows::set_claim(db, claim)?;
+                let settled_at = (view.status != Status::Pending).then_some(asked_at);
+                rows::set_settled(db, id, settled_at, retention_ms)?;
+            } else {
+                rows::set_unclaimed(db, id, asked_at, asked_at.after(UNKNOWN_LIFETIME_MS))?;
+            }
+            if view.as_ref().is_none_or(has_open_audit) {
+                rows::plan_look(db, id, unix_s(), asked_at, LONGEST_PAUSE_S)?;
+            }
+            let is_overturned = |it: Option<Claim>| it.is_some_and(|it| it.overturned);
+            match (is_overturned(known), is_overturned(claim)) {
+                (false, true) => {
+                    webhook.map(|webhook| notices::register(db, webhook)).transpose()?;
+                    notices::add(db, id)?;
+                    return Ok(Some(origin));
+                }
+                (true, false) => notices::withdraw(db, id)?,
+                _ => {}
+            }
+            Ok(Some(None))
+        };
+        let Some(fallen) = log.db.write(correct).await? else { continue };
+        if let Some((origin, server)) = fallen.zip(server) {
+            let Origin { spender: Spender { key_name, .. }, request_id, .. } = origin;
+            tracing::warn!(%id, %server, key_name, request_id, "an answer has been overturned, and refunded");
+            log.overturned.fetch_add(1, Relaxed);
+            log.webhook_due.notify_one();
+        }
+        log.limits.handle_release();
+        break;
     }
     Ok(())
 }
 
-async fn refresh_own(
-    log: &Arc<Shared>,
-    client: &Client,
-    ids: Vec<AnswerId>,
-) -> Result<(), Unavailable> {
-    if ids.is_empty() {
-        return Ok(());
-    }
-    let with_origin =
-        move |db: &_| ids.into_iter().map(|id| Ok((id, rows::origin(db, id)?))).collect();
-    let origins: Vec<_> = log.db.run(with_origin).await?;
-    let own = origins.into_iter().filter_map(|(id, origin)| Some((id, origin?)));
-    let refresh = |(id, origin)| async move { _ = refresh(log, client, id, origin).await };
-    stream::iter(Vec::from_iter(own)).for_each_concurrent(ASKED_AT_ONCE, refresh).await;
-    Ok(())
-}
-
-/// Notes what two replicas have of an answer. False if it has no claim.
-async fn refresh(log: &Arc<Shared>, client: &Client, id: AnswerId, origin: Origin) -> bool {
-    let Some(view) = client.agreed_answer(AnswerRef::Id(id)).await else { return false };
-    let claim = Claim {
-        id,
+fn claim_of(view: &AnswerView) -> Claim {
+    let overturned = matches!(view.status, Status::Overturned(_));
+    let answer_cost = if view.is_refunded() { Credits::ZERO } else { view.receipt.price };
+    let audit =
+        view.audit.filter(|it| it.refunded_by.is_none() && it.status != AuditStatus::Unaudited);
+    let audit_cost = if overturned { Credits::ZERO } else { audit_price(audit) };
+    Claim {
+        id: view.receipt.id,
         number: view.receipt.answer,
         server: view.server,
         prompt_tokens: view.lengths.prompt,
         completion_tokens: view.lengths.output,
         price: view.receipt.price + audit_price(view.audit),
+        cost: answer_cost + audit_cost,
         refunded: view.is_refunded(),
-        overturned: matches!(view.status, Status::Overturned(_)),
-    };
-    log.note_claim(origin, claim, None).await;
-    true
-}
-
-/// Finds the claims of orders whose purchases failed, or whose gateway died.
-pub async fn late_claims(log: Arc<Shared>, client: Client) {
-    loop {
-        sleep(Duration::from_secs(1)).await;
-        let now_s = unix_s();
-        let due = log
-            .db
-            .run(move |db| rows::prune(db).and(rows::orders_due(db, now_s, LOOKS_PER_SECOND)));
-        let look = async |(id, origin): (AnswerId, Origin)| {
-            let age_s = now_s - origin.created;
-            let next_s = (age_s < LAST_LOOK_S).then_some(origin.created + age_s * LOOK_BACKOFF);
-            if !refresh(&log, &client, id, origin).await {
-                drop(log.db.run(move |db| rows::plan_look(db, id, next_s)));
-            }
-        };
-        join_all(due.await.unwrap_or_default().into_iter().map(look)).await;
+        overturned,
     }
 }
 
-/// Posts each notice until it is accepted, even after a restart. So one may arrive twice.
-pub async fn post_webhooks(log: Arc<Shared>, webhook: Webhook) {
-    let post = async |answer: Answer| {
-        let id = answer.claim.id;
-        let event_id = format!("evt_{id}");
-        let event = json!({"id": event_id, "object": "event", "type": "answer.overturned",
-            "created_at": unix_s(), "data": answer});
-        if let Err(error) = webhook.post(&event_id, event.to_string()).await {
-            tracing::warn!(%id, "cannot post to the webhook, and will try again: {error:#}");
-            return false;
-        }
-        log.db.run(move |db| rows::note_webhook_sent(db, id)).await.is_ok()
-    };
-    let mut pause = FIRST_PAUSE;
-    loop {
-        let is_sent = match log.db.run(|db| rows::webhooks_due(db, POSTED_AT_ONCE)).await {
-            Ok(due) if due.is_empty() => {
-                log.webhook_due.notified().await;
-                continue;
-            }
-            Ok(due) => join_all(due.into_iter().map(&post)).await.contains(&true),
-            Err(Unavailable) => false,
-        };
-        if is_sent {
-            pause = FIRST_PAUSE;
-        } else {
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
-        }
-    }
+/// Whether the price of an ordered audit may yet come back.
+fn has_open_audit(view: &AnswerView) -> bool {
+    use AuditStatus::{Failed, Passed, Unaudited};
+    view.audit.is_some_and(|it| it.is_ordered && !matches!(it.status, Passed | Failed | Unaudited))
 }

@@ -1,101 +1,104 @@
 //! What each API key has bought through this gateway, what it has spent, and which answers have fallen.
 //!
-//! The judge has every answer, but knows nothing of API keys and lists no user's answers. An order
-//! is logged as it goes out, so an answer is listed even if its client or this gateway did not see it end.
+//! The judge has every answer, but knows nothing of API keys and lists no user's answers. Three rules keep the two in step:
+//!
+//! 1. No order is signed until a flushed row has its id, its API key and the most that it can cost.
+//! 2. Only the judge's state closes or corrects that row: a claim, an expiry, a refund, a verdict or a new history.
+//! 3. A key's spending is the sum of its rows, and stays so when old ones are pruned.
 
+mod damage;
 mod database;
+mod file;
 mod follow;
+mod import;
+mod limits;
+mod notices;
 mod rows;
+#[cfg(test)]
+mod tests;
 mod webhook;
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tollgate_client::Client;
-use tollgate_protocol::{AnswerId, AuditView, Credits};
+use tollgate_protocol::{AnswerId, AuditView, Credits, PartyKey};
 
 use self::database::Database;
-pub(crate) use self::database::{LaterFormat, Unavailable};
-pub(crate) use self::rows::{Answer, Claim, Origin, Spender};
+pub(crate) use self::database::Unavailable;
+use self::file::Location;
+use self::limits::{Limits, Room};
+pub(crate) use self::limits::{OverLimit, Reservation};
+use self::rows::Nonce;
+pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
 pub use self::webhook::Webhook;
+use self::webhook::WebhookId;
 
-/// How long after an order the judge is first asked about it, if its purchase has shown no claim.
+/// How long after an order the judge is first asked about it, if its purchase has not ended.
 const FIRST_LOOK_S: i64 = 10;
 
 /// One gateway's log. It follows the judge until it is dropped.
 pub(crate) struct PurchaseLog {
     shared: Arc<Shared>,
-    client: Client,
     tasks: Mutex<JoinSet<()>>,
-    /// Where each spender's requests wait for a part of its limit.
-    lines: Mutex<BTreeMap<Spender, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 struct Shared {
     db: Database,
-    /// The most that each spender's requests under way can cost, if it has a limit.
-    reserved: Mutex<BTreeMap<Spender, Credits>>,
-    released: Notify,
+    client: Client,
+    limits: Arc<Limits>,
     overturned: AtomicU64,
-    has_webhook: AtomicBool,
+    webhook: OnceLock<WebhookId>,
     webhook_due: Notify,
-    /// The database has changed for another, whose answers may have fallen meanwhile.
-    moved: Notify,
-}
-
-/// A part of a spending limit that one request may use.
-pub(crate) struct Reservation {
-    shared: Arc<Shared>,
-    spender: Spender,
-    pub credits: Credits,
-}
-
-/// A key's limit does not cover a request.
-pub(crate) struct OverLimit {
-    pub left: Credits,
+    /// The rows may have missed some of the judge's news.
+    gap: Notify,
 }
 
 impl PurchaseLog {
     pub fn open(client: Client) -> Self {
         let shared = Arc::new(Shared {
             db: Database::new(),
-            reserved: Mutex::default(),
-            released: Notify::new(),
+            client,
+            limits: Arc::default(),
             overturned: 0.into(),
-            has_webhook: false.into(),
+            webhook: OnceLock::new(),
             webhook_due: Notify::new(),
-            moved: Notify::new(),
+            gap: Notify::new(),
         });
         let mut tasks = JoinSet::new();
-        tasks.spawn(follow::verdicts(shared.clone(), client.clone()));
-        tasks.spawn(follow::late_claims(shared.clone(), client.clone()));
-        Self { shared, client, tasks: tasks.into(), lines: Mutex::default() }
+        tasks.spawn(follow::verdicts(shared.clone()));
+        tasks.spawn(follow::gaps(shared.clone()));
+        tasks.spawn(follow::open_orders(shared.clone()));
+        tasks.spawn(follow::upkeep(shared.clone()));
+        Self { shared, tasks: tasks.into() }
     }
 
-    /// Keeps the log beside `folder`. It must be called before anything is bought, and blocks.
-    pub fn keep_beside(&self, folder: &Path) -> anyhow::Result<()> {
-        // A cache outlasts local markets, whose gateways have the same address.
-        let cluster = self.client.cluster().to_string();
-        let path = folder.with_added_extension(format!("{}.sqlite", &cluster[..16]));
-        anyhow::Context::with_context(self.shared.db.move_to(&path), || {
-            path.display().to_string()
-        })?;
-        self.shared.moved.notify_one();
-        self.shared.webhook_due.notify_one();
-        Ok(())
+    /// Keeps the log in the directory `data`, and takes over the logs in the `earlier` one.
+    /// It must be called before anything is bought.
+    pub async fn keep_in(&self, data: PathBuf, earlier: Option<PathBuf>) {
+        let Shared { db, client, gap, .. } = &*self.shared;
+        db.move_to(Location { data, earlier, cluster: client.cluster() });
+        drop(db.write(rows::probe));
+        // The read comes after the write's outcome has been noted.
+        _ = db.read(|_| Ok(())).await;
+        gap.notify_one();
     }
 
-    /// From now on, posts to `webhook` for each answer that is overturned.
+    /// Why no order can be recorded, if none can.
+    pub fn health(&self) -> Result<(), String> {
+        self.shared.db.health()
+    }
+
+    /// From now on, posts to `webhook` for each answer that is overturned. The log must be where it will stay.
     pub fn notify(&self, webhook: Webhook) {
-        self.shared.has_webhook.store(true, Relaxed);
-        self.tasks.lock().spawn(follow::post_webhooks(self.shared.clone(), webhook));
+        self.shared.webhook.get_or_init(|| webhook.id());
+        self.tasks.lock().spawn(notices::post_all(self.shared.clone(), webhook));
     }
 
     /// How many of its answers this process has seen overturned.
@@ -103,62 +106,68 @@ impl PurchaseLog {
         self.shared.overturned.load(Relaxed)
     }
 
-    /// Sets aside as much of `wanted` as it can, or else all that is left of `limit` if that covers `least`.
-    /// It waits its turn while the spender's other requests have reserved too much.
+    /// See [`Limits::reserve`].
     pub async fn reserve(
         &self,
-        spender: &Spender,
-        limit: Credits,
+        limit: (&Spender, Credits),
+        nonces: &[Nonce],
         least: Credits,
         wanted: RangeInclusive<Credits>,
     ) -> Result<Result<Reservation, OverLimit>, Unavailable> {
-        let (enough, most) = wanted.into_inner();
-        let line = self.lines.lock().entry(spender.clone()).or_default().clone();
-        let _turn = line.lock().await;
-        loop {
-            let released = self.shared.released.notified();
-            let shared = self.shared.clone();
-            let spender = spender.clone();
-            // On the database's thread, where a purchase's price replaces its reservation in one step.
-            let try_reserve = move |db: &_| {
-                let left = limit - rows::spent(db, &spender)?.min(limit);
-                let mut reserved = shared.reserved.lock();
-                let free = left - reserved.get(&spender).map_or(Credits::ZERO, |&it| it.min(left));
-                if left < least {
-                    return Ok(Some(Err(OverLimit { left })));
-                } else if free < enough.min(left) {
-                    return Ok(None);
+        self.shared.limits.reserve(&self.shared.db, limit, nonces, least, wanted).await
+    }
+
+    /// Records and flushes an order, unless it could take its key past `limit`. Only then may it be signed.
+    pub async fn record(
+        &self,
+        order: Order,
+        origin: Origin,
+        limit: Option<Credits>,
+    ) -> Result<Result<(), OverLimit>, Unavailable> {
+        let record = move |db: &_| {
+            if let Some(limit) = limit {
+                let Room { left, free, .. } =
+                    Room::read(db, &origin.spender, limit, &[order.nonce])?;
+                if free < order.most {
+                    return Ok(Err(OverLimit { left }));
                 }
-                let credits = most.min(free);
-                *reserved.entry(spender.clone()).or_default() += credits;
-                drop(reserved);
-                Ok(Some(Ok(Reservation { shared, spender, credits })))
-            };
-            if let Some(outcome) = self.shared.db.run(try_reserve).await? {
-                return Ok(outcome);
             }
-            released.await;
-        }
+            rows::add(db, order.id, &origin, unix_s() + FIRST_LOOK_S)?;
+            rows::reserve(db, &order).map(Ok)
+        };
+        self.shared.db.write(record).await
     }
 
-    /// An order for answer `id` may be about to go out.
-    pub fn note_order(&self, id: AnswerId, origin: Origin) {
-        let look_at_s = unix_s() + FIRST_LOOK_S;
-        drop(self.shared.db.run(move |db| rows::add_order(db, id, &origin, look_at_s)));
+    /// The judge has signed a receipt for a recorded order. If this write is lost, the next look at the order makes up for it.
+    pub fn note_receipt(&self, claim: Claim) {
+        // A row that has a claim may know more than the receipt does, and is looked at in any case.
+        drop(self.shared.db.write(move |db| match rows::claim(db, claim.id)? {
+            Some(Some(known)) if (known.number, known.server) == (claim.number, claim.server) => {
+                Ok(())
+            }
+            _ => rows::set_claim(db, &claim).map(drop),
+        }));
+        self.shared.limits.handle_release();
     }
 
-    /// The purchase has a claim, whose price takes the place of its `reservation`.
-    pub fn note_claim(&self, origin: Origin, claim: Claim, reservation: Option<Reservation>) {
-        drop(self.shared.note_claim(origin, claim, reservation));
+    /// A retry has found that answer `id` may have been ordered elsewhere, or by an earlier release.
+    pub fn adopt(&self, id: AnswerId, origin: Origin) {
+        drop(self.shared.db.write(move |db| rows::add(db, id, &origin, unix_s() + FIRST_LOOK_S)));
     }
 
-    /// Who has ordered answer `id`, if the log knows.
-    pub async fn spender_of(&self, id: AnswerId) -> Result<Option<Spender>, Unavailable> {
-        self.shared.db.run(move |db| Ok(rows::origin(db, id)?.map(|it| it.spender))).await
+    /// Brings the row of answer `id` to what the judge has now. This goes ahead whether or not anyone waits for it.
+    pub fn refresh(&self, id: AnswerId) -> impl Future + Send + use<> {
+        let shared = self.shared.clone();
+        tokio::spawn(async move { follow::refresh(&shared, id).await })
+    }
+
+    /// The name of the API key that has made the purchase that `id` is for, if the log knows.
+    pub async fn owner(&self, user: PartyKey, id: AnswerId) -> Result<Option<String>, Unavailable> {
+        self.shared.db.read(move |db| rows::owner(db, user, id)).await
     }
 
     pub async fn spent(&self, spender: Spender) -> Result<Credits, Unavailable> {
-        self.shared.db.run(move |db| rows::spent(db, &spender)).await
+        self.shared.db.read(move |db| rows::spent(db, &spender)).await
     }
 
     /// The newest answers that come `after` one in that order. None if that is not the spender's.
@@ -169,52 +178,11 @@ impl PurchaseLog {
         after: Option<AnswerId>,
         most: u32,
     ) -> Result<Option<Vec<Answer>>, Unavailable> {
-        self.shared.db.run(move |db| rows::list(db, &spender, only_overturned, after, most)).await
+        self.shared.db.read(move |db| rows::list(db, &spender, only_overturned, after, most)).await
     }
 }
 
-impl Shared {
-    fn note_claim(
-        self: &Arc<Self>,
-        origin: Origin,
-        claim: Claim,
-        reservation: Option<Reservation>,
-    ) -> impl Future + use<> {
-        let shared = self.clone();
-        self.db.run(move |db| {
-            let fallen = rows::note_claim(db, origin, claim, shared.has_webhook.load(Relaxed));
-            drop(reservation);
-            if let Some(Answer { claim: Claim { id, server, .. }, origin }) = fallen? {
-                let Origin { spender: Spender { key_name, .. }, request_id, .. } = origin;
-                tracing::warn!(%id, %server, key_name, request_id, "an answer has been overturned, and refunded");
-                shared.overturned.fetch_add(1, Relaxed);
-                shared.webhook_due.notify_one();
-            }
-            Ok(())
-        })
-    }
-}
-
-impl Reservation {
-    /// Makes so many of its credits a reservation of their own.
-    pub fn split_off(&mut self, credits: Credits) -> Self {
-        self.credits -= credits;
-        Self { shared: self.shared.clone(), spender: self.spender.clone(), credits }
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        let mut reserved = self.shared.reserved.lock();
-        let rest = reserved.remove(&self.spender).map(|all| all - self.credits);
-        reserved.extend(
-            rest.filter(|&rest| rest > Credits::ZERO).map(|rest| (self.spender.clone(), rest)),
-        );
-        self.shared.released.notify_waiters();
-    }
-}
-
-/// What the user pays for an answer's audit.
+/// What the user pays for an answer's audit, unless that is refunded.
 pub(crate) fn audit_price(audit: Option<AuditView>) -> Credits {
     audit.filter(|audit| audit.is_ordered).map_or(Credits::ZERO, |audit| audit.price)
 }

@@ -1,35 +1,15 @@
-//! The tables of the log of purchases, and every statement on them.
+//! The rows of the log of purchases, and the statements on them. The tables are in `schema.sql`.
 
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use serde::Serialize;
-use tollgate_protocol::{AnswerId, AnswerNo, Credits, PartyKey};
+use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
 
 /// Rises with any change to the schema, which then needs a migration.
-pub const FORMAT: i64 = 1;
-/// Older answers are deleted. They still count as spent.
-const ANSWERS_KEPT: i64 = 5_000_000;
+pub const FORMAT: i64 = 2;
+pub const SCHEMA: &str = include_str!("schema.sql");
 
-pub const SCHEMA: &str = "
--- Orders that have no claim yet, as far as the gateway knows.
-CREATE TABLE IF NOT EXISTS orders (
-    id BLOB PRIMARY KEY, user BLOB NOT NULL, key_name TEXT NOT NULL, request_id TEXT NOT NULL,
-    created_s INTEGER NOT NULL, look_at_s INTEGER NOT NULL, model TEXT NOT NULL
-) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS answers (
-    id BLOB NOT NULL UNIQUE, user BLOB NOT NULL, key_name TEXT NOT NULL, request_id TEXT NOT NULL,
-    created_s INTEGER NOT NULL, number INTEGER NOT NULL, server BLOB NOT NULL,
-    prompt_tokens INTEGER NOT NULL, completion_tokens INTEGER NOT NULL, price INTEGER NOT NULL,
-    refunded INTEGER NOT NULL, overturned INTEGER NOT NULL, webhook_due INTEGER NOT NULL,
-    model TEXT NOT NULL, serial INTEGER PRIMARY KEY
-);
-CREATE INDEX IF NOT EXISTS answers_of_key ON answers (user, key_name);
-CREATE INDEX IF NOT EXISTS overturned_of_key ON answers (user, key_name) WHERE overturned;
-CREATE INDEX IF NOT EXISTS answers_by_number ON answers (number);
-CREATE INDEX IF NOT EXISTS webhooks_due ON answers (serial) WHERE webhook_due;
-CREATE TABLE IF NOT EXISTS spending (
-    user BLOB NOT NULL, key_name TEXT NOT NULL, credits INTEGER NOT NULL, PRIMARY KEY (user, key_name)
-) WITHOUT ROWID;
-";
+/// What all the tries at one purchase share.
+pub type Nonce = [u8; 16];
 
 /// Whose usage something is: a user's API keys of one name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -49,8 +29,19 @@ pub struct Origin {
     pub model: String,
 }
 
+/// An order that is about to be signed.
+#[derive(Clone, Copy, Debug)]
+pub struct Order {
+    pub id: AnswerId,
+    /// The first of its purchase.
+    pub nonce: Nonce,
+    /// The most that it can cost.
+    pub most: Credits,
+    pub expires_at: LogTime,
+}
+
 /// What the judge has of an answer.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Claim {
     pub id: AnswerId,
     #[serde(skip)]
@@ -60,6 +51,9 @@ pub struct Claim {
     pub completion_tokens: u32,
     /// With that of an audit that was ordered.
     pub price: Credits,
+    /// The part of that price which has not come back.
+    #[serde(skip)]
+    pub cost: Credits,
     pub refunded: bool,
     pub overturned: bool,
 }
@@ -73,96 +67,167 @@ pub struct Answer {
     pub origin: Origin,
 }
 
-/// Does nothing if the order or its answer is known.
-pub fn add_order(db: &Connection, id: AnswerId, origin: &Origin, look_at_s: i64) -> Result<()> {
+/// Adds a row that reserves nothing, unless there is one. Either way the judge is asked about it by `look_at_s`.
+pub fn add(db: &Connection, id: AnswerId, origin: &Origin, look_at_s: i64) -> Result<()> {
     let Origin { spender: Spender { user, key_name }, request_id, created, model } = origin;
     let mut insert = db.prepare_cached(
-        "INSERT INTO orders SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7 WHERE NOT EXISTS (SELECT 1 FROM answers WHERE id = ?1)
-         ON CONFLICT DO UPDATE SET created_s = ?5, look_at_s = ?6",
+        "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, look_at_s)
+         VALUES (?, ?, ?, ?, ?, ?, ?7)
+         ON CONFLICT (id) DO UPDATE SET look_at_s = min(ifnull(look_at_s, ?7), ?7)",
     )?;
-    insert.execute(params![id.0, user.0, key_name, request_id, created, look_at_s, model]).map(drop)
+    insert.execute(params![id.0, user.0, key_name, request_id, created, model, look_at_s]).map(drop)
 }
 
-/// Puts off the next look at an order. With none, it forgets the order.
-pub fn plan_look(db: &Connection, id: AnswerId, at_s: Option<i64>) -> Result<()> {
-    match at_s {
-        Some(at_s) => {
-            db.prepare_cached("UPDATE orders SET look_at_s = ? WHERE id = ?")?.execute((at_s, id.0))
-        }
-        None => db.prepare_cached("DELETE FROM orders WHERE id = ?")?.execute([id.0]),
-    }
-    .map(drop)
+/// Has a row cover `order` as well as its earlier ones, which stand until they expire.
+pub fn reserve(db: &Connection, order: &Order) -> Result<()> {
+    let mut update = db.prepare_cached(
+        "UPDATE purchases SET nonce = ?, reserved = max(reserved, ?), expires_at = max(ifnull(expires_at, 0), ?)
+         WHERE id = ?",
+    )?;
+    let Order { id, nonce, most, expires_at } = order;
+    update.execute(params![nonce, signed(most.0), signed(expires_at.0), id.0]).map(drop)
 }
 
-/// The youngest first, since those are the likeliest to have been claimed.
-pub fn orders_due(db: &Connection, now_s: i64, most: i64) -> Result<Vec<(AnswerId, Origin)>> {
+/// The most that each of a spender's purchases with no claim can still cost.
+pub fn reserved(db: &Connection, spender: &Spender) -> Result<Vec<(Option<Nonce>, Credits)>> {
     let mut select = db.prepare_cached(
-        "SELECT * FROM orders WHERE look_at_s <= ? ORDER BY created_s DESC LIMIT ?",
+        "SELECT nonce, max(reserved) AS most FROM purchases INDEXED BY open_orders
+         WHERE user = ? AND key_name = ? AND serial IS NULL GROUP BY ifnull(nonce, id)",
     )?;
-    select.query_map([now_s, most], |row| Ok((AnswerId(row.get(0)?), read_origin(row)?)))?.collect()
-}
-
-/// None unless the answer was ordered here.
-pub fn origin(db: &Connection, id: AnswerId) -> Result<Option<Origin>> {
-    let mut select = db.prepare_cached(
-        "SELECT id, user, key_name, request_id, created_s, model FROM answers WHERE id = ?1 UNION ALL
-         SELECT id, user, key_name, request_id, created_s, model FROM orders WHERE id = ?1",
-    )?;
-    select.query_row([id.0], read_origin).optional()
-}
-
-/// Adds an answer, or what has become of it. A retry is charged once, to the first key that made
-/// it. Gives the answer if it is only now known to be overturned.
-pub fn note_claim(
-    db: &Connection,
-    origin: Origin,
-    mut claim: Claim,
-    has_webhook: bool,
-) -> Result<Option<Answer>> {
-    plan_look(db, claim.id, None)?;
-    let mut select = db.prepare_cached("SELECT * FROM answers WHERE id = ?")?;
-    let known = select.query_row([claim.id.0], read_answer).optional()?;
-    let cost = |claim: &Claim| if claim.refunded { 0 } else { claim.price.0.cast_signed() };
-    let was_overturned = known.as_ref().is_some_and(|it| it.claim.overturned);
-    let charged = known.as_ref().map_or(0, |it| cost(&it.claim));
-    claim.overturned |= was_overturned;
-    claim.refunded |= known.as_ref().is_some_and(|it| it.claim.refunded);
-    claim.price = claim.price.max(known.as_ref().map_or(Credits::ZERO, |it| it.claim.price));
-    let is_news = claim.overturned && !was_overturned;
-    let origin = known.map_or(origin, |it| it.origin);
-    let Origin { spender: Spender { user, key_name }, request_id, created, model } = &origin;
-    let mut insert = db.prepare_cached(
-        "INSERT INTO answers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?10, ?11, ?12, ?13, ?14, NULL) ON CONFLICT (id)
-         DO UPDATE SET price = ?10, refunded = ?11, overturned = ?12, webhook_due = webhook_due OR ?13",
-    )?;
-    insert.execute(params![
-        claim.id.0,
-        user.0,
-        key_name,
-        request_id,
-        created,
-        claim.number.0.cast_signed(),
-        claim.server.0,
-        claim.prompt_tokens,
-        claim.completion_tokens,
-        claim.price.0.cast_signed(),
-        claim.refunded,
-        claim.overturned,
-        is_news && has_webhook,
-        model,
-    ])?;
-    let mut charge = db.prepare_cached(
-        "INSERT INTO spending VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET credits = credits + ?3",
-    )?;
-    charge.execute(params![user.0, key_name, cost(&claim) - charged])?;
-    Ok(is_news.then_some(Answer { claim, origin }))
+    let read = |row: &Row| Ok((row.get(0)?, Credits(unsigned(row, "most")?)));
+    select.query_map(params![spender.user.0, spender.key_name], read)?.collect()
 }
 
 pub fn spent(db: &Connection, Spender { user, key_name }: &Spender) -> Result<Credits> {
     let mut select =
         db.prepare_cached("SELECT credits FROM spending WHERE user = ? AND key_name = ?")?;
-    let credits = select.query_row(params![user.0, key_name], |row| row.get(0)).optional()?;
-    Ok(Credits(credits.unwrap_or(0_i64).cast_unsigned()))
+    let credits = select.query_row(params![user.0, key_name], |row| unsigned(row, "credits"));
+    Ok(Credits(credits.optional()?.unwrap_or(0)))
+}
+
+/// Whether each spender's total is the sum of its purchases.
+pub fn adds_up(db: &Connection) -> Result<bool> {
+    let select = "SELECT NOT EXISTS (SELECT 1 FROM (
+            SELECT user, key_name, cost FROM purchases UNION ALL
+            SELECT user, key_name, dropped - credits FROM spending
+        ) GROUP BY user, key_name HAVING sum(cost) != 0)";
+    db.query_row(select, [], |row| row.get(0))
+}
+
+/// Who has made the purchase that `id` is for, whichever answer that was.
+pub fn owner(db: &Connection, user: PartyKey, id: AnswerId) -> Result<Option<String>> {
+    let mut select =
+        db.prepare_cached("SELECT key_name FROM purchases WHERE id BETWEEN ? AND ? AND +user = ?")?;
+    let last = [id.purchase(), &[u8::MAX; 32]].concat();
+    select.query_row(params![id.purchase(), last, user.0], |row| row.get(0)).optional()
+}
+
+/// None if the answer has no row, and otherwise its claim, if it has one.
+pub fn claim(db: &Connection, id: AnswerId) -> Result<Option<Option<Claim>>> {
+    let mut select = db.prepare_cached("SELECT * FROM purchases WHERE id = ?")?;
+    let read =
+        |row: &Row| row.get::<_, Option<i64>>("serial")?.map(|_| read_claim(row)).transpose();
+    select.query_row([id.0], read).optional()
+}
+
+/// Gives a row this claim in place of any other, and says which request it was for.
+pub fn set_claim(db: &Connection, claim: &Claim) -> Result<Option<Origin>> {
+    let mut update = db.prepare_cached(
+        "UPDATE purchases SET number = ?, server = ?, prompt_tokens = ?, completion_tokens = ?, price = ?5,
+             reserved = max(reserved, ?5), cost = ?6, refunded = ?7, overturned = ?8, look_at_s = NULL,
+             serial = ifnull(serial, (SELECT ifnull(max(serial), 0) + 1 FROM purchases))
+         WHERE id = ?9 RETURNING user, key_name, request_id, created_s, model",
+    )?;
+    let values = params![
+        signed(claim.number.0),
+        claim.server.0,
+        claim.prompt_tokens,
+        claim.completion_tokens,
+        signed(claim.price.0),
+        signed(claim.cost.0),
+        claim.refunded,
+        claim.overturned,
+        claim.id.0,
+    ];
+    update.query_row(values, read_origin).optional()
+}
+
+/// Notes that an answer is settled at `now`, or with none that it is not. Its row is closed once the
+/// `retention_ms` has passed, in which a contradiction could still refund it.
+pub fn set_settled(
+    db: &Connection,
+    id: AnswerId,
+    now: Option<LogTime>,
+    retention_ms: u64,
+) -> Result<()> {
+    let mut update = db.prepare_cached(
+        "UPDATE purchases SET settled_at = min(ifnull(settled_at, ?1), ?1),
+             is_closed = ifnull(?1 - settled_at > ?2, 0)
+         WHERE id = ?3",
+    )?;
+    update.execute(params![now.map(|it| signed(it.0)), signed(retention_ms), id.0]).map(drop)
+}
+
+/// The judge had no claim at `now`, so the order is open, or else it has expired and its row goes.
+/// One whose expiry is not known gets the `latest_expiry`.
+pub fn set_unclaimed(
+    db: &Connection,
+    id: AnswerId,
+    now: LogTime,
+    latest_expiry: LogTime,
+) -> Result<()> {
+    let mut update = db.prepare_cached(
+        "UPDATE purchases SET serial = NULL, number = NULL, server = NULL, prompt_tokens = NULL,
+             completion_tokens = NULL, price = NULL, refunded = NULL, overturned = NULL, cost = 0,
+             settled_at = NULL, is_closed = 0, expires_at = ifnull(expires_at, ?)
+         WHERE id = ?",
+    )?;
+    update.execute(params![signed(latest_expiry.0), id.0])?;
+    let mut delete = db.prepare_cached("DELETE FROM purchases WHERE id = ? AND expires_at <= ?")?;
+    delete.execute(params![id.0, signed(now.0)]).map(drop)
+}
+
+/// Has a row looked at again at twice its age, at its order's expiry, or in `longest_s`, whichever is first.
+pub fn plan_look(
+    db: &Connection,
+    id: AnswerId,
+    now_s: i64,
+    now: LogTime,
+    longest_s: i64,
+) -> Result<()> {
+    let mut update = db.prepare_cached(
+        "UPDATE purchases SET look_at_s = ?1 + max(1, min(?1 - created_s, ?3,
+             iif(serial IS NULL, (expires_at - ?2) / 1000 + 1, ?3)))
+         WHERE id = ?4",
+    )?;
+    update.execute(params![now_s, signed(now.0), longest_s, id.0]).map(drop)
+}
+
+/// Those that have waited longest first. A look that is over `longest_s` ahead was planned before the clock went back.
+pub fn looks_due(db: &Connection, now_s: i64, longest_s: i64, most: u32) -> Result<Vec<AnswerId>> {
+    let mut select = db.prepare_cached(
+        "SELECT id, look_at_s FROM purchases WHERE look_at_s <= ?1 UNION ALL
+         SELECT id, look_at_s FROM purchases WHERE look_at_s > ?1 + ?2 ORDER BY 2 LIMIT ?3",
+    )?;
+    select.query_map((now_s, longest_s, most), |row| row.get(0).map(AnswerId))?.collect()
+}
+
+/// The newest rows that are not closed, from `below` an entry down, each with its entry.
+pub fn unclosed(db: &Connection, below: i64, most: u32) -> Result<Vec<(i64, AnswerId)>> {
+    let mut select = db.prepare_cached(
+        "SELECT entry, id FROM purchases INDEXED BY unclosed WHERE NOT is_closed AND entry < ?
+         ORDER BY entry DESC LIMIT ?",
+    )?;
+    select.query_map((below, most), |row| Ok((row.get(0)?, AnswerId(row.get(1)?))))?.collect()
+}
+
+/// Opens every row again, if the judge's epoch is not the one in which they were closed.
+pub fn enter_epoch(db: &Connection, epoch: u64) -> Result<()> {
+    let update = "UPDATE history SET epoch = ?1 WHERE epoch IS NOT ?1";
+    if db.execute(update, [epoch.cast_signed()])? > 0 {
+        db.execute("UPDATE purchases SET is_closed = 0, settled_at = NULL WHERE settled_at", [])?;
+    }
+    Ok(())
 }
 
 /// The newest answers that come `after` one in that order. None if that is not the spender's.
@@ -173,14 +238,15 @@ pub fn list(
     after: Option<AnswerId>,
     most: u32,
 ) -> Result<Option<Vec<Answer>>> {
-    let mut find =
-        db.prepare_cached("SELECT serial FROM answers WHERE id = ? AND user = ? AND key_name = ?")?;
+    let mut find = db.prepare_cached(
+        "SELECT serial FROM purchases WHERE id = ? AND user = ? AND key_name = ? AND serial IS NOT NULL",
+    )?;
     let mut serial =
         |id: AnswerId| find.query_row(params![id.0, user.0, key_name], |row| row.get(0)).optional();
     let Some(below) = after.map_or(Ok(Some(i64::MAX)), &mut serial)? else { return Ok(None) };
     let source = match only_overturned {
-        true => "answers INDEXED BY overturned_of_key WHERE overturned AND",
-        false => "answers INDEXED BY answers_of_key WHERE",
+        true => "purchases INDEXED BY overturned_of_key WHERE overturned AND",
+        false => "purchases INDEXED BY answers_of_key WHERE",
     };
     let mut select = db.prepare_cached(&format!(
         "SELECT * FROM {source} user = ? AND key_name = ? AND serial < ? ORDER BY serial DESC LIMIT ?"
@@ -192,51 +258,62 @@ pub fn list(
 }
 
 pub fn lowest_number(db: &Connection) -> Result<Option<AnswerNo>> {
-    let number: Option<i64> =
-        db.query_row("SELECT min(number) FROM answers", [], |row| row.get(0))?;
+    let select = "SELECT min(number) FROM purchases WHERE number IS NOT NULL";
+    let number: Option<i64> = db.query_row(select, [], |row| row.get(0))?;
     Ok(number.map(|number| AnswerNo(number.cast_unsigned())))
 }
 
 /// The ids of those with this number that are not known to be overturned. A restored judge gives a number again.
 pub fn standing(db: &Connection, number: AnswerNo) -> Result<Vec<AnswerId>> {
     let mut select =
-        db.prepare_cached("SELECT id FROM answers WHERE number = ? AND NOT overturned")?;
-    select.query_map([number.0.cast_signed()], |row| row.get(0).map(AnswerId))?.collect()
+        db.prepare_cached("SELECT id FROM purchases WHERE number = ? AND NOT overturned")?;
+    select.query_map([signed(number.0)], |row| row.get(0).map(AnswerId))?.collect()
 }
 
-pub fn webhooks_due(db: &Connection, most: u32) -> Result<Vec<Answer>> {
-    let mut select =
-        db.prepare_cached("SELECT * FROM answers WHERE webhook_due ORDER BY serial LIMIT ?")?;
-    select.query_map([most], read_answer)?.collect()
-}
-
-pub fn note_webhook_sent(db: &Connection, id: AnswerId) -> Result<()> {
-    db.prepare_cached("UPDATE answers SET webhook_due = 0 WHERE id = ?")?.execute([id.0]).map(drop)
-}
-
-pub fn prune(db: &Connection) -> Result<()> {
+/// Deletes all answers but the last `kept`. They still count as spent.
+pub fn prune(db: &Connection, kept: i64) -> Result<()> {
     let mut delete = db.prepare_cached(
-        "DELETE FROM answers WHERE serial <= (SELECT max(serial) FROM answers) - ?",
+        "DELETE FROM purchases WHERE serial <= (SELECT max(serial) FROM purchases) - ?",
     )?;
-    delete.execute([ANSWERS_KEPT]).map(drop)
+    delete.execute([kept]).map(drop)
+}
+
+/// Writes more pages than a purchase does, to see whether one could be recorded.
+pub fn probe(db: &Connection) -> Result<()> {
+    db.execute_batch("REPLACE INTO probe VALUES (0, randomblob(131072))")
+}
+
+pub fn read_answer(row: &Row) -> Result<Answer> {
+    Ok(Answer { claim: read_claim(row)?, origin: read_origin(row)? })
 }
 
 fn read_origin(row: &Row) -> Result<Origin> {
-    let spender = Spender { user: PartyKey(row.get(1)?), key_name: row.get(2)? };
-    Ok(Origin { spender, request_id: row.get(3)?, created: row.get(4)?, model: row.get("model")? })
+    Ok(Origin {
+        spender: Spender { user: PartyKey(row.get("user")?), key_name: row.get("key_name")? },
+        request_id: row.get("request_id")?,
+        created: row.get("created_s")?,
+        model: row.get("model")?,
+    })
 }
 
-fn read_answer(row: &Row) -> Result<Answer> {
-    let unsigned = |column| row.get(column).map(i64::cast_unsigned);
-    let claim = Claim {
-        id: AnswerId(row.get(0)?),
-        number: AnswerNo(unsigned(5)?),
-        server: PartyKey(row.get(6)?),
-        prompt_tokens: row.get(7)?,
-        completion_tokens: row.get(8)?,
-        price: Credits(unsigned(9)?),
-        refunded: row.get(10)?,
-        overturned: row.get(11)?,
-    };
-    Ok(Answer { claim, origin: read_origin(row)? })
+fn read_claim(row: &Row) -> Result<Claim> {
+    Ok(Claim {
+        id: AnswerId(row.get("id")?),
+        number: AnswerNo(unsigned(row, "number")?),
+        server: PartyKey(row.get("server")?),
+        prompt_tokens: row.get("prompt_tokens")?,
+        completion_tokens: row.get("completion_tokens")?,
+        price: Credits(unsigned(row, "price")?),
+        cost: Credits(unsigned(row, "cost")?),
+        refunded: row.get("refunded")?,
+        overturned: row.get("overturned")?,
+    })
+}
+
+fn signed(value: u64) -> i64 {
+    value.try_into().unwrap_or(i64::MAX)
+}
+
+fn unsigned(row: &Row, column: &str) -> Result<u64> {
+    row.get(column).map(i64::cast_unsigned)
 }

@@ -21,6 +21,9 @@ use tollgate_wire::{check_secret, read_text, tls_provider};
 const TIMEOUT: Duration = Duration::from_secs(15);
 const LEAST_SECRET_BYTES: usize = 24;
 
+/// The hash of a webhook's URL, which may hold a secret.
+pub type WebhookId = [u8; 32];
+
 /// An address to post to, and the secret that signs each post.
 pub struct Webhook {
     url: Uri,
@@ -44,6 +47,10 @@ impl Webhook {
         let key = read_secret(secret_file).context("cannot use --webhook-secret")?;
         let tls = (url.scheme_str() == Some("https")).then(connector).transpose()?;
         Ok(Self { url, host, key, dialler: Dialler::new(reach), tls })
+    }
+
+    pub(super) fn id(&self) -> WebhookId {
+        blake3::hash(self.url.to_string().as_bytes()).into()
     }
 
     /// Succeeds at any status of 2xx. No redirect is followed.

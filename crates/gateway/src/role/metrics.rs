@@ -36,6 +36,7 @@ pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, clien
     );
     let gateway = gateway.clone();
     probes.ready_when(move || {
+        gateway.log_health()?;
         account::readiness(&client)?;
         (gateway.servers() > 0).then_some(()).ok_or(NO_SERVER.to_owned())
     });
@@ -50,7 +51,7 @@ pub fn count_purchases(probes: &Probes) -> Observer {
         let outcome = match result {
             Ok(_) => "bought",
             Err(Failure::Declined(_) | Failure::Spent { .. }) => "declined",
-            Err(Failure::Unserved | Failure::JudgeAway) => "unserved",
+            Err(Failure::Unserved | Failure::JudgeAway | Failure::Unrecorded(_)) => "unserved",
             Err(Failure::NoAuditor | Failure::AuditOverdue { .. } | Failure::Unaudited { .. }) => {
                 "unaudited"
             }

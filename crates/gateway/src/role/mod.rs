@@ -26,7 +26,7 @@ use tollgate_wire::read_key;
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
 use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
-use crate::purchase_log::{LaterFormat, Webhook};
+use crate::purchase_log::Webhook;
 
 /// A gateway's settings.
 #[derive(clap::Args)]
@@ -37,6 +37,10 @@ pub struct Args {
     /// A JSON object that maps each API key to the key file of the user who pays. Changes apply at once
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
+    /// Where to keep what each API key has bought and spent. Gateways of one host that share it share their limits
+    /// [default: $STATE_DIRECTORY, or tollgate/gateway under $XDG_STATE_HOME or ~/.local/state]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
     // In one set of floods, a bonded party's slowest acknowledgement was 512 ms, and a client with
     // no ticket waited from 0.3 s to over 10 (journal/bonded-parties-first.md). The gain over a
     // user's ticket, which is the default, was not measured (journal/bug-W11-buyer-kept-out.md). It
@@ -97,6 +101,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let is_one_port = args.listen == args.http && args.listen.port() != 0;
     ensure!(!is_one_port, "--listen and --http are both {}; give each its own port", args.http);
     let wanted = WantedModel::all(&args)?;
+    let data = args.data.clone().or_else(default_data);
+    let data = data.context("this account has no home directory; name a directory with --data")?;
     let directory = link::directory(&args.cluster, None)?;
     let api_keys = ApiKeys::open(&args.api_keys)?;
     // A user's account is enough to keep it out of the line in which addresses wait.
@@ -136,8 +142,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         let gateway = Gateway::open(client.clone(), config).await;
         gateway.read_balances_ahead();
-        webhook.into_iter().for_each(|webhook| gateway.notify(webhook));
         use_cache(&gateway, args.listen)?;
+        tracing::info!(data = %data.display(), "opening the log of purchases");
+        gateway.log_purchases_in(data, shared_folder().ok()).await;
+        webhook.into_iter().for_each(|webhook| gateway.notify(webhook));
         metrics::publish(probes, &gateway, api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
         let router = gateway.clone().router();
@@ -244,22 +252,32 @@ fn ceiling(
     Ok(Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) })
 }
 
+/// systemd names a unit's state directories, with colons between them.
+fn default_data() -> Option<PathBuf> {
+    let first_path =
+        |name| std::env::split_paths(&std::env::var_os(name)?).next().filter(|it| it.is_absolute());
+    let of_user =
+        first_path("XDG_STATE_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    first_path("STATE_DIRECTORY").or(of_user.map(|it| it.join("tollgate/gateway")))
+}
+
+/// Where the gateways that share a cache tell one another of their calls.
+fn shared_folder() -> anyhow::Result<PathBuf> {
+    Ok(Catalog::from_env().cache()?.join("gateways"))
+}
+
 /// Only one gateway at a time can listen at an address, so that names its folder. A cache that
 /// cannot be written stops nothing, but one of a later release must not be misread.
 fn use_cache(gateway: &Gateway, address: SocketAddr) -> anyhow::Result<()> {
     let remember = || {
-        let folder = Catalog::from_env().cache()?.join("gateways").join(address.to_string());
-        gateway.remember_in(folder.clone()).with_context(|| folder.display().to_string())?;
-        gateway.log_purchases_beside(&folder)
+        let folder = shared_folder()?.join(address.to_string());
+        gateway.remember_in(folder.clone()).with_context(|| folder.display().to_string())
     };
     let Err(error) = remember() else { return Ok(()) };
     let is_later_folder = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
-    if error.is::<rusqlite::Error>() {
-        return Err(error.context("cannot read the log of purchases; restore it from a backup"));
-    }
-    if error.downcast_ref().is_some_and(is_later_folder) || error.is::<LaterFormat>() {
+    if error.downcast_ref().is_some_and(is_later_folder) {
         return Err(error);
     }
-    tracing::warn!("a restart will forget purchases, signed tokens or spending: {error:#}");
+    tracing::warn!("a restart will forget unfinished purchases and signed tokens: {error:#}");
     Ok(())
 }

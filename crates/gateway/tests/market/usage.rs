@@ -22,13 +22,13 @@ use crate::hostile::post;
 use crate::rogue::Deal;
 use crate::square::{PLENTY, PRICE, Square, eventually};
 
-fn write_secret(path: &Path, text: &str) {
+pub fn write_secret(path: &Path, text: &str) {
     std::fs::write(path, text).unwrap();
     std::fs::set_permissions(path, PermissionsExt::from_mode(0o600)).unwrap();
 }
 
 /// One user has two keys. `limited` can pay for three answers and a half.
-async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
+pub async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
     let dir = square.dir.path();
     _ = tollgate_wire::write_key(&dir.join("user.key"), user);
     let limited = json!({"key_file": "user.key", "name": "=1+\"ci\"", "limit": PRICE.0 * 7 / 2});
@@ -45,7 +45,7 @@ async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
         on_purchase: Box::new(|_| {}),
     };
     let gateway = Gateway::open(square.client.clone(), config).await;
-    gateway.log_purchases_beside(&dir.join("gateway")).unwrap();
+    gateway.log_purchases_in(dir.join("books"), Some(dir.join("gateways"))).await;
     gateway
 }
 
@@ -56,11 +56,15 @@ async fn get_text(gateway: &Arc<Gateway>, api_key: &str, path: &str) -> String {
     String::from_utf8(body.into()).unwrap()
 }
 
-async fn get(gateway: &Arc<Gateway>, api_key: &str, path: &str) -> Value {
+pub async fn get(gateway: &Arc<Gateway>, api_key: &str, path: &str) -> Value {
     serde_json::from_str(&get_text(gateway, api_key, path).await).unwrap()
 }
 
-async fn buy(gateway: &Arc<Gateway>, api_key: &str, idempotency_key: Option<&str>) -> (u16, Value) {
+pub async fn buy(
+    gateway: &Arc<Gateway>,
+    api_key: &str,
+    idempotency_key: Option<&str>,
+) -> (u16, Value) {
     post(gateway.clone().router(), api_key, idempotency_key, json!({})).await
 }
 
@@ -183,6 +187,16 @@ async fn buy_from_a_liar(square: &Square, user: &Identity) -> (Arc<Gateway>, Val
     (gateway, id, deals.recv().await.unwrap())
 }
 
+/// Gives the gateway a webhook on loopback.
+pub async fn post_to(square: &Square, gateway: &Gateway, receive: axum::routing::MethodRouter) {
+    let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/hook", socket.local_addr().unwrap());
+    tokio::spawn(axum::serve(socket, Router::new().route("/hook", receive)).into_future());
+    let secret = square.dir.path().join("secret");
+    write_secret(&secret, &"A".repeat(32));
+    gateway.notify(Webhook::new(url.parse().unwrap(), &secret, Reach::anywhere()).unwrap());
+}
+
 async fn overturn(square: &Square, user: &Identity, deal: &Deal) {
     let lie = deal.excerpt(0, &deal.falsehood());
     let proof =
@@ -201,13 +215,7 @@ async fn an_overturned_answer_is_listed_counted_and_posted_until_that_is_accepte
         report.send((headers, body)).unwrap();
         statuses.lock().unwrap().pop().expect("it was accepted")
     };
-    let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}/hook", socket.local_addr().unwrap());
-    let receiver = Router::new().route("/hook", axum::routing::post(receive));
-    tokio::spawn(axum::serve(socket, receiver).into_future());
-    let secret = square.dir.path().join("secret");
-    write_secret(&secret, &"A".repeat(32));
-    gateway.notify(Webhook::new(url.parse().unwrap(), &secret, Reach::anywhere()).unwrap());
+    post_to(&square, &gateway, axum::routing::post(receive)).await;
 
     overturn(&square, &user, &deal).await;
     for _refused_and_accepted in 0..2 {

@@ -78,6 +78,8 @@ impl Local {
             gateway
                 .flag("model", &plan.model)
                 .flag("api-keys", api_keys.display())
+                // A node's `data` may be emptied, and nothing could replace the log of purchases.
+                .flag("data", layout.dir().join("books").display())
                 .flag("listen", api),
             explorer.flag("gateway", &gateway_url).flag("listen", pages),
         ])?;

@@ -2,6 +2,7 @@
 
 mod altered_calls;
 mod audits;
+mod books;
 mod by_hand;
 mod cluster_files;
 mod decoys;

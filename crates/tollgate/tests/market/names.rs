@@ -28,7 +28,7 @@ fn refusal(local: &Local, file: &OnDisk, flags: &[&str]) -> Option<String> {
     let log = local.dir.join("refusal.log");
     let mut gateway = Command::new(env!("CARGO_BIN_EXE_tollgate"))
         .args(["gateway", "--cluster", "cluster.toml", "--api-keys", "api-keys.json"])
-        .args(["--listen", &api, "--http", &http, "--model"])
+        .args(["--data", "books", "--listen", &api, "--http", &http, "--model"])
         .arg(file.path())
         .args(flags)
         .current_dir(local.dir)

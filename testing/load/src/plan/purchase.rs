@@ -31,6 +31,9 @@ pub enum Ticket {
 }
 
 impl Ticket {
+    /// The name of each user's API key.
+    pub const KEY_NAME: &str = "load";
+
     /// What its user calls it at a gateway.
     pub fn idempotency_key(self) -> String {
         hex::encode(self.nonce())
@@ -38,7 +41,7 @@ impl Ticket {
 
     /// The nonce of a purchase under that key, by which a storm's server knows when to lie.
     pub fn nonce_of(self, user: &Identity) -> [u8; 16] {
-        keyed_nonce(user, self.idempotency_key().as_bytes())
+        keyed_nonce(user, Self::KEY_NAME, self.idempotency_key().as_bytes())
     }
 
     /// The nonce of an order that the driver signs itself.

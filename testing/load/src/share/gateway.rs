@@ -32,7 +32,7 @@ use tollgate_protocol::{AnswerId, AnswerRef, CertifiedReceipt, PartyKey, Token};
 use super::Stage;
 use super::files::Files;
 use crate::clock::Moment;
-use crate::plan::{Member, Wish};
+use crate::plan::{Member, Ticket, Wish};
 
 const STARTUP_PATIENCE: Duration = Duration::from_secs(600);
 /// A gateway takes no more. Purchases beyond these wait here, and their wait counts.
@@ -87,6 +87,7 @@ impl Gateway {
             .flag("cluster", files.cluster().display())
             .flag("key", files.write_key("gateway", Member::Gateway(number))?.display())
             .flag("api-keys", write_api_keys(&files, stage.plan.workload.users).await?.display())
+            .flag("data", data.join("books").display())
             .flag("model", &stage.plan.workload.model)
             .flag("allow-network", "0.0.0.0/0,::/0")
             .flag("listen", api)
@@ -232,7 +233,8 @@ async fn write_api_keys(files: &Arc<Files>, users: u32) -> Result<PathBuf> {
         let files = files.clone();
         let api_key = files.cast.api_key(user);
         let write = move || files.write_key(&format!("user-{user}"), Member::User(user));
-        anyhow::Ok((api_key, spawn_blocking(write).await??))
+        let key_file = spawn_blocking(write).await??;
+        anyhow::Ok((api_key, json!({"key_file": key_file, "name": Ticket::KEY_NAME})))
     };
     let keys: BTreeMap<_, _> =
         stream::iter(0..users).map(write).buffer_unordered(KEYS_AT_ONCE).try_collect().await?;

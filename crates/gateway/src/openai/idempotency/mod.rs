@@ -1,5 +1,6 @@
 //! Choosing each request's nonce, so that a retry is the same purchase and is paid for once.
 //!
+//! A purchase belongs to the name of its API key, and no other key can retry it.
 //! An `Idempotency-Key` names the purchase outright, at any gateway and for good. OpenAI's SDKs send
 //! none, so the pure [`table`] matches the other requests. This module connects that table to time,
 //! the disk and the judge, and decides nothing itself.
@@ -9,11 +10,13 @@
 //! | [`table`] | Which purchase a request belongs to |
 //! | `store` | The table, and the files that let it outlast a restart and reach peer gateways |
 //! | `files`, `locks`, `call_log`, `batcher` | Those files, and the threads that write them |
+//! | `earlier` | Taking over the purchases of an earlier release |
 //! | `ticket` | One request's hold on its purchase |
 //! | `turns` | Keeps a retry from overtaking the request that its client gave up |
 
 mod batcher;
 mod call_log;
+mod earlier;
 mod files;
 mod locks;
 mod store;
@@ -30,8 +33,9 @@ use axum::http::HeaderMap;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_listener::Usage;
-use tollgate_protocol::Identity;
+use tollgate_protocol::{Identity, encode};
 
+pub use self::earlier::{Records, earlier_keyed_nonce};
 use self::locks::Outcome;
 use self::store::{Handle, Store};
 use self::table::{Fingerprint, Match, Nonce, Table, Try, Waiter};
@@ -58,14 +62,20 @@ const HAND_OVER_POLL: Duration = Duration::from_millis(10);
 pub struct Idempotency {
     store: Arc<Store>,
     turns: Turns,
+    inheriting: tokio::sync::Mutex<()>,
 }
 
 /// A request, from its head until it has its [`Ticket`].
 pub struct Arrival<'a> {
     idempotency: &'a Idempotency,
     user: &'a Identity,
+    key_name: &'a str,
     key: Option<&'a [u8]>,
+    /// Of the purchase that its `Idempotency-Key` names.
+    keyed_nonce: Option<Nonce>,
     retry_count: Option<u32>,
+    /// Whether an earlier release had a purchase for a like request.
+    pub has_inherited: bool,
     waiter: Option<Waiter>,
     /// Once the body of a request without a key has been read.
     keyless: Option<Try>,
@@ -74,7 +84,7 @@ pub struct Arrival<'a> {
 impl Idempotency {
     /// `seed` must be random, and new each time the gateway starts.
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { store: Store::new(seed).into(), turns: Turns::default() }
+        Self { store: Store::new(seed).into(), turns: Turns::default(), inheriting: <_>::default() }
     }
 
     /// Keeps the table's time, for as long as there is a table.
@@ -97,14 +107,23 @@ impl Idempotency {
         self.store.with_table(|table| table.unfinished())
     }
 
-    pub fn arrive<'a>(&'a self, user: &'a Identity, headers: &'a HeaderMap) -> Arrival<'a> {
+    pub fn arrive<'a>(
+        &'a self,
+        user: &'a Identity,
+        key_name: &'a str,
+        headers: &'a HeaderMap,
+    ) -> Arrival<'a> {
         let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+        let key = key.filter(|key| !key.is_empty());
         Arrival {
             idempotency: self,
             user,
-            key: key.filter(|key| !key.is_empty()),
+            key_name,
+            key,
+            keyed_nonce: key.map(|key| keyed_nonce(user, key_name, key)),
             retry_count: headers.get(RETRY_COUNT).and_then(|it| it.to_str().ok()?.parse().ok()),
             waiter: Some(self.store.with_table(|table| table.begin_wait(user.key()))),
+            has_inherited: false,
             keyless: None,
         }
     }
@@ -145,7 +164,7 @@ impl Arrival<'_> {
     fn begin_try(&mut self, body: &[u8], may_continue: bool) {
         if self.key.is_none() {
             let user = self.user.key();
-            let fingerprint = fingerprint(self.user, body);
+            let fingerprint = fingerprint(self.user, self.key_name, body);
             let begin = if may_continue { Table::begin_try } else { Table::begin_call };
             let store = &self.idempotency.store;
             self.keyless =
@@ -204,8 +223,8 @@ impl Arrival<'_> {
     /// The request's purchase. No other call has it, at any gateway.
     pub async fn take(&mut self) -> Result<Ticket, ApiError> {
         let store = &self.idempotency.store;
-        let ticket = match self.key {
-            Some(key) => Ticket::keyed(store, keyed_nonce(self.user, key)),
+        let ticket = match self.keyed_nonce {
+            Some(nonce) => Ticket::keyed(store, nonce),
             None => self.match_keyless(&self.keyless.expect("its body has been noted")).await?,
         };
         if let Some(waiter) = self.waiter.take() {
@@ -286,13 +305,13 @@ impl Drop for Renewal<'_> {
     }
 }
 
-fn fingerprint(user: &Identity, body: &[u8]) -> Fingerprint {
-    secret_hash(user, "request", body)
+fn fingerprint(user: &Identity, key_name: &str, body: &[u8]) -> Fingerprint {
+    secret_hash(user, "request of a key", &encode(&(key_name, blake3::hash(body).as_bytes())))
 }
 
-/// The nonce of the purchase that `user` names with this `Idempotency-Key`.
-pub fn keyed_nonce(user: &Identity, idempotency_key: &[u8]) -> Nonce {
-    secret_hash(user, "nonce", idempotency_key)
+/// The nonce of the purchase that `user`'s API keys of one name make with this `Idempotency-Key`.
+pub fn keyed_nonce(user: &Identity, key_name: &str, idempotency_key: &[u8]) -> Nonce {
+    secret_hash(user, "nonce of a key", &encode(&(key_name, idempotency_key)))
 }
 
 #[cfg(test)]

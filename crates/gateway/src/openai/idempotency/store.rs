@@ -10,12 +10,13 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
+use tollgate_protocol::PartyKey;
 
 use super::batcher::Batcher;
 use super::call_log::{CallReader, CallWriter};
 use super::files;
-use super::locks::{self, FileLock, Hold};
-use super::table::{PurchaseKey, Table, Try};
+use super::locks::{self, FileLock, Hold, Lock};
+use super::table::{Fingerprint, Nonce, PurchaseKey, Table, Try};
 use crate::disk;
 use crate::file_log::FileLog;
 use crate::openai::error::ApiError;
@@ -201,6 +202,55 @@ impl Store {
             self.read_calls().await;
         }
         Ok(())
+    }
+
+    /// The purchases that a retry with this fingerprint could get, each with its file if it is unfinished.
+    pub async fn purchases_of(
+        &self,
+        user: PartyKey,
+        fingerprint: Fingerprint,
+    ) -> Result<Vec<(Nonce, Option<PathBuf>)>, ApiError> {
+        let Some(folder) = self.disk.get().map(|disk| disk.folder.clone()) else {
+            return Ok(Vec::new());
+        };
+        let look = move || locks::free_in(&locks::peer_folders(&folder)?, user, fingerprint);
+        let at_peers = spawn_blocking(look).await.map_err(|_| ApiError::stopping())?;
+        let at_peers = at_peers.map_err(|_| ApiError::out_of_files())?;
+        let mut found = Vec::from_iter(at_peers.into_iter().map(|it| (it.0.nonce, Some(it.1))));
+        self.with_table(|table| {
+            let (unfinished, of_calls) = table.nonces_of(fingerprint);
+            let with_file = |nonce| (nonce, self.path(&PurchaseKey { user, fingerprint, nonce }));
+            found.extend(unfinished.into_iter().map(with_file));
+            found.extend(of_calls.into_iter().map(|nonce| (nonce, None)));
+        });
+        Ok(found)
+    }
+
+    /// Gives a purchase, and its call, the fingerprint of `key`. A `file` that is not free stays as it is.
+    pub async fn refile(self: &Arc<Self>, key: PurchaseKey, file: Option<PathBuf>) {
+        let store = self.clone();
+        let refile = move || {
+            store.with_table(|table| table.refile_call(key));
+            if let Some((from, to)) = file.zip(store.path(&key))
+                && let Ok(Some(_lock)) = Lock::take(&from)
+            {
+                // On a disk that cannot be written, the file serves where it is.
+                let file = match std::fs::rename(&from, to) {
+                    Ok(()) => FileLock::here(),
+                    Err(_) => FileLock::elsewhere(),
+                };
+                file.note_found_at(from);
+                store.with_table(|table| {
+                    table.finish(key.nonce);
+                    table.find(
+                        key,
+                        Handle { file: file.into(), ..Handle::default() }.into(),
+                        false,
+                    );
+                });
+            }
+        };
+        _ = spawn_blocking(refile).await;
     }
 
     /// Tells the table of the calls that other gateways have logged.

@@ -96,6 +96,17 @@ impl Calls {
         self.records.get(&call)?.0.nonce
     }
 
+    pub fn nonces_of(&self, fingerprint: Fingerprint) -> Vec<Nonce> {
+        let like = (fingerprint, 0, [0; _])..=(fingerprint, u32::MAX, [u8::MAX; _]);
+        self.by_count.range(like).filter_map(|&(.., call)| self.nonce(call)).collect()
+    }
+
+    pub fn refile(&mut self, nonce: Nonce, fingerprint: Fingerprint) {
+        if let Some(&call) = self.by_nonce.get(&nonce) {
+            self.change(call, |record| record.fingerprint = fingerprint);
+        }
+    }
+
     pub fn is_repeated(&self, nonce: Nonce) -> bool {
         self.by_nonce.get(&nonce).is_some_and(|call| self.records[call].0.is_repeated)
     }

@@ -1,7 +1,7 @@
 //! The table that says which purchase a request without an `Idempotency-Key` belongs to.
 //!
 //! It has no I/O and no clock. Its owner reports what happens, and polls for what must be written
-//! or removed. Requests are alike if they have the same user and body, which a [`Fingerprint`] stands for.
+//! or removed. Requests are alike if they have the same API key and body, which a [`Fingerprint`] stands for.
 //!
 //! | The request | Its purchase |
 //! |---|---|
@@ -25,7 +25,7 @@ pub use self::purchases::{Finished, PURCHASES_KEPT, SHARED_FOR_S, Waiter};
 
 /// What makes several orders one purchase. The judge pays one claim for each user and nonce.
 pub type Nonce = [u8; 16];
-/// A hash of a request's body, keyed by its user's secret.
+/// A hash of a request's body and its API key's name, keyed by its user's secret.
 pub type Fingerprint = [u8; 32];
 
 /// All that identifies a purchase without a key.
@@ -262,6 +262,17 @@ impl<F: Clone + Default> Table<F> {
         self.purchases.find(key, file, has_failed, self.now_s);
         self.forget_if_repeated(key.nonce);
         self.purchases.unfinished_file(key.nonce)
+    }
+
+    /// The purchases with this fingerprint that are unfinished, and those that its calls have.
+    pub fn nonces_of(&self, fingerprint: Fingerprint) -> (Vec<Nonce>, Vec<Nonce>) {
+        let unfinished = self.purchases.unfinished_of(fingerprint).into_iter().map(|it| it.0);
+        (unfinished.collect(), self.calls.nonces_of(fingerprint))
+    }
+
+    /// Gives the call that has this purchase the purchase's fingerprint.
+    pub fn refile_call(&mut self, key: PurchaseKey) {
+        self.calls.refile(key.nonce, key.fingerprint);
     }
 
     /// Takes in what an earlier or a peer gateway wrote `age_s` ago. Records may come in any order.

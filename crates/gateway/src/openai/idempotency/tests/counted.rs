@@ -46,7 +46,7 @@ async fn a_try_that_a_peer_refused_is_not_retried_with_another_calls_answer() {
     let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
     let [first, peer] = [1, 2].map(|seed| beside(cache.path(), seed));
     let other = deliver(sdk_try(&first, &ann, 0).await).await;
-    peer.arrive(&ann, &header(RETRY_COUNT, "0")).note_refusal(b"hi").await;
+    peer.arrive(&ann, KEY_NAME, &header(RETRY_COUNT, "0")).note_refusal(b"hi").await;
     peer.store.write_calls().await;
     assert_ne!(sdk_try(&first, &ann, 1).await.nonce, other);
 }
@@ -64,13 +64,13 @@ async fn the_retry_of_a_refused_request_gets_no_choice_of_another_call() {
     let (ann, gateway) = (Identity::from_secret([1; 32]), Idempotency::new([0; 32]));
     let second_choice = async |count: &str| {
         let headers = header(RETRY_COUNT, count);
-        let [mut first, mut second] = [(); 2].map(|()| gateway.arrive(&ann, &headers));
+        let [mut first, mut second] = [(); 2].map(|()| gateway.arrive(&ann, KEY_NAME, &headers));
         first.note_body(b"hi").await;
         second.note_choice(&first, b"hi, again");
         deliver(second.take().await.unwrap()).await
     };
     let other = second_choice("0").await;
-    gateway.arrive(&ann, &header(RETRY_COUNT, "0")).note_refusal(b"hi").await;
+    gateway.arrive(&ann, KEY_NAME, &header(RETRY_COUNT, "0")).note_refusal(b"hi").await;
     let own = second_choice("1").await;
     assert_ne!(own, other);
     assert_eq!(second_choice("2").await, own);

@@ -18,19 +18,41 @@ fn user() -> Identity {
 #[test]
 fn an_idempotency_key_names_the_purchase_that_it_did() {
     let cluster = borsh::from_slice(&hex::decode(CLUSTER).unwrap()).unwrap();
-    let id = AnswerId::of_purchase(cluster, user().key(), keyed_nonce(&user(), b"key"));
+    let id = AnswerId::of_purchase(cluster, user().key(), earlier_keyed_nonce(&user(), b"key"));
     assert_eq!(id.purchase(), KEYED_ANSWER.parse::<AnswerId>().unwrap().purchase());
 }
 
 #[tokio::test]
-async fn an_unfinished_purchase_is_taken_up_by_any_retry() {
+async fn an_unfinished_purchase_is_taken_up_by_any_retry_unless_it_is_another_keys() {
+    let owners = [(None, true), (Some(KEY_NAME), true), (Some("bob"), false)];
     for headers in [HeaderMap::new(), header(RETRY_COUNT, "1")] {
-        let cache = tempfile::tempdir().unwrap();
-        let folder = cache.path().join("127.0.0.1:1");
-        disk::make_folder(&folder).unwrap();
-        disk::open(&folder.join(UNFINISHED_FILE)).unwrap();
-        disk::check_format(&folder).unwrap();
-        let retry = send(&beside(cache.path(), 1), &user(), &headers, BODY).await.unwrap();
-        assert!(UNFINISHED_FILE.ends_with(&hex::encode(retry.nonce)));
+        for (port, (owner, is_taken)) in [1, 2].into_iter().flat_map(|it| owners.map(|o| (it, o))) {
+            let cache = tempfile::tempdir().unwrap();
+            let folder = cache.path().join("127.0.0.1:1");
+            disk::make_folder(&folder).unwrap();
+            disk::open(&folder.join(UNFINISHED_FILE)).unwrap();
+            disk::check_format(&folder).unwrap();
+            locks::enter(&folder).unwrap();
+            let retry = retry(&beside(cache.path(), port), &headers, owner).await;
+            assert_eq!(UNFINISHED_FILE.ends_with(&hex::encode(retry.nonce)), is_taken);
+        }
     }
+}
+
+#[tokio::test]
+async fn a_call_that_was_logged_under_its_user_alone_is_repeated_by_its_retry() {
+    let cache = tempfile::tempdir().unwrap();
+    let mut table = Table::<()>::new([0; 32]);
+    let first = table.begin_try(user().key(), secret_hash(&user(), "request", BODY), Some(0));
+    let Match::New(nonce, ()) = table.choose(&first) else { panic!("it is a first try") };
+    call_log::CallWriter::new(cache.path().join("calls")).append(&table.poll_records());
+    let retry = retry(&beside(cache.path(), 1), &header(RETRY_COUNT, "1"), Some(KEY_NAME)).await;
+    assert_eq!(retry.nonce, nonce);
+}
+
+async fn retry(gateway: &Idempotency, headers: &HeaderMap, owner: Option<&'static str>) -> Ticket {
+    let user = user();
+    let mut arrival = gateway.arrive(&user, KEY_NAME, headers);
+    arrival.inherit_keyless(BODY, &AllOwnedBy(owner)).await.unwrap();
+    send(gateway, &user, headers, BODY).await.unwrap()
 }

@@ -102,7 +102,7 @@ async fn a_purchase_waits_for_as_long_as_its_users_requests_are_refused_unread()
     let [anns, bobs] = [&ann, &bob].map(|user| choose(&gateway, user, b"hi").nonce);
     for _ in 0..3 {
         sleep(Duration::from_secs(200)).await;
-        drop(gateway.arrive(&ann, &HeaderMap::new()));
+        drop(gateway.arrive(&ann, KEY_NAME, &HeaderMap::new()));
         take(&gateway, &bob, b"ho").await.unwrap().finish_for_now(false);
     }
     assert_eq!(choose(&gateway, &ann, b"hi").nonce, anns);
@@ -120,9 +120,9 @@ async fn a_purchase_waits_for_a_request_that_came_in_time_however_long_that_is_h
     tokio::spawn(gateway.keep_time());
     let [anns, bobs] = [&ann, &bob].map(|user| choose(&gateway, user, b"hi").nonce);
     let headers = HeaderMap::new();
-    let _retry = gateway.arrive(&ann, &headers);
+    let _retry = gateway.arrive(&ann, KEY_NAME, &headers);
     sleep(Duration::from_secs(315)).await;
-    let _late = gateway.arrive(&bob, &headers);
+    let _late = gateway.arrive(&bob, KEY_NAME, &headers);
     assert_ne!(request(&gateway, &bob, b"hi").await.nonce, bobs);
     sleep(Duration::from_secs(315)).await;
     assert_eq!(request(&gateway, &ann, b"hi").await.nonce, anns);

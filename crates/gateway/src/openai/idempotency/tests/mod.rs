@@ -13,19 +13,39 @@ use super::table::PurchaseKey;
 use super::*;
 use crate::disk::{self, few_files};
 
+const KEY_NAME: &str = "ann";
+
+/// A log that gives every purchase to this key, and a judge that has no claim.
+struct AllOwnedBy(Option<&'static str>);
+
+impl Records for AllOwnedBy {
+    async fn owner(&self, _: Nonce) -> Result<Option<String>, ApiError> {
+        Ok(self.0.map(str::to_owned))
+    }
+
+    async fn is_claimed(&self, _: Nonce) -> Result<bool, ApiError> {
+        Ok(false)
+    }
+}
+
 fn header(name: &'static str, value: &str) -> HeaderMap {
     HeaderMap::from_iter([(name.parse().unwrap(), value.parse().unwrap())])
 }
 
 fn key(user: &Identity, nonce: u8) -> PurchaseKey {
-    PurchaseKey { user: user.key(), fingerprint: fingerprint(user, b"hi"), nonce: [nonce; 16] }
+    PurchaseKey {
+        user: user.key(),
+        fingerprint: fingerprint(user, KEY_NAME, b"hi"),
+        nonce: [nonce; 16],
+    }
 }
 
 /// What the table alone has for a request with no headers.
 fn choose(gateway: &Idempotency, user: &Identity, body: &[u8]) -> Ticket {
     let store = &gateway.store;
     store.with_table(|table| table.expire(false));
-    let request = store.with_table(|it| it.begin_try(user.key(), fingerprint(user, body), None));
+    let request =
+        store.with_table(|it| it.begin_try(user.key(), fingerprint(user, KEY_NAME, body), None));
     match store.with_table(|table| table.choose(&request)) {
         Match::New(nonce, handle) => Ticket::new(store, request.key(nonce), handle),
         Match::Resume(nonce, handle) => Ticket::resumed(store, request.key(nonce), handle),
@@ -40,7 +60,7 @@ async fn survey<F: Future<Output = bool>>(
     is_claimed: impl Fn(Nonce) -> F,
 ) -> Result<(), ApiError> {
     let headers = HeaderMap::new();
-    let mut arrival = gateway.arrive(user, &headers);
+    let mut arrival = gateway.arrive(user, KEY_NAME, &headers);
     // Otherwise its end would renew all of its user's purchases.
     let waiter = arrival.waiter.take().unwrap();
     gateway.store.with_table(|table| table.end_wait(waiter, true));
@@ -51,7 +71,7 @@ async fn survey<F: Future<Output = bool>>(
 /// A ticket for which nothing has been surveyed.
 async fn take(gateway: &Idempotency, user: &Identity, body: &[u8]) -> Result<Ticket, ApiError> {
     let headers = HeaderMap::new();
-    let mut arrival = gateway.arrive(user, &headers);
+    let mut arrival = gateway.arrive(user, KEY_NAME, &headers);
     arrival.note_body(body).await;
     arrival.take().await
 }
@@ -63,7 +83,7 @@ async fn send(
     headers: &HeaderMap,
     body: &[u8],
 ) -> Result<Ticket, ApiError> {
-    let mut arrival = gateway.arrive(user, headers);
+    let mut arrival = gateway.arrive(user, KEY_NAME, headers);
     arrival.note_body(body).await;
     arrival.survey(|_| async { false }).await?;
     arrival.take().await

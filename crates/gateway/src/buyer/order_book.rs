@@ -1,0 +1,26 @@
+//! What must know of an order before it is signed.
+
+use futures::future::BoxFuture;
+use tollgate_protocol::{AnswerId, Credits, LogTime};
+
+/// Where a buyer records its orders. A signed order can be claimed whatever becomes of its buyer, so the record comes first.
+pub trait OrderBook: Send + Sync {
+    /// Durably records that answer `id` may cost up to `most`, if it is claimed before `expires_at`.
+    fn record(
+        &self,
+        id: AnswerId,
+        most: Credits,
+        expires_at: LogTime,
+    ) -> BoxFuture<'_, Result<(), Unrecorded>>;
+}
+
+/// Why an order was not recorded, and so was not signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unrecorded {
+    /// The book cannot be read or written.
+    #[error("the gateway cannot use its log of purchases; try again, or tell its operator")]
+    Unavailable,
+    /// The order could pass a spending limit.
+    #[error("this API key's other requests may use the rest of its limit; try again")]
+    OverLimit,
+}

@@ -1,0 +1,90 @@
+-- One row for each answer that has been ordered. It is written before the order is signed.
+CREATE TABLE purchases (
+    entry INTEGER PRIMARY KEY,
+    id BLOB NOT NULL UNIQUE,
+    user BLOB NOT NULL,
+    key_name TEXT NOT NULL,
+    request_id TEXT NOT NULL,
+    created_s INTEGER NOT NULL,
+    model TEXT NOT NULL,
+    -- The first nonce of the purchase. At most one of the open orders that share it can be claimed.
+    nonce BLOB,
+    -- The most that a claim can cost.
+    reserved INTEGER NOT NULL DEFAULT 0,
+    -- The log time from which no claim is accepted, if that is known.
+    expires_at INTEGER,
+    -- When to ask the judge next, if the feed would not tell of a change.
+    look_at_s INTEGER,
+
+    -- The claim's place in the lists. It is null while the order is open, and so is the rest of the claim.
+    serial INTEGER UNIQUE,
+    number INTEGER,
+    server BLOB,
+    prompt_tokens INTEGER,
+    completion_tokens INTEGER,
+    price INTEGER,
+    refunded INTEGER,
+    overturned INTEGER,
+    cost INTEGER NOT NULL DEFAULT 0,
+    -- The log time at which the answer was first seen to be settled.
+    settled_at INTEGER,
+    -- Whether only a new history can change the claim.
+    is_closed INTEGER NOT NULL DEFAULT 0,
+    -- Whether the answer has fallen, and no webhook has accepted that news.
+    webhook_due INTEGER NOT NULL DEFAULT 0
+);
+CREATE INDEX open_orders ON purchases (user, key_name) WHERE serial IS NULL;
+CREATE INDEX answers_of_key ON purchases (user, key_name, serial) WHERE serial IS NOT NULL;
+CREATE INDEX overturned_of_key ON purchases (user, key_name, serial) WHERE overturned;
+CREATE INDEX answers_by_number ON purchases (number) WHERE number IS NOT NULL;
+CREATE INDEX looks ON purchases (look_at_s) WHERE look_at_s IS NOT NULL;
+CREATE INDEX unclosed ON purchases (entry) WHERE NOT is_closed;
+CREATE INDEX webhooks_due ON purchases (serial) WHERE webhook_due;
+
+-- `credits` is the cost of all of a spender's purchases. `dropped` is the part whose rows have been pruned.
+CREATE TABLE spending (
+    user BLOB NOT NULL,
+    key_name TEXT NOT NULL,
+    credits INTEGER NOT NULL,
+    dropped INTEGER NOT NULL,
+    PRIMARY KEY (user, key_name)
+) WITHOUT ROWID;
+
+-- The hash of each webhook's URL, and the overturned answers that it has yet to accept.
+CREATE TABLE webhooks (webhook BLOB PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE notices (
+    notice INTEGER PRIMARY KEY,
+    id BLOB NOT NULL,
+    webhook BLOB NOT NULL,
+    failures INTEGER NOT NULL DEFAULT 0,
+    post_at_s INTEGER NOT NULL DEFAULT 0,
+    UNIQUE (id, webhook)
+);
+CREATE INDEX notices_due ON notices (webhook, post_at_s);
+
+-- How much has been taken over from each file of format 1.
+CREATE TABLE imports (
+    file TEXT PRIMARY KEY,
+    last_serial INTEGER NOT NULL,
+    last_order_s INTEGER NOT NULL
+) WITHOUT ROWID;
+
+-- The judge's epoch in which rows were closed.
+CREATE TABLE history (epoch INTEGER);
+INSERT INTO history VALUES (NULL);
+
+-- Written only to find out whether the disk takes writes.
+CREATE TABLE probe (only INTEGER PRIMARY KEY, filler BLOB NOT NULL);
+
+CREATE TRIGGER charge AFTER INSERT ON purchases BEGIN
+    INSERT INTO spending VALUES (new.user, new.key_name, new.cost, 0)
+    ON CONFLICT DO UPDATE SET credits = credits + new.cost;
+END;
+CREATE TRIGGER correct AFTER UPDATE OF cost ON purchases BEGIN
+    UPDATE spending SET credits = credits - old.cost + new.cost
+    WHERE user = new.user AND key_name = new.key_name;
+END;
+CREATE TRIGGER carry_forward AFTER DELETE ON purchases BEGIN
+    UPDATE spending SET dropped = dropped + old.cost WHERE user = old.user AND key_name = old.key_name;
+    DELETE FROM notices WHERE id = old.id;
+END;

@@ -1,0 +1,175 @@
+use std::fs;
+
+use rusqlite::{Connection, params};
+use tempfile::TempDir;
+use tollgate_protocol::{AnswerNo, ClusterId, LogTime};
+
+use super::*;
+
+const USER: PartyKey = PartyKey([1; 32]);
+
+fn ann() -> Spender {
+    Spender { user: USER, key_name: "ann".to_owned() }
+}
+
+fn id(byte: u8) -> AnswerId {
+    AnswerId([byte; 32])
+}
+
+fn location() -> (TempDir, Location) {
+    let folder = tempfile::tempdir().unwrap();
+    let earlier = Some(folder.path().to_owned());
+    let data = folder.path().join("data");
+    (folder, Location { data, earlier, cluster: ClusterId([0; 32]) })
+}
+
+fn listed(db: &Connection) -> Vec<Answer> {
+    rows::list(db, &ann(), false, None, 100).unwrap().unwrap()
+}
+
+fn order(db: &Connection, byte: u8) {
+    let origin = Origin { spender: ann(), request_id: "r".into(), created: 5, model: "m".into() };
+    rows::add(db, id(byte), &origin, 0).unwrap();
+    let order =
+        Order { id: id(byte), nonce: [byte; 16], most: Credits(30), expires_at: LogTime(9) };
+    rows::reserve(db, &order).unwrap();
+}
+
+fn claim(byte: u8) -> Claim {
+    Claim {
+        id: id(byte),
+        number: AnswerNo(byte.into()),
+        server: PartyKey([2; 32]),
+        prompt_tokens: 3,
+        completion_tokens: 4,
+        price: Credits(10),
+        cost: Credits(10),
+        refunded: false,
+        overturned: false,
+    }
+}
+
+/// A log of format 1 with these answers, in which Ann has `spent` so much.
+fn earlier_log(folder: &TempDir, port: u16, answers: &[u8], spent: i64) -> Connection {
+    let name = format!("127.0.0.1:{port}.0000000000000000.sqlite");
+    let db = Connection::open(folder.path().join(name)).unwrap();
+    db.execute_batch(concat!("PRAGMA journal_mode = WAL;", include_str!("format_1.sql"))).unwrap();
+    for &byte in answers {
+        let insert =
+            "INSERT INTO answers VALUES (?, ?, 'ann', 'r', 5, ?, ?, 3, 4, 10, 0, 0, 0, 'm', NULL)";
+        db.execute(insert, params![id(byte).0, USER.0, byte, [2_u8; 32]]).unwrap();
+    }
+    db.execute("REPLACE INTO spending VALUES (?, 'ann', ?)", (USER.0, spent)).unwrap();
+    db
+}
+
+#[test]
+fn the_logs_of_every_earlier_address_are_taken_over_whole_and_only_once() {
+    let (folder, location) = location();
+    // It has pruned answers that cost 100, and its gateway was killed with a write-ahead log.
+    let first = earlier_log(&folder, 1, &[1, 2, 3], 120);
+    let fall = "UPDATE answers SET refunded = 1, overturned = 1, webhook_due = 1 WHERE number = 2";
+    first.execute(fall, []).unwrap();
+    let order = "INSERT INTO orders VALUES (?, ?, 'bob', 'r', 5, 6, 'm')";
+    first.execute(order, (id(9).0, USER.0)).unwrap();
+    earlier_log(&folder, 2, &[3, 4], 20);
+    for _ in 0..2 {
+        let db = location.open().unwrap().db;
+        assert_eq!(rows::spent(&db, &ann()).unwrap(), Credits(130));
+        let mut claims = Vec::from_iter(listed(&db).into_iter().map(|it| it.claim));
+        claims.sort_by_key(|it| it.number);
+        let fallen = Claim { refunded: true, overturned: true, cost: Credits::ZERO, ..claim(2) };
+        assert_eq!(claims, [claim(1), fallen.clone(), claim(3), claim(4)]);
+        assert_eq!(rows::owner(&db, USER, id(9)).unwrap().unwrap(), "bob");
+        assert_eq!(rows::looks_due(&db, unix_s(), 1, 9).unwrap(), [id(9)]);
+        notices::resume(&db, [7; 32]).unwrap();
+        let [Answer { claim, origin }] = notices::due(&db, [7; 32]).unwrap().try_into().unwrap();
+        assert_eq!(claim, fallen);
+        assert_eq!((&*origin.request_id, origin.created, &*origin.model), ("r", 5, "m"));
+    }
+
+    // The upgrade is undone, and the earlier release sells another answer.
+    earlier_log(&folder, 2, &[5], 30);
+    assert_eq!(rows::spent(&location.open().unwrap().db, &ann()).unwrap(), Credits(140));
+}
+
+#[test]
+fn an_earlier_log_that_is_damaged_is_not_passed_over() {
+    let (folder, location) = location();
+    let path = earlier_log(&folder, 1, &[1], 10).path().unwrap().to_owned();
+    let sound = fs::read(&path).unwrap();
+    fs::write(&path, &sound[1..]).unwrap();
+    let refusal = format!("{:#}", location.open().err().unwrap());
+    assert!(refusal.contains(&path) && refusal.contains("damaged"), "{refusal}");
+    fs::write(path, sound).unwrap();
+    assert_eq!(listed(&location.open().unwrap().db).len(), 1);
+}
+
+#[test]
+fn a_file_that_is_emptied_cut_or_altered_is_refused_and_so_is_a_later_format() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap().db;
+    order(&db, 1);
+    rows::set_claim(&db, &claim(1)).unwrap();
+    drop(db);
+    let sound = fs::read(location.path()).unwrap();
+    let refusal = || format!("{:#}", location.open().err().unwrap());
+    for length in [0, sound.len() / 2] {
+        fs::write(location.path(), &sound[..length]).unwrap();
+        assert!(refusal().contains("damaged"), "{}", refusal());
+    }
+    let changes = [
+        ("UPDATE spending SET credits = 2", "damaged"),
+        ("PRAGMA user_version = 3", "run the release that wrote it"),
+    ];
+    for (change, expected) in changes {
+        fs::write(location.path(), &sound).unwrap();
+        Connection::open(location.path()).unwrap().execute_batch(change).unwrap();
+        assert!(refusal().contains(expected), "{}", refusal());
+    }
+}
+
+#[test]
+fn an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap().db;
+    let room =
+        || Room::read(&db, &ann(), Credits(100), &[]).map(|it| [it.left.0, it.free.0]).unwrap();
+    order(&db, 1);
+    assert_eq!(room(), [100, 70]);
+    rows::set_claim(&db, &claim(1)).unwrap();
+    assert_eq!(room(), [90, 90]);
+    rows::set_unclaimed(&db, id(1), LogTime(8), LogTime(99)).unwrap();
+    assert_eq!((room(), listed(&db).len()), ([100, 70], 0));
+    rows::set_unclaimed(&db, id(1), LogTime(9), LogTime(99)).unwrap();
+    assert_eq!(room(), [100, 100]);
+}
+
+#[test]
+fn spending_does_not_fall_when_old_answers_are_pruned() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap().db;
+    for byte in 1..=3 {
+        order(&db, byte);
+        rows::set_claim(&db, &claim(byte)).unwrap();
+    }
+    rows::prune(&db, 1).unwrap();
+    let db = location.open().unwrap().db;
+    assert_eq!((rows::spent(&db, &ann()).unwrap(), listed(&db).len()), (Credits(30), 1));
+}
+
+#[test]
+fn a_row_is_closed_a_retention_after_its_answer_is_settled_until_the_epoch_changes() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap().db;
+    let is_closed = || rows::unclosed(&db, i64::MAX, 9).unwrap().is_empty();
+    rows::enter_epoch(&db, 1).unwrap();
+    order(&db, 1);
+    for (now, expected) in [(None, false), (Some(5), false), (Some(15), false), (Some(16), true)] {
+        rows::set_settled(&db, id(1), now.map(LogTime), 10).unwrap();
+        rows::enter_epoch(&db, 1).unwrap();
+        assert_eq!(is_closed(), expected);
+    }
+    rows::enter_epoch(&db, 2).unwrap();
+    assert!(!is_closed());
+}

@@ -1,0 +1,56 @@
+//! A gateway's log of purchases, through new addresses, lost disks and a restored judge.
+
+use std::fs;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::local::{Local, eventually, tollgate};
+use crate::restores::{back_up, restore};
+
+/// The ids that the API key lists, and what it has spent.
+fn books(local: &Local) -> (Vec<Value>, Value) {
+    let list = local.api("answers", None);
+    let ids = list["data"].as_array().unwrap().iter().map(|answer| answer["id"].clone());
+    (ids.collect(), local.api("usage", None)["spent"].take())
+}
+
+fn books_of(answer: &Value) -> (Vec<Value>, Value) {
+    (vec![answer["id"].clone()], answer["receipt"]["price"].clone())
+}
+
+#[test]
+fn purchases_outlast_a_restart_on_other_ports_with_no_cache_and_an_emptied_data_directory() {
+    let (dir, cache) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let up = || {
+        let mut up = tollgate(dir.path(), "up --port 0 --watchers 0");
+        Local::start(dir.path(), up.env("TOLLGATE_CACHE", cache.path()).stdout(Stdio::null()))
+    };
+    let mut local = up();
+    let answer = local.chat("server-0");
+    assert_eq!(books(&local), books_of(&answer));
+    local.wipe("gateway");
+    drop(local);
+    fs::remove_dir_all(cache.path().join("gateways")).unwrap();
+
+    let local = up();
+    assert_eq!(books(&local), books_of(&answer));
+    let content = local.api(&format!("answers/{}/content", answer["id"].as_str().unwrap()), None);
+    assert_eq!(content["tokens"], answer["receipt"]["tokens"]);
+}
+
+#[test]
+fn an_answer_that_a_restore_has_undone_is_neither_listed_nor_counted() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    let kept = local.chat("server-0");
+    let backup = back_up(&local);
+    let undone = local.buy("server-0");
+    assert_eq!(books(&local).0, [json!(undone), kept["id"].clone()]);
+    local.kill("gateway");
+    // With its outbox, it could claim the order again.
+    local.wipe("server-0");
+    restore(&mut local, &backup);
+    ["server-0", "gateway"].into_iter().for_each(|party| local.restart(party, &[]));
+    eventually("the books agree", || (books(&local) == books_of(&kept)).then_some(()));
+}
