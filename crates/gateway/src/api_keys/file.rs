@@ -140,8 +140,27 @@ fn abbreviate(api_key: &str) -> String {
     format!("`{}...{}`", start.escape_debug(), end.escape_debug())
 }
 
-/// What stands between quotes in a text that does not parse, but for lines that are commented out.
-pub fn quoted(text: &str) -> impl Iterator<Item = &str> {
-    let is_comment = |line: &&str| line.trim_start().starts_with(['#', '/']);
-    text.lines().filter(move |line| !is_comment(line)).flat_map(|line| line.split('"'))
+/// What stands between quotes in a file that does not parse, but for what is commented out.
+pub fn quoted(file: &[u8]) -> Vec<String> {
+    // API keys are ASCII, which other encodings leave alone or pad with zeros.
+    let text = String::from_utf8_lossy(file).replace('\0', "");
+    let text = text.replace(r"\\", " ").replace("\\\"", " ");
+    let mut rest = text.as_str();
+    let mut kept = String::new();
+    while let Some(start) = rest.find(['"', '/', '#']) {
+        let (opening, after) = rest[start..].split_at(1);
+        let (inside, next) = match opening {
+            "\"" => after.split_once(['"', '\n']),
+            "/" if after.starts_with('*') => after[1..].split_once("*/"),
+            _ => after.split_once('\n'),
+        }
+        .unwrap_or_default();
+        kept += &rest[..start];
+        if opening == "\"" {
+            kept.extend([opening, inside, opening]);
+        }
+        rest = next;
+    }
+    // After a missing quote, what seems to be between strings is one.
+    (kept + rest).split('"').map(str::to_owned).collect()
 }

@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tollgate_protocol::{Credits, Identity};
-use tollgate_wire::{check_secret, read_key, read_text};
+use tollgate_wire::{check_secret, decode_text, read_key, read_text};
 
 pub use self::file::Entry;
 use crate::disk;
@@ -85,7 +85,7 @@ struct Source {
 struct LastRead {
     /// None while the file could change and keep its stamp.
     stamp: Option<Stamp>,
-    /// Of its text, or of why it had none.
+    /// Of its bytes, or of why it had none.
     digest: Option<blake3::Hash>,
     identities: BTreeMap<PathBuf, Identity>,
 }
@@ -222,8 +222,9 @@ impl Source {
         if self.is_reload_due.swap(false, SeqCst) {
             *last_read = LastRead::default();
         }
-        let Some(text) = last_read.read_if_changed(&self.path) else { return };
-        let parsed = text.clone().and_then(|text| file::parse(&text));
+        let Some(bytes) = last_read.read_if_changed(&self.path) else { return };
+        let text = bytes.clone().and_then(|it| decode_text(it).map_err(|error| error.to_string()));
+        let parsed = text.and_then(|text| file::parse(&text));
         let mut problems = match parsed {
             Ok(file::Parsed { entries, mut problems }) => {
                 let (loaded, unreadable) = last_read.load(&self.path, entries);
@@ -233,8 +234,9 @@ impl Source {
                 problems
             }
             Err(problem) => {
-                let present =
-                    BTreeSet::from_iter(file::quoted(&text.unwrap_or_default()).map(hash));
+                let present = BTreeSet::from_iter(
+                    file::quoted(&bytes.unwrap_or_default()).iter().map(|it| hash(it)),
+                );
                 let KeySet { valid, suspended, .. } = &mut *keys.write();
                 suspended.extend(valid.extract_if(.., |it, _| !present.contains(it)));
                 vec![format!(
@@ -255,22 +257,21 @@ impl LastRead {
         self.stamp.is_some() && self.stamp == stamp(path)
     }
 
-    /// The file's text or why it has none, unless that is as before or cannot be known just now.
-    fn read_if_changed(&mut self, path: &Path) -> Option<Result<String, String>> {
+    /// The file's bytes or why it has none, unless that is as before or cannot be known just now.
+    fn read_if_changed(&mut self, path: &Path) -> Option<Result<Vec<u8>, String>> {
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
         let stamp = stamp(path);
         if stamp.is_some() && stamp == self.stamp {
             return None;
         }
-        let text = match read_text(path) {
+        let bytes = match fs::read(path) {
             Err(error) if disk::is_shortage(&error) => return None,
-            text => text.map_err(|error| error.to_string()),
+            bytes => bytes.map_err(|error| error.to_string()),
         };
         self.stamp =
             stamp.filter(|&(_, _, changed_at_s, _)| now_s.abs_diff(changed_at_s) > SETTLED_AFTER_S);
-        let (Ok(said) | Err(said)) = &text;
-        let digest = Some(blake3::hash(said.as_bytes()));
-        (std::mem::replace(&mut self.digest, digest) != digest).then_some(text)
+        let digest = Some(blake3::hash(bytes.as_deref().unwrap_or_else(|why| why.as_bytes())));
+        (std::mem::replace(&mut self.digest, digest) != digest).then_some(bytes)
     }
 
     /// The keys whose key files can be read, and what is wrong with the others.

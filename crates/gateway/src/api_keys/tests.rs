@@ -75,6 +75,9 @@ async fn a_mistake_in_the_file_keeps_no_deleted_key_working_and_costs_no_other()
     let cases = [
         (format!(r#"{{"{ANN}": "ann.key",}}"#), Denial::Suspended),
         (BOTH.replace("\"sk-bob", "// \"sk-bob"), Denial::Suspended),
+        (BOTH.replace("\n\"sk-bob", " // \"sk-bob"), Denial::Suspended),
+        (BOTH.replace("\"sk-bob", "/*\n\"sk-bob").replace('}', "*/}"), Denial::Suspended),
+        (format!(r#"{{/* "{BOB}" */ "a#/*": "b", "{ANN}": "ann.key"}}"#), Denial::Suspended),
         (format!(r#"{{"{ANN}": "ann.key", "sk-new": "missing.key"}}"#), Denial::Unknown),
         (BOTH.replace('}', &format!(r#", "{BOB}": "ann.key"}}"#)), Denial::Unknown),
     ];
@@ -87,6 +90,22 @@ async fn a_mistake_in_the_file_keeps_no_deleted_key_working_and_costs_no_other()
         folder.write(BOTH);
         assert_eq!(denials(&keys).await, [None, None]);
         assert!(!keys.has_problems());
+    }
+}
+
+#[tokio::test]
+async fn another_encoding_costs_no_key_that_is_still_in_the_file() {
+    let windows_1252: fn(&str) -> Vec<u8> = |text| text.chars().map(|it| it as u8).collect();
+    let utf16: fn(&str) -> Vec<u8> =
+        |text| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for encode in [windows_1252, utf16] {
+        let folder = Folder::new(BOTH);
+        let keys = ApiKeys::open(&folder.path()).unwrap();
+        let text = BOTH.replace('}', r#", "sk-new": "José.key"}"#);
+        folder.write(encode(&text));
+        assert_eq!(denials(&keys).await, [None, None]);
+        folder.write(encode(&text.replace("sk-bob", "sk-cat")));
+        assert_eq!(denials(&keys).await, [None, Some(Denial::Suspended)]);
     }
 }
 
