@@ -28,13 +28,11 @@ impl Client {
             let (replica, covered) = sample.fetch_page(&mut rest, &[]).await;
             let is_missing = |note: &ClaimNote| !sample.found.contains_key(&note.answer);
             let missing = Vec::from_iter(covered.iter().copied().filter(is_missing));
-            let second_opinion = async {
-                let mut missing = &missing[..];
-                while !missing.is_empty() {
-                    sample.fetch_page(&mut missing, &[replica]).await;
-                }
-            };
-            _ = timeout(patience, second_opinion).await;
+            let second_opinion = timeout(patience, sample.fetch_all(&missing, &[replica])).await;
+            // The judge refuses a query only if it withholds every answer.
+            if second_opinion.is_err() && missing.len() < covered.len() {
+                sample.fetch_all(&missing, &[]).await;
+            }
             if sample.is_refused {
                 sleep(ADMISSION_POLL).await;
                 rest = before;
@@ -53,6 +51,12 @@ struct Sample<'a> {
 }
 
 impl Sample<'_> {
+    async fn fetch_all(&mut self, mut notes: &[ClaimNote], barred: &[ReplicaId]) {
+        while !notes.is_empty() {
+            self.fetch_page(&mut notes, barred).await;
+        }
+    }
+
     /// Asks a replica that is not `barred`. Returns that, and the notes that its page covers, which are taken off
     /// the front of `notes`.
     async fn fetch_page<'n>(

@@ -12,12 +12,28 @@ use tollgate_client::Client;
 use tollgate_protocol::{AccountView, AnswerNo, Credits, GameParams, LogTime, PartyKey, Scope};
 use tollgate_service::Probes;
 
+use crate::startup::not_admitted;
+
 /// An account is read no more often than this for the sake of monitors.
 const FRESH_FOR: Duration = Duration::from_secs(5);
 /// And at least this often. The judge has thousands of parties, and each read costs its leader too.
 const UNWATCHED_POLL: Duration = Duration::from_secs(300);
 /// How long the operator's terms are believed.
 const TERMS_FRESH_FOR: Duration = Duration::from_secs(60);
+
+/// What a party plays as, where its account does not show all that it depends on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    /// It defends its own answers.
+    Server,
+    /// It plays on the clock of this server, with half an allowance in each game.
+    Standby(PartyKey),
+    /// It has half an allowance in each game that it has volunteered for.
+    Watcher {
+        /// Whether it takes on new work, for which it must be able to read every answer.
+        needs_access: bool,
+    },
+}
 
 /// A party's account, as the judge last told it. Clones are the same account.
 #[derive(Clone)]
@@ -34,27 +50,41 @@ struct Reading {
     min_stake: Credits,
     /// The earliest of the moves that it owes.
     deadline: Option<LogTime>,
+    /// The least allowance that it has in any game as a volunteer. A standby always has one.
+    volunteers_allowance_ms: Option<u64>,
+    lacks_access: bool,
+}
+
+impl Reading {
+    fn allowance_ms(&self) -> u64 {
+        self.view.allowance_ms.min(self.volunteers_allowance_ms.unwrap_or(u64::MAX))
+    }
 }
 
 impl Account {
     /// Publishes the account of `party`, and reads it again whenever a monitor has looked at it.
-    pub fn publish(probes: &Probes, client: &Client, party: PartyKey) -> Self {
+    pub fn publish(probes: &Probes, client: &Client, party: PartyKey, part: Part) -> Self {
         let (readings, reading) = watch::channel(None);
         let (stale, watched) = Default::default();
         let account = Self { client: client.clone(), reading, stale, watched };
-        tokio::spawn(account.clone().keep_reading(party, readings));
+        tokio::spawn(account.clone().keep_reading(party, part, readings));
         account.publish_credits(probes);
         account.publish_clocks(probes);
         account
     }
 
-    async fn keep_reading(self, party: PartyKey, readings: watch::Sender<Option<Reading>>) {
+    async fn keep_reading(
+        self,
+        party: PartyKey,
+        part: Part,
+        readings: watch::Sender<Option<Reading>>,
+    ) {
         let mut terms = (self.client.overview().await.terms, Instant::now());
         loop {
             if terms.1.elapsed() > TERMS_FRESH_FOR {
                 terms = (self.client.overview().await.terms, Instant::now());
             }
-            readings.send_replace(read(&self.client, party, terms.0.min_stake).await);
+            readings.send_replace(read(&self.client, party, part, terms.0.min_stake).await);
             let is_due = async {
                 sleep(FRESH_FOR).await;
                 let _ = timeout(UNWATCHED_POLL, self.watched.notified()).await;
@@ -71,6 +101,13 @@ impl Account {
         self.stale.notify_one();
     }
 
+    /// The party has volunteered. Unless the reading shows that already, it overstates the allowance.
+    pub fn handle_enrolment(&self) {
+        if self.reading.borrow().iter().all(|it| it.volunteers_allowance_ms.is_none()) {
+            self.refresh();
+        }
+    }
+
     /// The clocks that it is held to.
     pub fn settings(&self) -> GameParams {
         self.client.genesis().settings
@@ -81,7 +118,10 @@ impl Account {
         readiness(&self.client)?;
         self.watched.notify_one();
         let reading = self.reading.borrow();
-        let Reading { view, .. } = reading.as_ref().ok_or("no account")?;
+        let Reading { view, lacks_access, .. } = reading.as_ref().ok_or("no account")?;
+        if *lacks_access {
+            return Err(not_admitted(view.key));
+        }
         let free = view.funds.stake;
         if free == Credits::ZERO || !view.is_bonded {
             return Err(format!("too little stake: {free} credits are free; see `tollgate stake`"));
@@ -125,13 +165,16 @@ impl Account {
 
     fn publish_clocks(&self, probes: &Probes) {
         let (client, seconds) = (self.client.clone(), |ms: u64| ms as f64 / 1e3);
-        let full_ms = self.settings().allowance_ms;
-        probes.gauge("full_allowance_seconds", "An unspent allowance", move || seconds(full_ms));
-        let allowance = self.level(move |reading| seconds(reading.view.allowance_ms));
+        let (settings, reading) = (self.settings(), self.reading.clone());
+        let help = "An unspent allowance, which is half as long for a volunteer or a standby";
+        probes.gauge("full_allowance_seconds", help, move || {
+            let is_halved = reading.borrow().iter().any(|it| it.volunteers_allowance_ms.is_some());
+            seconds(if is_halved { settings.standby_allowance_ms() } else { settings.allowance_ms })
+        });
+        let allowance = self.level(move |reading| seconds(reading.allowance_ms()));
         probes.gauge("allowance_seconds", "The cut-off that it could still survive", allowance);
         let speed = self.level(|reading| reading.view.speed.floors() as f64);
         probes.gauge("declared_speed", "What its deadlines are set for, in floor speeds", speed);
-        let settings = self.settings();
         let needed = self.level(move |it| settings.least_speed(it.view.load).floors() as f64);
         probes.gauge("needed_speed", "The least that holds its load within the horizon", needed);
         let left = self.level(move |reading| {
@@ -141,14 +184,23 @@ impl Account {
     }
 }
 
-async fn read(client: &Client, party: PartyKey, min_stake: Credits) -> Option<Reading> {
+async fn read(client: &Client, party: PartyKey, part: Part, min_stake: Credits) -> Option<Reading> {
     let view = client.account(party).await?;
-    let pending_moves = match view.owed_moves {
-        0 => vec![],
-        _ => client.pending_moves(party, Scope::From(AnswerNo(0))).await,
+    let server = if let Part::Standby(server) = part { Some(server) } else { None };
+    let has_games = view.obligations.iter().any(|it| it.games > 0);
+    let mut pending_moves = match view.owed_moves > 0 || has_games || server.is_some() {
+        true => client.pending_moves(party, Scope::From(AnswerNo(0))).await,
+        false => vec![],
     };
+    // Any stranger can name the key as its standby.
+    pending_moves.retain(|it| it.standby_for.is_none() || it.standby_for == server);
     let deadline = pending_moves.iter().filter_map(|pending_move| pending_move.deadline).min();
-    Some(Reading { view, min_stake, deadline })
+    let unspent_ms = server.map(|_| client.genesis().settings.standby_allowance_ms());
+    let volunteers_allowance_ms =
+        pending_moves.iter().filter_map(|it| it.allowance_ms).chain(unspent_ms).min();
+    let lacks_access =
+        part == Part::Watcher { needs_access: true } && !client.access(party).await.reads_all();
+    Some(Reading { view, min_stake, deadline, volunteers_allowance_ms, lacks_access })
 }
 
 /// No party is ready without the judge.

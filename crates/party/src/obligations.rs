@@ -3,6 +3,7 @@
 //! A process plays on one model. The judge, and not the party's disk, which may be empty, says on
 //! which models its key has answers pending or games open.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use tollgate_client::Client;
@@ -86,7 +87,23 @@ impl Obligations {
 
     /// Warns of whatever is open, for a process that is stopping.
     pub async fn warn(&self) {
-        let allowance = rough_span(self.client.genesis().settings.allowance_ms);
+        let settings = self.client.genesis().settings;
+        let [whole, half] =
+            [settings.allowance_ms, settings.standby_allowance_ms()].map(rough_span);
+        match self.side {
+            Side::Server => self.warn_of(whole).await,
+            Side::Challenger => {
+                self.warn_of(format!("{half} if it has volunteered, and otherwise {whole}")).await;
+            }
+        }
+    }
+
+    /// The same for the standby of the server whose obligations these are.
+    pub async fn warn_standby(&self) {
+        self.warn_of(rough_span(self.client.genesis().settings.standby_allowance_ms())).await;
+    }
+
+    async fn warn_of(&self, allowance: impl Display) {
         let left = match self.client.within(PARTING_TIMEOUT, PARTING_TRIPS, self.open()).await {
             Some(None) => return,
             Some(Some(open)) => open,

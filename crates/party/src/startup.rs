@@ -11,7 +11,7 @@ use tollgate_model::{Model, Revision};
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_player::Unfit;
 use tollgate_player_runtime::check_fitness;
-use tollgate_protocol::{Credits, Manifest};
+use tollgate_protocol::{Credits, Manifest, PartyKey};
 use tollgate_service::Probes;
 
 /// How long a party that is too slow, or short of credits, waits before it looks again.
@@ -106,8 +106,8 @@ pub async fn fitness(
     }
 }
 
-/// Stakes what it may, once that is enough to be bonded. Without a `limit`, `kept_percent` of
-/// its credits stay in its balance. With one, as many stay there as it has ever unstaked.
+/// Stakes what it may, once that is enough to be bonded. As many credits stay in its balance as it has
+/// ever unstaked. Without a `limit`, so do `kept_percent` of all its credits.
 pub async fn stake(party: &Party, limit: Option<Credits>, kept_percent: u8, probes: &Probes) {
     let (client, key) = (party.client(), party.key());
     loop {
@@ -117,7 +117,10 @@ pub async fn stake(party: &Party, limit: Option<Credits>, kept_percent: u8, prob
         let credits = funds.balance + funds.escrowed + funds.stake + funds.locked;
         let kept = credits.percent(kept_percent).min(credits - min_stake.min(credits));
         let all_but = |kept: Credits| funds.total_staked + funds.balance - kept.min(funds.balance);
-        let total = limit.map_or(all_but(kept), |limit| all_but(funds.total_unstaked).min(limit));
+        let total = match limit {
+            Some(limit) => all_but(funds.total_unstaked).min(limit),
+            None => all_but(funds.total_unstaked + kept),
+        };
         let more = total.max(funds.total_staked) - funds.total_staked;
         let is_enough = is_bonded || funds.stake + funds.locked + more >= min_stake;
         if is_enough && party.stake(total).await.is_ok() {
@@ -138,14 +141,18 @@ pub async fn admitted(party: &Party, probes: &Probes) {
     if is_admitted().await {
         return;
     }
-    let why = format!(
-        "this market is private, and this key is not admitted; ask the operator to run \
-         `tollgate operator admit {key}`"
-    );
-    wait(probes, why).await;
+    wait(probes, not_admitted(key)).await;
     while !is_admitted().await {
         sleep(RETRY).await;
     }
+}
+
+/// Why a watcher with this `key` cannot work, and what to do about it.
+pub(crate) fn not_admitted(key: PartyKey) -> String {
+    format!(
+        "this market is private, and this key is not admitted; ask the operator to run \
+         `tollgate operator admit {key}`"
+    )
 }
 
 /// Says `why` the role is not ready, and pauses.
@@ -153,4 +160,31 @@ pub async fn wait(probes: &Probes, why: String) {
     tracing::warn!("not ready yet: {why}");
     probes.ready_when(move || Err(why.clone()));
     sleep(RETRY).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Funds, Transaction};
+
+    use super::*;
+    use crate::far_judge::FarJudge;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_start_with_no_limit_stakes_new_credits_and_none_that_were_unstaked() {
+        // It has staked 900 of 1000, and unstaked 800. The second has been issued 1000 more.
+        for (balance, total) in [(900, 900), (1900, 1800)] {
+            let judge = FarJudge::new(Duration::from_millis(1));
+            judge.account.lock().unwrap().funds = Funds {
+                balance: Credits(balance * 1000),
+                stake: Credits(100_000),
+                total_staked: Credits(900_000),
+                total_unstaked: Credits(800_000),
+                ..Funds::default()
+            };
+            let party = judge.client().party(tollgate_wire::new_identity());
+            stake(&party, None, 10, &Probes::default()).await;
+            let (sent, _) = judge.transactions.lock().unwrap().pop().unwrap();
+            assert_eq!(sent, Transaction::Stake { total: Credits(total * 1000) });
+        }
+    }
 }

@@ -47,12 +47,17 @@ impl PlayerRuntime<Challenger> {
         async move {
             loop {
                 player_runtime.until_too_slow().await;
-                player_runtime.0.shared.inboxes.call_all(|tracker| tracker.keep_parked(true));
+                player_runtime.hold_new_games(true);
                 player_runtime.recover(&trial).await;
-                player_runtime.0.shared.inboxes.call_all(|tracker| tracker.keep_parked(false));
+                player_runtime.hold_new_games(false);
                 player_runtime.take_up_challenges().await;
             }
         }
+    }
+
+    /// Whether enrolments wait, and so do the challenges that it would try again by itself.
+    pub fn hold_new_games(&self, is_held: bool) {
+        self.0.shared.inboxes.call_all(move |tracker| tracker.keep_parked(is_held));
     }
 
     /// Gives up the challenges that wait for stake or for speed, and takes on no more. Open games go on.

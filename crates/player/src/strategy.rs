@@ -251,6 +251,7 @@ mod tests {
             sequence: None,
             following: None,
             standby_for: None,
+            allowance_ms: None,
         };
         let nodes_a_position = model.graph().nodes_per_position();
         let mut trace = Decoding { reached: 0, nodes_a_position, comparisons: 0 };

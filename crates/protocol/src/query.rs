@@ -468,6 +468,9 @@ pub struct PendingMove {
     /// The server whose game this is, if the party is only named as its standby. Any server may name any
     /// key, so a party must ignore the move unless it has chosen to stand by for that server.
     pub standby_for: Option<PartyKey>,
+    /// The cut-off that a volunteer or a standby could still survive in this game. Its account's allowance
+    /// says nothing of that. None in any other game.
+    pub allowance_ms: Option<u64>,
 }
 
 /// The next move.

@@ -84,7 +84,8 @@ impl Checker {
             &config.checked,
             select,
             ROOM_NOTES,
-        );
+        )
+        .counting_misses_from(config.first_unseen);
         let (in_hand, in_audit, unaudited, progress, was_behind) = Default::default();
         Self {
             client,

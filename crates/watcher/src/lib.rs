@@ -48,6 +48,9 @@ pub struct Config {
     pub seats: Vec<Party>,
     /// Answers before this one are passed over, as are all that it can no longer challenge.
     pub from: AnswerNo,
+    /// An earlier life has come to every answer before this one, so none of those counts as missed. It is
+    /// beyond `from` if that life left lies that still stood.
+    pub first_unseen: AnswerNo,
     /// Later answers to pass over. The watcher adds those that it finds right, for the next to start with.
     pub checked: Checked,
     /// A mirror to take the claims from, which spares the judge. It need not be honest.

@@ -118,6 +118,7 @@ fn play(
         sequence: None,
         following: None,
         standby_for: None,
+        allowance_ms: None,
     };
     let mut rounds = 0;
     let mut bytes = 0;

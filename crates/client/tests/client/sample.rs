@@ -88,9 +88,12 @@ async fn a_withheld_transcript_is_waited_for_even_if_another_is_shown() {
         _ => Reply::Refused(Refusal::NotAdmitted),
     };
     stage.edit(|script| script.transcripts = Some(Arc::new(show_one)));
+    stage.edit(|script| script.frozen = vec![1, 2, 3, 4]);
     let answers = Vec::from_iter(three().iter().map(|it| it.answer));
+    let sampling = tokio::spawn(fetch(party.clone()));
     let fetching = tokio::spawn(async move { party.client().transcripts_of(answers).await });
     sleep(MINUTE).await;
     stage.edit(|script| script.transcripts = Some(Arc::new(|_, no| page(vec![transcript(no)]))));
     assert_eq!(timeout(MINUTE, fetching).await.unwrap().unwrap(), three());
+    assert_eq!(timeout(MINUTE, sampling).await.unwrap().unwrap(), three());
 }

@@ -113,6 +113,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
         sequence,
         following: None,
         standby_for: None,
+        allowance_ms: None,
     };
     if scheduler.add(Line::default(), pending_move) {
         scheduler.supply(transcript(answer));
@@ -124,6 +125,7 @@ fn pick(answer: u64, sequence: Option<u64>) -> PendingMove {
     PendingMove {
         following: None,
         standby_for: None,
+        allowance_ms: None,
         answer: AnswerNo(answer),
         interval: PICKED_AT,
         side: Side::Challenger,

@@ -137,6 +137,7 @@ impl Rig {
             sequence: Some(SequenceNo(answer)),
             following: None,
             standby_for: None,
+            allowance_ms: None,
         };
         let scope = Scope::Only(answers.clone().map(AnswerNo).collect());
         self.0.0.shared.inboxes.send_pending_moves(

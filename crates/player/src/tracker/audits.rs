@@ -77,6 +77,7 @@ impl GameTracker {
             sequence,
             following: None,
             standby_for: None,
+            allowance_ms: None,
         };
         self.requests.push_back(Request::Respond(Line::default(), pending_move));
     }

@@ -159,6 +159,7 @@ impl GameTracker {
                     sequence,
                     following: None,
                     standby_for: None,
+                    allowance_ms: None,
                 };
                 dispute.solutions.insert((at, game.line), Solution::Asked(sequence));
                 self.requests.push_back(Request::Respond(game.line, pending_move));

@@ -13,7 +13,7 @@ use tollgate_protocol::{
 use super::{account_from, page};
 use crate::dispute::Dispute;
 use crate::numbers::AccountNo;
-use crate::players::{Player, Stance, account, defender_id, player_key, stance_key};
+use crate::players::{Player, Risk, Stance, account, defender_id, player_key, stance_key};
 use crate::rows::Item;
 use crate::{Rules, Store};
 
@@ -128,7 +128,8 @@ impl<S: Store> Rules<S> {
             let owner = account(player.id);
             let standby_for = (owner != party).then(|| self.state.ledger[owner].key);
             let owed = self.pending_moves_of(dispute, &player).into_iter();
-            moves.extend(owed.map(|owed| PendingMove { standby_for, ..owed }));
+            let allowance_ms = self.volunteers_allowance_ms(dispute, &player);
+            moves.extend(owed.map(|owed| PendingMove { standby_for, allowance_ms, ..owed }));
             let contest = dispute.tree.contest();
             // Against the server alone, a challenger has only one path.
             if player.id.side == Side::Server || contest.is_some_and(|it| it.server.is_none()) {
@@ -146,9 +147,19 @@ impl<S: Store> Rules<S> {
                 sequence: Some(sequence),
                 following: None,
                 standby_for: None,
+                allowance_ms: None,
             });
         }
         (passed_over, moves)
+    }
+
+    /// Never more than it has when it is called, however much has grown back since it enrolled.
+    fn volunteers_allowance_ms(&self, dispute: &Dispute, player: &Player) -> Option<u64> {
+        let Risk::Defence(defence) = player.deposit else { return None };
+        let settings = &self.state.genesis.settings;
+        let left_ms = defence.allowance.allowance.left_ms(settings, self.state.head.now);
+        let is_servers = player.id == defender_id(dispute.answer.server, player.contest);
+        (!is_servers).then(|| left_ms.min(settings.standby_allowance_ms()))
     }
 
     /// The moves that a player in play owes. With none, any but the server is told that it waits.
@@ -256,5 +267,6 @@ fn pending_move(dispute: &Dispute, id: PlayerId, at: &Assertion, turn: Turn) -> 
         sequence: None,
         following: None,
         standby_for: None,
+        allowance_ms: None,
     }
 }

@@ -204,6 +204,7 @@ impl Riot {
             sequence: None,
             following: None,
             standby_for: None,
+            allowance_ms: None,
         };
         match segment.filter(|_| !is_step) {
             Some(segment) => case.run.pick(self.bisection(), &at, segment),

@@ -846,7 +846,10 @@ impl RandomPlay {
                         pending_move.standby_for = Some(key(SERVER));
                     }
                     // An earlier move may have ended the contest, and a standby makes none for its server.
-                    if !self.pending_moves(signer, no).contains(&pending_move) {
+                    // One that has only spent some of the allowance leaves this one owed.
+                    let allowance_ms = pending_move.allowance_ms;
+                    let is_it = |it| PendingMove { allowance_ms, ..it } == pending_move;
+                    if !self.pending_moves(signer, no).into_iter().any(is_it) {
                         continue;
                     }
                     let transaction = self.answer_to(&pending_move, Some(0)).unwrap();

@@ -265,15 +265,20 @@ fn a_volunteer_needs_the_least_stake_a_bond_for_its_own_speed_and_room_under_its
     assert_eq!(room.refusal(VOLUNTEER, &volunteer(answers[57])), Refusal::OverCap { needed });
 }
 
-#[test]
-fn a_watcher_with_a_seat_or_an_admission_has_room_for_all_answers_of_a_far_faster_server() {
+fn challenged_answers_of_a_fast_server() -> (Harness, [AnswerNo; 200]) {
     // The toy's moves take a challenger 7 ms, so a horizon holds four at the floor speed.
     let mut room = Harness::with(GameParams { horizon_ms: 28, ..SETTINGS }, 7);
     room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(100) });
-    let admission = Admission { version: 1, is_admitted: true };
-    room.must(OPERATOR, Transaction::Admit { to: VOLUNTEER.key(), admission });
     let answers = [(); 200].map(|()| room.sell(&Run::honest()));
     answers.iter().for_each(|&answer| room.challenge(RIVAL, answer));
+    (room, answers)
+}
+
+#[test]
+fn a_watcher_with_a_seat_or_an_admission_has_room_for_all_answers_of_a_far_faster_server() {
+    let (mut room, answers) = challenged_answers_of_a_fast_server();
+    let admission = Admission { version: 1, is_admitted: true };
+    room.must(OPERATOR, Transaction::Admit { to: VOLUNTEER.key(), admission });
     room.must(OTHER, Transaction::Seat { version: 1, model: TOY.manifest.root(), is_taken: true });
 
     let each = TOY.manifest.worst_move(Side::Challenger, LENGTHS);
@@ -285,6 +290,29 @@ fn a_watcher_with_a_seat_or_an_admission_has_room_for_all_answers_of_a_far_faste
         room.must(party, Transaction::Declare { version: 1, speed: needed });
         room.must(party, next);
     }
+}
+
+/// The judge cannot tell it from an accomplice, to which more room would give more time to stall.
+#[test]
+#[should_panic(expected = "wait until answers are settled: Volunteer")]
+fn a_stranger_has_room_for_all_answers_of_a_far_faster_server() {
+    let (mut room, answers) = challenged_answers_of_a_fast_server();
+    answers[..100].iter().for_each(|&answer| _ = room.must(VOLUNTEER, volunteer(answer)));
+}
+
+#[test]
+fn a_volunteer_is_told_what_is_left_of_its_allowance() {
+    let honest = Run::honest();
+    let (mut room, answer) = challenged(&honest);
+    let told = |room: &Harness, party| room.pending_moves(party, answer)[0].allowance_ms;
+    room.must(VOLUNTEER, volunteer(answer));
+    room.wait_until(room.deadline(SERVER, answer));
+    assert_eq!(told(&room, SERVER), None);
+    assert_eq!(told(&room, VOLUNTEER), Some(SETTINGS.standby_allowance_ms()));
+    miss_deadline(&mut room, SERVER, answer);
+    room.wait_until(LogTime(room.deadline(VOLUNTEER, answer).0 - 7));
+    room.make_move(VOLUNTEER, answer, &honest);
+    assert_eq!(told(&room, VOLUNTEER), Some(7));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, watch};
 use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_model_import::ModelName;
-use tollgate_party::account::{self, Account};
+use tollgate_party::account::{self, Account, Part};
 use tollgate_party::device::Hardware;
 use tollgate_party::link;
 use tollgate_party::obligations::Obligations;
@@ -115,7 +115,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
         let party = client.party(identity.clone());
-        let account = Account::publish(probes, &client, party.key());
+        let account = Account::publish(probes, &client, party.key(), Part::Server);
         let (model, manifest) = load(&client, args.model.clone()).await?;
         let obligations =
             Obligations { client: client.clone(), key: party.key(), side: Side::Server };

@@ -8,11 +8,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
+use futures::FutureExt;
 use tokio::task::block_in_place;
 use tollgate_client::Party;
 use tollgate_model_import::ModelName;
 use tollgate_party::Hooks;
-use tollgate_party::account::Account;
+use tollgate_party::account::{Account, Part};
 use tollgate_party::device::Hardware;
 use tollgate_party::link;
 use tollgate_party::obligations::Obligations;
@@ -65,7 +66,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         let (party, obligations, standing_by) = start(args, probes, &*hooks, stop.clone()).await?;
         Ok(async move {
             let result = tokio::select! {
-                () = obligations.warn_at(stop) => Ok(()),
+                () = stop.then(|()| obligations.warn_standby()) => Ok(()),
                 error = standing_by => Err(error),
             };
             party.stop_process().await;
@@ -90,7 +91,7 @@ async fn start(
     link::restart_at_a_restore(&client, stop);
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
-    let account = Account::publish(probes, &client, party.key());
+    let account = Account::publish(probes, &client, party.key(), Part::Standby(args.server[0]));
     let (model, manifest) = load(&client, args.model).await?;
     let server = args.server[0];
     pledge::check(&party, server).await?;

@@ -200,6 +200,26 @@ fn a_server_that_cannot_sell_defends_its_answers_until_it_can() {
     buy(dir);
 }
 
+#[test]
+fn a_watcher_that_refuses_to_start_with_another_model_keeps_its_seat() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    join(dir, "rival.key");
+    run(dir, "operator audits --ration 1").unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&Cluster::read(&Founding::cluster_path(dir)).unwrap());
+        let party = |file| client.party(read_key(&dir.join(file)).unwrap());
+        party("me.key").stake(Credits(5_000_000)).await.unwrap();
+        dispute_on_another_model(dir).await;
+        let former = client.models().await[1].root();
+        party("rival.key").seat(former, true).await.unwrap();
+    });
+    let refusal = Service::start(dir, &mut ports, "watcher", "key = 'rival.key'").refusal();
+    assert!(refusal.contains("1 open game on former"), "{refusal}");
+    assert_eq!(run(dir, "operator audits").unwrap()["models"][1]["seats"], 1);
+}
+
 /// The claim stands for one that the key's last process had sent.
 #[test]
 fn a_claim_from_before_a_change_of_model_does_not_land_after_the_check() {
@@ -288,4 +308,18 @@ fn a_finished_run_is_claimed_before_a_server_retires_and_holds_up_a_change_of_mo
     Service::start(dir, &mut ports, "server", &format!("{settings}\nretire = true"))
         .wait_until("ready");
     assert_eq!(local.json(&format!("answer {id}"))["status"], "pending");
+}
+
+#[test]
+fn a_watcher_is_ready_only_while_it_is_admitted() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    let key = read_key(&dir.join("me.key")).unwrap().key();
+    let mut watcher = Service::start(dir, &mut ports, "watcher", "key = 'me.key'");
+    watcher.wait_until("ready");
+    run(dir, &format!("operator admit {key} --remove")).unwrap();
+    watcher.wait_until("this market is private");
+    run(dir, &format!("operator admit {key}")).unwrap();
+    watcher.wait_until("ready");
 }

@@ -95,6 +95,32 @@ fn a_watcher_saves_the_right_answer_of_a_lost_server_that_has_no_standby() {
 }
 
 #[test]
+fn a_standby_and_a_watcher_that_has_volunteered_report_half_an_allowance() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let clocks = "--challenge-window 1h --response-window 10m --allowance 2h";
+    let (local, dir) = (Local::up(dir.path(), clocks), dir.path());
+    join(dir, "standby.key");
+    let mut standby = stand_by(dir, &mut ports, SERVER);
+    standby.wait_until("not named by server");
+    let gauges = ["allowance_seconds", "full_allowance_seconds"];
+    assert_eq!(gauges.map(|it| level(&standby, it)), [3600.0; 2]);
+
+    let watcher_shows = |seconds: f64| {
+        let shown = gauges.map(|it| crate::monitoring::level(&local, "watcher-0", it));
+        (shown == [seconds; 2]).then_some(())
+    };
+    eventually("it shows a whole allowance", || watcher_shows(7200.0));
+    let answer = Hand::join(&local).challenge(&local.buy(SERVER)).wait_for_turn().answer;
+    let Hand { party, runtime, .. } = Hand::join(&local);
+    let watcher = party.client().party(read_key(&Layout::key_path(dir, "watcher-0")).unwrap());
+    let volunteer = Transaction::Volunteer { answer, contest: AssertionNo(0) };
+    runtime.block_on(watcher.transact_once(volunteer)).unwrap();
+    eventually("it shows half an allowance", || watcher_shows(3600.0));
+    let log = standby.stop();
+    assert!(log.contains("the allowance is at most 1h"), "{log}");
+}
+
+#[test]
 fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up() {
     let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "--challenge-window 10s");

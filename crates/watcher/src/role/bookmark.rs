@@ -196,6 +196,11 @@ impl Bookmark {
         found.exceptions.first().copied().unwrap_or(found.frontier)
     }
 
+    /// The first answer that earlier lives had not come to.
+    pub fn frontier(&self) -> AnswerNo {
+        self.found().frontier
+    }
+
     /// Whether an earlier life has dealt with `answer`.
     fn has_passed(&self, answer: AnswerNo) -> bool {
         let found = self.found();

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use tollgate_client::{Client, Party, Relay};
 use tollgate_model::{Engine, Model};
 use tollgate_model_import::ModelName;
-use tollgate_party::account::Account;
+use tollgate_party::account::{Account, Part};
 use tollgate_party::device::Hardware;
 use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
@@ -36,7 +36,7 @@ use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
 
 use self::bookmark::{Bookmark, Find, Watch};
-use self::notices::{counter, listener, noting_cap};
+use self::notices::{counter, listener, noting_enrolments};
 use self::seat::Seat;
 use crate::{Config, Progress, Watcher, secret_share};
 
@@ -183,6 +183,22 @@ async fn take_process_number(party: Party) {
     _ = party.start_process().await;
 }
 
+/// The watcher's key, and its way to the judge.
+fn connect(
+    args: &Args,
+    probes: &Probes,
+    hooks: &dyn Hooks,
+    stop: Stop,
+) -> anyhow::Result<(Identity, Client)> {
+    let directory = link::directory(&args.cluster, args.data.as_deref())?;
+    let identity = read_key(&args.key)?;
+    let client = hooks.connect(&directory.as_party(&identity));
+    let (data, cluster) = (args.data.clone(), client.cluster());
+    link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
+    link::publish(probes, &client, &directory);
+    Ok((identity, client))
+}
+
 async fn start(
     args: Args,
     probes: &Probes,
@@ -190,16 +206,12 @@ async fn start(
     stop: Stop,
     starting: &Starting,
 ) -> anyhow::Result<(Obligations, Arc<Seat>, impl Future<Output = anyhow::Result<()>> + use<>)> {
-    let directory = link::directory(&args.cluster, args.data.as_deref())?;
-    let identity = read_key(&args.key)?;
+    let (identity, client) = connect(&args, probes, hooks, stop)?;
     let key = identity.key();
-    let client = hooks.connect(&directory.as_party(&identity));
-    let (data, cluster) = (args.data.clone(), client.cluster());
-    link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
-    link::publish(probes, &client, &directory);
     let lot = volunteers_lot(&args, &identity);
     let party = starting.party.get_or_init(|| client.party(identity)).clone();
-    let account = Account::publish(probes, &client, party.key());
+    let part = Part::Watcher { needs_access: lot.is_some() };
+    let account = Account::publish(probes, &client, party.key(), part);
     let has_file = !matches!(args.model, ModelName::Tiny);
     let model = weights(&client, args.model).await?;
     // Games wait for these, and each round trip comes out of the allowance.
@@ -214,9 +226,7 @@ async fn start(
     let obligations = Obligations { client: client.clone(), key, side: Side::Challenger };
     let is_bonded = view.as_ref().is_some_and(|it| it.is_bonded);
     if view.as_ref().is_some_and(|it| has_other_models(it, manifest.root())) {
-        // First, so that no audit can come after the check.
-        seat::leave_others(&party, manifest.root()).await?;
-        obligations.check(&manifest, args.share == 0.0).await?;
+        leave_other_models(&party, &obligations, &manifest, args.share == 0.0).await?;
     }
 
     let has_pending_moves = async || obligations.is_any_open().await;
@@ -234,10 +244,11 @@ async fn start(
     let first_new = AnswerNo(overview.counts.claimed);
     let listener = listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes);
     let was_over_cap = Arc::<AtomicBool>::default();
-    setup.notify = Arc::new(noting_cap(was_over_cap.clone(), listener));
+    setup.notify = Arc::new(noting_enrolments(account.clone(), was_over_cap.clone(), listener));
     setup.lot = lot;
     let setup = hooks.adapt_games(&client, &engine, setup);
     let player_runtime = PlayerRuntime::prosecute(&client, vec![party.clone()], setup);
+    player_runtime.hold_new_games(true);
     tokio::spawn(stop_if_condemned(soundness.clone(), player_runtime.clone()));
 
     let (accuse, challenge_lies) =
@@ -246,6 +257,7 @@ async fn start(
     let config = checks(&party, &bookmark, args.share, mirror, accuse);
 
     fitness(&model, &manifest, probes).await.inspect_err(|_| disown_finds_now(&bookmark))?;
+    player_runtime.hold_new_games(false);
     // Windows close during each round trip, so these two and the checks go on side by side.
     let inheriting = async {
         let is_kept = bookmark.hold_to(&client).await;
@@ -281,7 +293,7 @@ async fn start(
     let ((is_kept, is_early), (speeds, config, mut watcher)) = tokio::join!(inheriting, preparing);
     if !is_kept {
         // What it has replayed came from the judge, and holds. What it has passed over does not.
-        let config = Config { from: bookmark.start(), ..config };
+        let config = Config { from: bookmark.start(), first_unseen: bookmark.frontier(), ..config };
         watcher = Watcher::start(&client, player_runtime.clone(), config);
     }
     watcher.unmute();
@@ -350,6 +362,7 @@ fn checks(
         identity: party.identity().clone(),
         seats: vec![party.clone()],
         from: bookmark.start(),
+        first_unseen: bookmark.frontier(),
         checked: bookmark.checked().clone(),
         mirror,
         select: Arc::new(move |it| earlier.selects(it.answer, || is_in_share(it.answer))),
@@ -400,6 +413,20 @@ fn mind_speed_and_seat(
 fn has_other_models(account: &AccountView, model: Root) -> bool {
     account.seats.iter().any(|seat| seat.is_held() && seat.model != model)
         || account.obligations.iter().any(|obligation| obligation.model != model)
+}
+
+/// Leaves the key's seats for any model but that of `manifest`, unless it has games open on those.
+async fn leave_other_models(
+    party: &Party,
+    obligations: &Obligations,
+    manifest: &Manifest,
+    is_winding_down: bool,
+) -> anyhow::Result<()> {
+    // A start that is refused must keep its seats, since lies may be waiting for them.
+    obligations.check(manifest, is_winding_down).await?;
+    seat::leave_others(party, manifest.root()).await?;
+    // An audit may have been drawn in between.
+    Ok(obligations.check(manifest, is_winding_down).await?)
 }
 
 /// What the last life left. It has yet to be [held to](Bookmark::hold_to) the judge's log.

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use tokio::task::spawn_blocking;
 use tollgate_client::Client;
+use tollgate_party::account::Account;
 use tollgate_party::soundness::Soundness;
 use tollgate_player_runtime::Notice;
 use tollgate_protocol::{AnswerNo, AnswerRef, By, Refusal, Retry, Staffing, Status};
@@ -125,11 +126,20 @@ pub fn listener(
     }
 }
 
-/// `listener`, which also raises `was_over_cap` whenever the judge refuses an enrolment at the cap.
-pub fn noting_cap(was_over_cap: Arc<AtomicBool>, listener: impl Fn(Notice)) -> impl Fn(Notice) {
+/// `listener`, which also tells `account` of each enrolment that the judge takes, and raises `was_over_cap`
+/// for each that it refuses at the cap.
+pub fn noting_enrolments(
+    account: Account,
+    was_over_cap: Arc<AtomicBool>,
+    listener: impl Fn(Notice),
+) -> impl Fn(Notice) {
     move |notice| {
-        if matches!(notice, Notice::Refused(_, _, Refusal::OverCap { .. })) {
-            was_over_cap.store(true, Ordering::Relaxed);
+        match notice {
+            Notice::Enrolled(_) => account.handle_enrolment(),
+            Notice::Refused(_, _, Refusal::OverCap { .. }) => {
+                was_over_cap.store(true, Ordering::Relaxed)
+            }
+            _ => {}
         }
         listener(notice);
     }

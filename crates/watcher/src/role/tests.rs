@@ -428,7 +428,9 @@ async fn a_watcher_that_is_refused_at_its_cap_declares_all_the_speed_that_it_may
     let seat = Arc::new(Seat::new(party.clone(), model.root(), false));
     let speeds = Speeds { opening: Speed::new(3), ..Speeds::exactly(Speed::new(4)) };
     let was_over_cap = Arc::<AtomicBool>::default();
-    let notify = noting_cap(was_over_cap.clone(), drop);
+    let part = Part::Watcher { needs_access: true };
+    let account = Account::publish(&Probes::default(), party.client(), party.key(), part);
+    let notify = noting_enrolments(account, was_over_cap.clone(), drop);
     mind_speed_and_seat(party.clone(), player_runtime, seat, engine, speeds, was_over_cap);
     let declared = || judge.account.lock().unwrap().speed;
     until(async || declared() == speeds.opening).await;

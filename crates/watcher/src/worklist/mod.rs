@@ -43,6 +43,8 @@ pub(crate) struct Worklist {
     is_behind: bool,
     lag_ms: u64,
     missed: u64,
+    /// See [`Config::first_unseen`](crate::Config::first_unseen).
+    first_unseen: AnswerNo,
 }
 
 impl Worklist {
@@ -68,7 +70,12 @@ impl Worklist {
             is_behind: false,
             lag_ms: 0,
             missed: 0,
+            first_unseen: from,
         }
+    }
+
+    pub fn counting_misses_from(self, first_unseen: AnswerNo) -> Self {
+        Self { first_unseen, ..self }
     }
 
     pub fn handle_news(&mut self, news: News) {
@@ -138,8 +145,8 @@ impl Worklist {
     pub fn handle_overview(&mut self, first_open: AnswerNo, claimed: AnswerNo) {
         self.learn_of(claimed);
         // A watcher that has no place yet never meant to check what closed before its time.
-        let has_place = self.sweep.next() > AnswerNo(0);
-        let unread = self.sweep.skip_to(first_open);
+        let has_place = self.sweep.next().max(self.first_unseen) > AnswerNo(0);
+        let unread = self.skip_to(first_open);
         self.missed += if has_place { unread } else { 0 };
     }
 
@@ -151,12 +158,12 @@ impl Worklist {
             self.consider(&note);
             if is_for_sweep && note.answer >= self.sweep.next() {
                 // What a page leaves out has been pruned.
-                self.missed += self.sweep.skip_to(note.answer);
+                self.missed += self.skip_to(note.answer);
                 self.sweep.push(note);
             }
         }
         if is_for_sweep {
-            self.missed += self.sweep.skip_to(end);
+            self.missed += self.skip_to(end);
         } else {
             self.unsearched.start = end;
         }
@@ -175,7 +182,7 @@ impl Worklist {
                 if !is_late {
                     return Some(chosen);
                 }
-                self.missed += 1;
+                self.missed += u64::from(chosen.answer >= self.first_unseen);
             }
         }
     }
@@ -183,9 +190,9 @@ impl Worklist {
     /// Gives up on the oldest answers if it is too late for them, and sees how far behind it is.
     pub fn handle_time(&mut self, now: LogTime) {
         let window_ms = self.settings.challenge_window_ms;
-        while let Some(late) = self.sweep.oldest().filter(|it| self.is_late(it, now)) {
+        while let Some(&late) = self.sweep.oldest().filter(|it| self.is_late(it, now)) {
             self.strike(late.answer, late.server);
-            self.missed += 1;
+            self.missed += u64::from(late.answer >= self.first_unseen);
             self.lag_ms = window_ms;
             // If the queue ends in closed windows, more may follow that are not worth reading.
             self.needs_overview |= self.sweep.oldest().is_none() && self.backlog() > 0;
@@ -248,6 +255,12 @@ impl Worklist {
 
     pub fn missed(&self) -> u64 {
         self.missed
+    }
+
+    /// Has the sweep go on from `next`. Counts the answers passed that no life had dealt with.
+    fn skip_to(&mut self, next: AnswerNo) -> u64 {
+        self.sweep.skip_to(next.min(self.first_unseen));
+        self.sweep.skip_to(next)
     }
 
     /// Notes that there are answers up to `claimed`, which the feed has not brought.

@@ -268,6 +268,15 @@ fn a_watcher_that_is_behind_keeps_what_it_has_checked_through_restarts() {
 }
 
 #[test]
+fn a_watcher_that_goes_back_for_an_old_lie_misses_nothing_that_it_had_checked_since() {
+    for (lie, first_open, missed) in [(0, 100, 10), (5, 100, 10), (5, 80, 0)] {
+        let mut worklist = worklist(1, lie, &Checked::default()).counting_misses_from(AnswerNo(90));
+        worklist.handle_overview(AnswerNo(first_open), AnswerNo(200));
+        assert_eq!((worklist.missed(), worklist.frontier()), (missed, AnswerNo(first_open)));
+    }
+}
+
+#[test]
 fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new() {
     for (from, missed) in [(30, 70), (0, 0)] {
         let mut worklist = worklist(1, from, &Checked::default());

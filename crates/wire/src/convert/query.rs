@@ -78,7 +78,8 @@ messages! {
     HistoryRound => StoryRound { side, span, end_asserted_by, roots }
     Span => Span { interval, start, end }
     PendingMove => Duty {
-        answer, side, assertion, interval, turn, deadline, sequence, following, standby_for
+        answer, side, assertion, interval, turn, deadline, sequence, following, standby_for,
+        allowance_ms
     }
     LateServer => LateServer { answer, server, contest }
 

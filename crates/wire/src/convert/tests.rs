@@ -105,6 +105,7 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     let pending_move = PendingMove {
         following: Some(first),
         standby_for: Some(KEY),
+        allowance_ms: Some(7),
         answer,
         side,
         assertion: first,

@@ -137,6 +137,7 @@ impl Pauper {
             sequence: Some(SequenceNo(1)),
             following: None,
             standby_for: None,
+            allowance_ms: None,
         };
         self.tracker.handle_pending_moves(PARTY, &Scope::Only(vec![]), vec![audit]);
         news(&mut self.tracker);

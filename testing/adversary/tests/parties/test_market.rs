@@ -127,6 +127,7 @@ impl TestMarket {
             identity,
             seats,
             from,
+            first_unseen: from,
             checked,
             mirror: None,
             select,

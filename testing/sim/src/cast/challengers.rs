@@ -51,6 +51,7 @@ impl Actor {
             identity,
             seats: parties,
             from: AnswerNo(0),
+            first_unseen: AnswerNo(0),
             checked: Checked::default(),
             mirror: None,
             select: Arc::new(move |_| checks_unasked),
