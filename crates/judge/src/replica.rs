@@ -145,7 +145,7 @@ impl Replica {
         let transfers = raft::Transfers::default();
         let votes = raft::VoteStore::new(host.log.clone(), halt.clone());
         let monitor = Monitor::new(id, machine.clone(), votes);
-        let payloads = Payloads::start(id, &host, machine.clone(), &halt);
+        let payloads = Payloads::start(id, &host, machine.clone(), roster.clone(), &halt);
         let state = (payloads.clone(), Receipts::new(&config, peers.clone()));
         let raft = raft::start(id, &host, state.clone(), transfers.clone(), monitor.clone(), &halt)
             .await?;

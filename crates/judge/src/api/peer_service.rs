@@ -246,7 +246,8 @@ impl Replica {
         // Recovery's verdict is about the log, so it must be read before the log is.
         let last = self.rejoin.gate().is_open().then(|| self.host.log.state().last.index);
         let salvaged = self.roster.disk().history.map_or(0, |history| history.from.index);
-        Extent { committed: self.machine.applied().index.max(salvaged), last }
+        let marked = self.payloads.commit_mark.index();
+        Extent { committed: self.machine.applied().index.max(salvaged).max(marked), last }
     }
 
     /// Refuses an append that [contradicts](crate::recovery::undone_entries) what is committed here.

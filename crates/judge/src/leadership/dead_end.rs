@@ -38,8 +38,10 @@ pub async fn watch_for_dead_end(
             continue;
         }
         let log = host.log.clone();
+        // Followers take the entries up to the mark without their payloads.
+        let first = committed.max(payloads.commit_mark.index()) + 1;
         let read_ids = move || {
-            let entries = log.read(committed + 1..u64::MAX, READ_BYTES)?;
+            let entries = log.read(first..u64::MAX, READ_BYTES)?;
             let commands = entries.iter().flat_map(|it| Command::all_in(&it.commands)).flatten();
             io::Result::Ok(commands.flat_map(|command| command.payload_ids()).collect())
         };

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use tollgate_protocol::{KeptClaim, Refusal, Transcript};
 use tollgate_segments::Id;
 
-use super::commit_check::CommitCheck;
+use super::commit_check::{CommitCheck, CommitMark};
 use super::disk::{Held, PayloadDisk};
 use super::export::Export;
 use super::fetch::{self, Fetcher};
@@ -43,6 +43,7 @@ type Responses = BoxStream<'static, io::Result<response::Kind>>;
 /// One replica's payloads, and its ways to its peers'.
 pub(crate) struct Payloads {
     pub repair: Arc<Repair>,
+    pub commit_mark: Arc<dyn CommitMark>,
     disk: Arc<PayloadDisk>,
     fetcher: Arc<Fetcher>,
     pushes: Vec<Arc<PushQueue>>,
@@ -52,7 +53,13 @@ pub(crate) struct Payloads {
 
 impl Payloads {
     /// Its tasks run on the calling runtime.
-    pub fn start(id: ReplicaId, host: &Host, machine: Arc<Machine>, halt: &Halt) -> Arc<Self> {
+    pub fn start(
+        id: ReplicaId,
+        host: &Host,
+        machine: Arc<Machine>,
+        commit_mark: Arc<dyn CommitMark>,
+        halt: &Halt,
+    ) -> Arc<Self> {
         let peers = Peers::new(host.network.clone());
         let disk = PayloadDisk::new(host, machine, halt.clone());
         let fetcher = Arc::new(Fetcher::new(id, peers.clone(), disk.clone()));
@@ -65,7 +72,8 @@ impl Payloads {
             queue
         };
         Arc::new(Self {
-            repair: Repair::start(disk.clone(), fetcher.clone(), halt),
+            repair: Repair::start(disk.clone(), fetcher.clone(), commit_mark.clone(), halt),
+            commit_mark,
             disk,
             fetcher,
             pushes: others(id).map(start_pushes).collect(),
@@ -176,6 +184,7 @@ impl Payloads {
         let mut sources = self.fetcher.sources().into_iter().filter(|&peer| peer != leader);
         while let Some(&(index, _)) = claims.iter().rfind(|(_, id)| Some(id) == ids.last()) {
             if self.commit_check.is_committed(index, leader, committed, own()).await {
+                held.skipped = Some(index);
                 break;
             }
             let lacking = || io::Error::other(format!("nobody has a payload of entry {index}"));

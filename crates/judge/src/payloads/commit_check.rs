@@ -3,8 +3,14 @@
 //! It may if the entry is committed, since a quorum has then checked and flushed them. It must, since
 //! the payloads of refused and expired claims are soon deleted everywhere. But a faulty leader could call
 //! any entry committed, and so have a claim accepted that nobody can check. So the other replicas are asked.
+//!
+//! A replica that does without a payload cannot hand it on with the entry, and may be the last that holds
+//! the entry. So it must be able to say that the entry is committed, also after a restart: see [`CommitMark`].
+
+use std::io;
 
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Mutex;
 use tollgate_wire::REPLICAS;
@@ -12,6 +18,24 @@ use tollgate_wire::REPLICAS;
 use crate::ReplicaId;
 use crate::consensus::peer::{Peers, QUORUM, others};
 use crate::proto::{Extent, Nothing, request, response};
+
+/// An index up to which the log is known to be committed, kept on the log's own disk.
+///
+/// Raft forgets its commit index at a restart. The mark covers every entry after the checkpoint whose
+/// payloads may not be found here by their ids: those that were skipped, and those that a repair has
+/// stored under their answers' numbers.
+pub(crate) trait CommitMark: Send + Sync {
+    fn index(&self) -> u64;
+
+    /// The new mark is durable no later than anything that the log is given afterwards.
+    fn raise(&self, index: u64) -> io::Result<()>;
+
+    /// The log is being cut back to `index`. A later epoch may have undone what came after.
+    fn lower(&self, index: u64) -> io::Result<()>;
+
+    /// Waits until the mark would survive a power cut.
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
+}
 
 pub struct CommitCheck {
     id: ReplicaId,

@@ -70,6 +70,8 @@ pub(crate) struct Held {
     pins: Vec<Arc<u64>>,
     /// Those that travel in the same messages as their claims.
     pub riders: Vec<proto::Payload>,
+    /// The index of the last entry that does without one, because it is committed.
+    pub skipped: Option<u64>,
 }
 
 impl Held {
@@ -83,6 +85,7 @@ impl Held {
         self.pins.extend(other.pins);
         self.pins.dedup();
         self.riders.extend(other.riders);
+        self.skipped = self.skipped.max(other.skipped);
     }
 
     pub fn rider_bytes(&self) -> usize {

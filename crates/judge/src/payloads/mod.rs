@@ -2,7 +2,7 @@
 //!
 //! One rule makes payloads as durable as the log: **a replica appends an entry only once it has checked
 //! and flushed the payload of each claim in it.** So the quorum that commits an entry holds its payloads.
-//! The only exception is an entry that is committed already.
+//! The only exception is an entry that is committed already, and the replica then marks it so on its disk.
 //!
 //! | Module | Its part |
 //! |---|---|
@@ -35,6 +35,7 @@ mod transcripts;
 mod verified;
 
 pub(crate) use self::carrier::{Appended, Payloads};
+pub(crate) use self::commit_check::CommitMark;
 pub(crate) use self::disk::Held;
 pub(crate) use self::prefixes::expanded_len;
 pub(crate) use self::push::PUSHES_AT_ONCE;

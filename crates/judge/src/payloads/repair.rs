@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_protocol::AnswerNo;
 use tollgate_segments::{Live, Lookup, Scrubbed, Store};
 
+use super::commit_check::CommitMark;
 use super::disk::PayloadDisk;
 use super::fetch::{Fetcher, MAX_WANTED, Wanted};
 use crate::halt::Halt;
@@ -40,16 +41,23 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 pub(crate) struct Repair {
     disk: Arc<PayloadDisk>,
     fetcher: Arc<Fetcher>,
+    commit_mark: Arc<dyn CommitMark>,
     is_sweeping: watch::Sender<bool>,
     /// The live answers whose payloads every replica has said that it lacks.
     lost: Mutex<BTreeSet<u64>>,
 }
 
 impl Repair {
-    pub(super) fn start(disk: Arc<PayloadDisk>, fetcher: Arc<Fetcher>, halt: &Halt) -> Arc<Self> {
+    pub(super) fn start(
+        disk: Arc<PayloadDisk>,
+        fetcher: Arc<Fetcher>,
+        commit_mark: Arc<dyn CommitMark>,
+        halt: &Halt,
+    ) -> Arc<Self> {
         let repair = Arc::new(Self {
             disk,
             fetcher,
+            commit_mark,
             is_sweeping: watch::Sender::new(false),
             lost: Mutex::default(),
         });
@@ -139,6 +147,9 @@ impl Repair {
     /// peer has said that it lacks them.
     async fn refill(&self, wanted: Vec<Wanted>) -> io::Result<(BTreeSet<u64>, bool)> {
         let wanted = self.disk.with_store(|store| bind_recent(store, wanted)).await?;
+        if !wanted.is_empty() {
+            self.commit_mark.raise(self.disk.machine.applied().index)?;
+        }
         let mut lacking = BTreeSet::from_iter(wanted.iter().filter_map(|&(_, answer)| answer));
         let (found, is_final) = self.fetcher.fetch_answers(wanted).await;
         let found =
@@ -151,6 +162,7 @@ impl Repair {
             .await?;
         // New claims' flushes get the disk to themselves for half of the time.
         sleep(began.elapsed().min(UPKEEP_PERIOD)).await;
+        self.commit_mark.sync().await?;
         Ok((lacking, is_final))
     }
 

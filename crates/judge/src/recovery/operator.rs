@@ -9,9 +9,11 @@
 use std::io;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::StreamExt;
+use futures::future::{join_all, ready, try_join_all};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_protocol::{ClusterId, Identity, REPLICAS, TERMS_PER_EPOCH};
 
 use super::advice::{describe_other_history, refusal_to_salvage};
@@ -24,6 +26,8 @@ use crate::{Boot, ReplicaId};
 
 /// The pause between two tries.
 const PAUSE: Duration = Duration::from_millis(25);
+/// How long a leader is given to commit a new entry, before the judge is called stalled.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the operator knows of whether its judge has been founded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -179,10 +183,19 @@ impl<S: RecordStore> Operator<S> {
             Need::Founding => {
                 return refuse(format!("{ALL_EMPTY}, so there is nothing to salvage"));
             }
-            Need::Nothing | Need::Restore => {
+            Need::Restore => {
+                return refuse(
+                    "the judge needs no salvage, since a backup has been restored; run `tollgate \
+                     operator wait`",
+                );
+            }
+            Need::Nothing if self.is_committing().await => {
                 return refuse(
                     "the judge needs no salvage, and recovers by itself; see `tollgate operator wait`",
                 );
+            }
+            Need::Nothing => {
+                return refuse(format!("too many disks are whole for a salvage, {STALLED}"));
             }
         }
         if let Some(why) = refusal_to_salvage(&reports) {
@@ -202,12 +215,32 @@ impl<S: RecordStore> Operator<S> {
     ) -> Result<Report, OperatorError> {
         let Report { boot, standing, .. } = self.report(replica).await?;
         if standing >= Standing::Open {
-            return refuse(format!("replica {replica} needs no vouching"));
+            return refuse(match self.is_committing().await {
+                true => format!("replica {replica} needs no vouching"),
+                false => {
+                    format!("replica {replica} needs no vouching, {STALLED}")
+                }
+            });
         }
         let vouch = self.identity.sign(self.cluster, Vouch { boot, accepts_loss });
         let report = self.peers.vouch(replica, &vouch).await?;
         self.note(report.term / TERMS_PER_EPOCH, |_| {});
         Ok(report)
+    }
+
+    /// Whether some replica leads, and commits a new entry. Whole disks do not show that, and nor does a leader
+    /// that has applied all its log, since it may have been cut off since.
+    async fn is_committing(&self) -> bool {
+        let commits = async |replica| {
+            let report = self.peers.report(replica).await.ok()?;
+            (report.standing == Standing::Leading).then_some(())?;
+            while self.peers.applied(replica).await.ok()? <= report.last {
+                sleep(PAUSE).await;
+            }
+            Some(())
+        };
+        let leaders = FuturesUnordered::from_iter(replicas().map(commits));
+        timeout(COMMIT_TIMEOUT, leaders.any(|it| ready(it.is_some()))).await.unwrap_or(false)
     }
 
     async fn found_on(
@@ -312,6 +345,10 @@ impl HistoryStart {
 }
 
 const ALL_EMPTY: &str = "all five data directories are empty";
+const STALLED: &str = "but the judge is committing nothing. If that lasts, see what each replica waits \
+    for and whether log time is paused, in `tollgate operator status` and in their logs. If one \
+    keeps logging that no replica has a payload, stop it, move its directory aside and keep it, \
+    start it on an empty one, and run `tollgate operator salvage`";
 const FIND_THE_DATA: &str =
     "If it has served, check each replica's --data and its volume, or restore a backup";
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::channel::oneshot;
 use tokio::time::sleep;
+use tollgate_judge::Replica;
 use tollgate_wire::{Dial, Pace};
 
 use super::Run;
@@ -46,6 +47,21 @@ impl Run {
     fn strike(&mut self, for_ms: u64, fault: Fault) {
         let from_ms = self.world.now_ms();
         self.coming.push(Spell { from_ms, until_ms: from_ms + for_ms, fault });
+    }
+
+    /// Runs until `node` has fetched some payloads by their answers' numbers, and is whole.
+    fn pass_until_refilled(&mut self, node: Node) {
+        let has_refilled = |run: &Self| {
+            let status = run.world.network.service::<Replica>(node).map(|it| it.status());
+            let readings =
+                status.filter(|it| !it.is_refilling).into_iter().flat_map(|it| it.readings);
+            readings.filter(|it| it.name == "payloads_refilled").any(|it| it.value > 0)
+        };
+        let until_ms = self.world.now_ms() + 20_000;
+        while !(has_refilled(self) && self.survey.is_whole(node)) {
+            assert!(self.world.now_ms() < until_ms, "{node} has refilled nothing");
+            self.pass(100);
+        }
     }
 
     fn pass(&mut self, ms: u64) {
@@ -99,6 +115,41 @@ fn log_time_waits_one_minute_for_a_crowd_that_left_unseen_and_not_for_one_that_s
     for seed in 0..3 {
         let [seen, unseen] = [false, true].map(|is_down| freeze_after_leaving(seed, is_down));
         assert!(seen < 3000 && (59_000..63_000).contains(&unseen), "{seen} and {unseen} ms");
+    }
+}
+
+/// Two replicas are refilled with entries whose payloads the leader no longer finds by id, while a third is
+/// away. Then all five restart, and the other two have lost their disks.
+#[test]
+fn refilled_replicas_that_restart_as_the_last_holders_bring_the_judge_back() {
+    for seed in 0..3 {
+        let mut scenario = Scenario::draw(seed, Kind::Tokens);
+        scenario.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
+        scenario.errands.iter_mut().for_each(|errand| errand.at_ms /= 10);
+        let mut run = Run::calm(scenario);
+        let [refilled @ .., away, lost, also_lost] = Node::REPLICAS;
+        let crash = |node, loss| Fault::Crash(node, Outage::PowerCut, loss);
+        run.strike(100_000, crash(away, Loss::Unflushed));
+        run.pass(2000);
+        run.strike(0, Fault::HandOver(lost));
+        run.pass(4000);
+
+        // Once it has repaired a payload, it finds that only by its answer's number.
+        let files = run.world.disks[lost.index()].lock().payloads.0.clone();
+        (0..32).for_each(|nth| drop(files.flip_bit(nth)));
+        run.pass_until_refilled(lost);
+        for node in refilled {
+            run.strike(50, crash(node, Loss::Everything));
+            run.pass(100);
+            run.pass_until_refilled(node);
+        }
+        run.in_force.clear();
+        refilled.into_iter().for_each(|node| run.strike(50, crash(node, Loss::Unflushed)));
+        for node in [lost, also_lost] {
+            run.strike(50, crash(node, Loss::Everything));
+        }
+        let record = run.finish();
+        assert_eq!(record.violation, None, "{}", record.account);
     }
 }
 

@@ -152,8 +152,13 @@ impl RaftLogStorage<Types> for LogStore {
     where
         I: IntoIterator<Item = EntryOf<Types>> + Send,
     {
-        let written = entries.into_iter().try_for_each(|mut entry| {
-            let payloads = swap_payloads(&mut entry, Held::default());
+        let take_payloads = |mut entry| (swap_payloads(&mut entry, Held::default()), entry);
+        let entries = Vec::from_iter(entries.into_iter().map(take_payloads));
+        // The mark goes first, so that no crash leaves such an entry without it.
+        if let Some(index) = entries.iter().filter_map(|(payloads, _)| payloads.skipped).max() {
+            self.payloads.commit_mark.raise(index)?;
+        }
+        let written = entries.into_iter().try_for_each(|(payloads, entry)| {
             self.payloads.handle_append(position(entry.log_id), payloads);
             self.disk.append(stored_entry(entry))
         });
@@ -163,7 +168,9 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn truncate_after(&mut self, last: Option<LogIdOf<Types>>) -> io::Result<()> {
-        self.durably(self.disk.truncate(last.map_or(0, |last| last.index + 1))).await
+        let truncated = self.disk.truncate(last.map_or(0, |last| last.index + 1));
+        let lower_mark = |()| self.payloads.commit_mark.lower(last.map_or(0, |last| last.index));
+        self.durably(truncated.and_then(lower_mark)).await
     }
 
     /// Needs no flush of its own: a purge that a crash undoes is merely done again.

@@ -47,6 +47,8 @@ pub(crate) struct Record {
     /// See [`Report::born`](crate::Report::born).
     pub(super) born: Option<Boot>,
     pub(super) history: Option<SignedHistory>,
+    /// See [`CommitMark`](crate::payloads::CommitMark).
+    pub(super) committed: u64,
 }
 
 impl Record {

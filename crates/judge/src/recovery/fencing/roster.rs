@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_protocol::{Signed, encode};
@@ -16,6 +18,7 @@ use super::record::{Credentials, Record, SignedHistory};
 use crate::consensus::peer::{Disk, HistoryStart, are_different};
 use crate::halt::{Halt, Stopped};
 use crate::host::LogDisk;
+use crate::payloads::CommitMark;
 use crate::{Boot, Config, Host, Position, ReplicaId};
 
 /// How many peers must be in a history with a higher epoch, if nothing else shows that it came later.
@@ -94,6 +97,8 @@ impl Roster {
     pub fn open(config: &Config, host: &Host, halt: &Halt) -> Result<Arc<Self>, Stopped> {
         let saved = host.log.record().map(|bytes| borsh::from_slice::<Record>(&bytes));
         let mut record = saved.transpose().map_err(|it| Stopped::disk(&it))?.unwrap_or_default();
+        // A crash may have come between the mark and its entry.
+        record.committed = record.committed.min(host.log.state().last.index);
         let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
         let rank = Rank { serial, is_on_own_disk: record.serial.is_none_or(|it| it >= serial) };
         let born = *record.born.get_or_insert(host.boot);
@@ -368,6 +373,14 @@ impl Roster {
         Ok((told != Some(known.version)).then(|| (vector(), known.version)))
     }
 
+    fn move_commit_mark(&self, moved: impl FnOnce(u64) -> u64) -> io::Result<()> {
+        let moving = self.update(|Known { record, .. }| {
+            let index = moved(record.committed);
+            std::mem::replace(&mut record.committed, index) != index
+        });
+        moving.map(drop)
+    }
+
     /// Makes `change`, which says whether it is one. It is written before anyone can see it.
     fn update(&self, change: impl FnOnce(&mut Known) -> bool) -> io::Result<bool> {
         let mut written = Ok(());
@@ -380,6 +393,24 @@ impl Roster {
             is_changed
         });
         written.map(|()| is_changed)
+    }
+}
+
+impl CommitMark for Roster {
+    fn index(&self) -> u64 {
+        self.known.borrow().record.committed
+    }
+
+    fn raise(&self, index: u64) -> io::Result<()> {
+        self.move_commit_mark(|mark| mark.max(index))
+    }
+
+    fn lower(&self, index: u64) -> io::Result<()> {
+        self.move_commit_mark(|mark| mark.min(index))
+    }
+
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+        self.flush().boxed()
     }
 }
 

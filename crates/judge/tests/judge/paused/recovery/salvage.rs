@@ -231,3 +231,29 @@ async fn three_disks_that_a_salvage_gave_up_do_not_outvote_the_replicas_that_wen
     hosts.connect(&all);
     hosts.assert_balance(&all, 7000).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_salvage_nor_a_vouch_calls_a_judge_healthy_that_commits_nothing() {
+    for has_leader in [true, false] {
+        let (hosts, all) = Hosts::founded().await;
+        let refusals = async || {
+            let operator = hosts.operator();
+            let (salvage, vouch) =
+                tokio::join!(operator.salvage(random_history_id(), true), operator.vouch(0, false));
+            [salvage.unwrap_err(), vouch.unwrap_err()].map(|why| why.to_string())
+        };
+        assert!(
+            refusals().await.iter().all(|why| why.contains("needs no") && !why.contains("nothing"))
+        );
+        for process in all {
+            match has_leader {
+                true => hosts[process].log.stall(),
+                false => hosts.connect(&[process]),
+            }
+        }
+        sleep(if has_leader { MOMENT } else { A_WHILE }).await;
+        for why in refusals().await {
+            assert!(why.contains("committing nothing") && !why.contains("by itself"), "{why}");
+        }
+    }
+}

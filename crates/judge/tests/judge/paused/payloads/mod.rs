@@ -8,6 +8,8 @@ use tollgate_protocol::{
 
 use super::*;
 
+mod skipped;
+
 /// Too long to ride with its claim.
 const LONG: usize = 6000;
 
@@ -37,6 +39,10 @@ impl Bench {
 
     /// Starts replica `id` again, on what a power cut leaves of its disk or on an empty one.
     async fn reboot(&mut self, id: usize, keeps_disk: bool) {
+        self.reboot_keeping(RETENTION_BYTES, id, keeps_disk).await;
+    }
+
+    async fn reboot_keeping(&mut self, log_bytes: u64, id: usize, keeps_disk: bool) {
         self.unplug(id as ReplicaId);
         let node = &mut self.nodes[id];
         node.replica.stop();
@@ -44,7 +50,8 @@ impl Bench {
         let (log, state) = (node.log.after_power_cut(), Arc::new(node.state.copy()));
         state.payloads.crash(id as u64);
         let (log, state) = if keeps_disk { (log, state) } else { <_>::default() };
-        *node = boot(&self.switch, node.id, log, state).await;
+        let delays = Delays::default();
+        *node = boot_keeping(log_bytes, genesis(), delays, &self.switch, node.id, log, state).await;
     }
 
     async fn disk_mark(&self, id: usize) -> Disk {
