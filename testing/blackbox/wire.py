@@ -417,8 +417,10 @@ class Signer:
         y = int.from_bytes(replica_key, "little") & (1 << 255) - 1
         shared = _x25519(self.scalar, (1 + y) * pow(1 - y, -1, _P) % _P)
         serial = struct.pack("<Q", time.time_ns())
-        signed = struct.pack("<Q", replica) + serial + _blake3(struct.pack("<8I", *_IV), hello, 0)
-        return b"T" + self.public + serial + struct.pack("<H", len(hello)) + _blake3(derive("tollgate 1 ticket", self.public + shared), signed, 16)
+        call = serial + _blake3(struct.pack("<8I", *_IV), hello, 0)
+        signature = self.sign(derive("tollgate 1 signed ticket", bytes(32) + self.public + call))
+        signed = struct.pack("<Q", replica) + call + signature
+        return b"S" + self.public + serial + struct.pack("<H", len(hello)) + _blake3(derive("tollgate 1 ticket", self.public + shared), signed, 16) + signature
 
 
 def _x25519(scalar, u):

@@ -22,8 +22,6 @@ use crate::ReplicaId;
 
 /// A ticket's first byte. No TLS record begins with it.
 pub(crate) const MARK: u8 = b'S';
-/// That of a ticket with no signature, as older clients send.
-const UNSIGNED_MARK: u8 = b'T';
 const HEADER_BYTES: usize = 1 + 32 + 8 + 2 + 32 + 64;
 /// Only the party can finish a handshake with the hello that it has signed, wherever that is sent.
 const ANY_CLUSTER: ClusterId = ClusterId([0; 32]);
@@ -54,7 +52,7 @@ impl Signable for Call {
     const PURPOSE: &'static str = "tollgate 1 signed ticket";
 }
 
-/// What follows the mark, before any signature.
+/// What follows the mark, before the signature.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
     party: PartyKey,
@@ -72,20 +70,14 @@ pub struct Ticket {
     pub serial: u64,
     hello: blake3::Hash,
     mac: blake3::Hash,
-    signature: Option<[u8; 64]>,
+    signature: [u8; 64],
 }
 
 impl Ticket {
-    /// Whether it bears a signature, good or bad.
-    pub fn has_signature(&self) -> bool {
-        self.signature.is_some()
-    }
-
     /// Whether its party has signed it. That takes far longer to check than the MAC.
     pub fn is_signed(&self) -> bool {
         let (body, signer) = (Call { serial: self.serial, hello: self.hello.into() }, self.party);
-        self.signature
-            .is_some_and(|signature| Signed { body, signer, signature }.verify(ANY_CLUSTER).is_ok())
+        Signed { body, signer, signature: self.signature }.verify(ANY_CLUSTER).is_ok()
     }
 }
 
@@ -117,14 +109,11 @@ impl TicketKey {
         let covered = &hello[..hello.len().min(MAX_HELLO_BYTES)];
         let hash = blake3::hash(covered);
         let call = Call { serial, hello: hash.into() };
-        let signature = self.signer.as_ref().map(|it| it.sign(ANY_CLUSTER, call).signature);
+        let signature =
+            self.signer.as_ref().map_or([0; 64], |it| it.sign(ANY_CLUSTER, call).signature);
         let mac = self.mac(replica, serial, hash, signature).into();
         let header = Header { party: self.party, serial, hello_bytes: covered.len() as u16, mac };
-        let ticket = match signature {
-            Some(signature) => encode(&(MARK, header, signature)),
-            None => encode(&(UNSIGNED_MARK, header)),
-        };
-        [&ticket, hello].concat()
+        [&encode(&(MARK, header, signature)), hello].concat()
     }
 
     /// Whether `ticket` was made with this key, for `replica`. It may still not be [signed](Ticket::is_signed).
@@ -139,10 +128,10 @@ impl TicketKey {
         replica: ReplicaId,
         serial: u64,
         hello: blake3::Hash,
-        signature: Option<[u8; 64]>,
+        signature: [u8; 64],
     ) -> blake3::Hash {
         let mut covered = encode(&(replica, serial, hello.as_bytes()));
-        covered.extend(signature.iter().flatten());
+        covered.extend(signature);
         blake3::keyed_hash(&self.secret, &covered)
     }
 }
@@ -174,11 +163,11 @@ impl Opening {
     /// None if `bytes` are too few.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (&first, mut rest) = bytes.split_first()?;
-        if first != MARK && first != UNSIGNED_MARK {
+        if first != MARK {
             return Some(Self { ticket: None, rest: bytes.to_vec() });
         }
         let Header { party, serial, hello_bytes, mac } = Header::deserialize(&mut rest).ok()?;
-        let signature = (first == MARK).then(|| <_>::deserialize(&mut rest)).transpose().ok()?;
+        let signature = <_>::deserialize(&mut rest).ok()?;
         let hello = blake3::hash(rest.get(..hello_bytes.into())?);
         let ticket = Ticket { party, serial, hello, mac: mac.into(), signature };
         Some(Self { ticket: Some(ticket), rest: rest.to_vec() })

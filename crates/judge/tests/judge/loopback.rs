@@ -12,11 +12,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tollgate_client::{Client, Party};
 use tollgate_judge::{Daemon, Listeners, LocalJudge, Peers, Setup, Stopped};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Batch, ClusterId, Economics, Event, GameParams, Query, Receipt, Refusal,
-    Reply, Topics, Transaction, encode,
+    AnswerNo, AnswerRef, Batch, ClusterId, Economics, Event, GameParams, Identity, Query, Receipt,
+    Refusal, Reply, Scope, Topics, Transaction, encode,
 };
 use tollgate_wire::{
-    Addresses, Dial, Directory, Judge, PayloadList, ReplicaId, Response, Submission,
+    Addresses, Dial, Directory, Judge, PayloadList, ReplicaId, Response, Submission, TicketKey,
 };
 
 use crate::test_market::{OUTPUT, TestMarket};
@@ -31,13 +31,17 @@ struct Bench {
 
 impl Bench {
     async fn new() -> Self {
+        Self::opened_by(TestMarket::open).await
+    }
+
+    async fn opened_by(open: impl AsyncFnOnce(&Client, &Identity) -> TestMarket) -> Self {
         let (directory, settings, terms) =
             (TempDir::new().unwrap(), GameParams::default(), Economics::default());
         let judge =
             LocalJudge::start_with_retention(directory.path(), settings, terms, 1 << 20).unwrap();
         judge.ready().await;
         let client = Client::connect(judge.cluster());
-        let test_market = TestMarket::open(&client, judge.operator()).await;
+        let test_market = open(&client, judge.operator()).await;
         let server = test_market.party(&client, 1).await;
         Self { judge, client, test_market, server, _directory: directory }
     }
@@ -347,6 +351,46 @@ async fn a_key_file_that_leaves_many_calls_open_is_hung_up_on() {
     assert!(ended.expect("they are all held").unwrap().is_err());
     drop(calls);
     bench.sell(0).await;
+}
+
+#[tokio::test]
+async fn only_the_operators_key_exports_the_state() {
+    let bench = Bench::new().await;
+    bench.sell(0).await;
+    let (cluster, secrets) = (bench.judge.cluster(), bench.judge.secrets(3));
+    let back_up = async |peers: &Peers, replica| {
+        peers.back_up(replica, cluster.genesis.cluster, std::io::sink()).await
+    };
+    let thief = Peers::dial(cluster, secrets).unwrap();
+    for replica in 0..5 {
+        assert!(back_up(&thief, replica).await.is_err(), "a key file has exported the state");
+    }
+    let operator = Peers::dial_as(cluster, secrets, bench.judge.operator()).unwrap();
+    // On a busy machine the lead may move meanwhile.
+    let saving = async { while back_up(&operator, bench.judge.ready().await).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(120), saving).await.unwrap();
+}
+
+/// The replica's key file can make the MAC of anybody's ticket for that replica.
+#[tokio::test]
+async fn a_key_file_reads_no_prompt_in_the_name_of_an_admitted_reader() {
+    let bench = Bench::opened_by(TestMarket::open_in_private).await;
+    let (cluster, reader) = (bench.judge.cluster(), tollgate_wire::new_identity());
+    let admission = tollgate_protocol::Admission { version: 1, is_admitted: true };
+    let operator = Client::connect(cluster).party(bench.judge.operator().clone());
+    operator.transact(Transaction::Admit { to: reader.key(), admission }).await.unwrap();
+    bench.sell(0).await;
+    let reads_with = async |key: Option<TicketKey>| loop {
+        let query = Query::Transcripts(Scope::Only(vec![AnswerNo(0)]));
+        if let Ok(judge) = cluster.dial_at(3, &cluster.replicas[3].parties, key.clone()).await
+            && let Ok(reply) = judge.query(query).await
+        {
+            return matches!(reply, Reply::Transcripts(page) if !page.items.is_empty());
+        }
+    };
+    let forged = TicketKey::of_replica(&bench.judge.secrets(3).identity(), reader.key());
+    assert!(!reads_with(forged).await, "a key file has read a prompt");
+    assert!(reads_with(TicketKey::of_party(&reader, cluster.genesis.replicas[3])).await);
 }
 
 #[tokio::test]

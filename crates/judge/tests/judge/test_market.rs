@@ -67,6 +67,12 @@ pub struct TestMarket {
 impl TestMarket {
     /// Registers the model and funds the user.
     pub async fn open(client: &Client, operator: &Identity) -> Self {
+        client.party(operator.clone()).make_public().await.unwrap();
+        Self::open_in_private(client, operator).await
+    }
+
+    /// The same, where only admitted keys read all tokens.
+    pub async fn open_in_private(client: &Client, operator: &Identity) -> Self {
         let (manifest, program) = counting_model();
         let nothing = Tree::new(&[], 0, 0);
         let (prompt_len, max_tokens) = (PROMPT.len() as u32, OUTPUT.len() as u32);
@@ -102,7 +108,6 @@ impl TestMarket {
         let path = std::iter::successors(Some(whole), first_segment).collect();
 
         let (operator, user) = (client.party(operator.clone()), identity(u32::MAX));
-        operator.make_public().await.unwrap();
         operator.register(manifest.clone()).await.unwrap();
         operator.issue(user.key(), FORTUNE).await.unwrap();
         Self { cluster: client.cluster(), operator, user, manifest, task, path, first_step }

@@ -12,6 +12,8 @@ use super::{Office, status};
 use crate::output::Output;
 
 /// Save all that the judge has acknowledged so far to a file, without stopping a replica
+///
+/// It holds every prompt, so this needs the operator's key.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to save it. Only an earlier backup is replaced, and only once the new one is whole
@@ -29,6 +31,7 @@ struct Report {
 }
 
 pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
+    office.operator()?;
     let (peers, survey) = (office.peers()?, status::survey(&office.cluster));
     let leader = survey.leader()?;
     let followers = survey.serving().filter(|&(replica, _)| replica != leader);

@@ -41,7 +41,7 @@ struct Seen {
 fn old_door(address: &str, is_for_peers: bool, seen: Arc<Seen>) {
     listen(address, move |call, bytes, stream| {
         match Opening::parse(bytes).map(|opening| opening.ticket) {
-            Some(Some(ticket)) if !ticket.has_signature() => seen.unsigned.store(true, Relaxed),
+            _ if bytes.starts_with(b"T") => seen.unsigned.store(true, Relaxed),
             Some(None) => seen.no_ticket.store(true, Relaxed),
             _ => {}
         }

@@ -1,7 +1,7 @@
 //! Whose a connection is, by its [ticket](Ticket).
 //!
-//! A ticket with no signature may have been made with this replica's key file. Older clients send
-//! such tickets, so they count for a party until it has shown a signed one here.
+//! This replica's key file can make any party's MAC, and a connection may read what its party may. So
+//! only the party's signature makes a ticket count.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -39,8 +39,6 @@ struct Known {
     key: Option<TicketKey>,
     /// The highest that have been seen.
     serials: BTreeSet<u64>,
-    /// Whether it has shown a signed ticket.
-    signs: bool,
     /// The address from which it was last admitted.
     home: Option<Owner>,
 }
@@ -76,9 +74,8 @@ impl Tickets {
     /// Returns the party if it has an account, and the ticket is its own and has not been used.
     /// Otherwise an eavesdropper could use up a party's share with copies.
     pub fn admit(&self, ticket: &Ticket) -> Option<PartyKey> {
-        is_sound(ticket).then_some(())?;
+        ticket.is_signed().then_some(())?;
         let is_new = self.with_known(ticket, |known| {
-            known.handle_sound(ticket);
             let is_new = known.is_new(ticket.serial);
             if is_new && known.serials.insert(ticket.serial) && known.serials.len() > SERIALS {
                 known.serials.pop_first();
@@ -93,50 +90,33 @@ impl Tickets {
     /// back.
     pub fn confirm(&self, ticket: &Ticket) -> Option<PartyKey> {
         let key = TicketKey::of_replica(&self.replica.identity, ticket.party)?;
-        if !key.accepts(ticket, self.replica.id) || !is_sound(ticket) {
+        if !key.accepts(ticket, self.replica.id) || !ticket.is_signed() {
             return None;
         }
         if gate::owner(&self.replica, ticket.party).is_some() {
-            self.with_known(ticket, |known| {
-                known.handle_sound(ticket);
-                known.serials = [ticket.serial].into();
-            })?;
+            self.with_known(ticket, |known| known.serials = [ticket.serial].into())?;
         }
         Some(ticket.party)
     }
 
-    /// None unless the party can be an owner, the MAC is good, and no signature is missing.
+    /// None unless the party can be an owner, and the MAC is good.
     fn with_known<T>(&self, ticket: &Ticket, work: impl FnOnce(&mut Known) -> T) -> Option<T> {
         gate::owner(&self.replica, ticket.party)?;
         let mut known = self.known.lock();
         let known = known.entry(ticket.party).or_insert_with(|| Known {
             key: TicketKey::of_replica(&self.replica.identity, ticket.party),
             serials: BTreeSet::new(),
-            signs: false,
             home: None,
         });
-        let is_good = known.key.as_ref()?.accepts(ticket, self.replica.id)
-            && (ticket.has_signature() || !known.signs);
+        let is_good = known.key.as_ref()?.accepts(ticket, self.replica.id);
         is_good.then(|| work(known))
     }
-}
-
-fn is_sound(ticket: &Ticket) -> bool {
-    !ticket.has_signature() || ticket.is_signed()
 }
 
 impl Known {
     fn is_new(&self, serial: u64) -> bool {
         !self.serials.contains(&serial)
             && (self.serials.len() < SERIALS || self.serials.first() < Some(&serial))
-    }
-
-    /// Forgets the serial numbers from before the first signed ticket, since a thief of the
-    /// replica's key may have made them.
-    fn handle_sound(&mut self, ticket: &Ticket) {
-        if ticket.has_signature() && !std::mem::replace(&mut self.signs, true) {
-            self.serials.clear();
-        }
     }
 }
 

@@ -75,7 +75,7 @@ impl Peers {
     }
 
     /// The replicas of `cluster`, with tickets under the key of `caller`. If that is the operator, it waits behind no other holder of a key file,
-    /// and may move the lead.
+    /// and may move the lead and take a backup.
     pub fn dial_as(
         cluster: &Cluster,
         secrets: &ReplicaSecrets,
@@ -291,8 +291,8 @@ impl Peer for Service {
         let is_operator = Usage::of(requests.extensions()).owner() == Some(self.operator);
         let call = requests.extensions().get::<Arc<Call>>().cloned();
         let admit = move |request: Request| {
-            if matches!(request.kind, Some(Kind::HandOver(_))) && !is_operator {
-                return Err(Status::permission_denied("only the operator's key moves the lead"));
+            if matches!(request.kind, Some(Kind::HandOver(_) | Kind::Export(_))) && !is_operator {
+                return Err(Status::permission_denied("that needs the operator's key"));
             }
             call.as_ref().map_or(Ok(()), |call| call.hold(&request)).map(|()| request)
         };

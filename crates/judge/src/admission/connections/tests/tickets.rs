@@ -19,7 +19,7 @@ async fn a_replica_that_starts_from_a_checkpoint_knows_who_is_bonded() {
 }
 
 #[tokio::test]
-async fn a_replicas_key_does_not_pass_for_a_party_that_signs_its_tickets() {
+async fn a_replicas_key_does_not_pass_for_a_party() {
     let bench = Bench::new().await;
     let (tickets, party) = (&bench.ports[0].tickets, bench.judge.operator());
     let own = TicketKey::of_party(party, bench.cluster.genesis.replicas[0]).unwrap();
@@ -27,11 +27,13 @@ async fn a_replicas_key_does_not_pass_for_a_party_that_signs_its_tickets() {
     let ticket = |bytes: Vec<u8>| Opening::parse(&bytes).unwrap().ticket.unwrap();
     let [here, there] = [1, 2].map(|host| Owner::at([10, 0, 0, host].into()));
 
-    // An older client's tickets are like the thief's. They must not make the party's look old.
+    // The thief comes before the party ever has. Its tickets must not make the party's look old either.
     let first = ticket(own.open_with(0, HELLO));
-    assert!((0..50).all(|_| tickets.admit(&ticket(thiefs.open_with(0, HELLO))).is_some()));
-    assert_eq!(tickets.confirm(&first), Some(party.key()));
-    assert_eq!(tickets.admit(&ticket(own.open_with(0, HELLO))), Some(party.key()));
+    for _ in 0..50 {
+        let stolen = ticket(thiefs.open_with(0, HELLO));
+        assert_eq!((tickets.admit(&stolen), tickets.confirm(&stolen)), (None, None));
+    }
+    assert_eq!(tickets.admit(&first), Some(party.key()));
 
     let unsigned = thiefs.open_with(0, HELLO);
     let forged = ticket(thiefs.signing_as(&bench.judge.secrets(0).identity()).open_with(0, HELLO));
@@ -79,7 +81,8 @@ async fn an_eavesdropper_cannot_have_a_bad_signature_checked_in_a_partys_name() 
     let signature_at = overheard.len() - HELLO.len() - 64;
     overheard[signature_at] ^= 1;
     assert!(!looks_good(&overheard), "anybody can spoil a ticket's signature");
-    assert!(!looks_good(&[b"T", &overheard[1..signature_at], HELLO].concat()));
+    let unsigned = [b"T", &overheard[1..signature_at], HELLO].concat();
+    assert!(Opening::parse(&unsigned).unwrap().ticket.is_none());
 }
 
 #[tokio::test]
