@@ -200,6 +200,7 @@ fn prepare_memory() {
 async fn measure_footprint(meters: Arc<Metrics>, data: PathBuf) {
     loop {
         meters.sent_bytes.set(tollgate_listener::sent_bytes());
+        meters.connections_evicted.set(tollgate_listener::evicted_connections());
         let data = data.clone();
         let listing = tokio::task::spawn_blocking(move || disk_bytes(&data));
         meters.disk_bytes.set(listing.await.unwrap_or_default());

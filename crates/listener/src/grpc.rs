@@ -1,22 +1,22 @@
 //! What a gRPC call is charged. Each figure stands for a buffer that the caller can fill.
 
-use std::future::ready;
 use std::sync::Arc;
 
-use axum::http::Response;
+use axum::http::{Request, Response};
 use bytes::{Bytes, BytesMut};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use tonic::Status;
 use tonic::body::Body;
 
-use crate::framing::Framing;
 pub use crate::usage::FRAME_BYTES;
 use crate::{Charge, Usage};
 
-/// A call's task, and its two buffers as they start.
+/// A call's task, and room for a short message.
 pub const CALL_BYTES: usize = 20 << 10;
-/// A message is held as it travels, in a buffer that doubles, and as what it means.
+/// A call's task alone.
+pub const TASK_BYTES: usize = 8 << 10;
+/// A message is held as it travels, in one piece, and as what it means.
 const COPIES: usize = 3;
 
 /// A flag, and a length of four bytes.
@@ -32,31 +32,69 @@ pub struct Requests {
     pub list_bytes: fn(&str, &[u8]) -> Option<usize>,
 }
 
+/// What a call holds while it reads and decodes a message of `length` bytes, apart from its lists.
+pub fn reading_bytes(length: usize) -> usize {
+    CALL_BYTES.max(TASK_BYTES + COPIES * length)
+}
+
+/// A call's charge while its one message is read. It falls when the reader is dropped.
+struct Reading {
+    call: Arc<Charge>,
+    decoded_bytes: usize,
+}
+
+impl Reading {
+    fn handle_message(&mut self, length: usize, list_bytes: usize) -> Result<(), Status> {
+        self.decoded_bytes = length + list_bytes;
+        self.call.set(reading_bytes(length) + list_bytes);
+        let evicted = || Status::resource_exhausted("this connection holds too much");
+        self.call.is_open().then_some(()).ok_or_else(evicted)
+    }
+}
+
+impl Drop for Reading {
+    fn drop(&mut self) {
+        self.call.set(CALL_BYTES.max(TASK_BYTES + self.decoded_bytes));
+    }
+}
+
 impl Requests {
     /// For a call whose request is one message. That is charged for what it will become before the
     /// decoder sees it, and never reaches the decoder if the charge evicts its sender.
-    pub fn charge<S: Stream<Item = Result<Bytes, Status>> + Unpin>(
-        self,
-        path: &str,
-        frames: S,
-        decoder: Arc<Charge>,
-    ) -> impl Stream<Item = Result<Bytes, Status>> + use<S> {
-        let path = path.to_owned();
-        let mut is_first = true;
-        let frames = charge_messages(frames, decoder.clone(), self.max_bytes);
-        whole_messages(frames, self.max_bytes).and_then(move |message| {
-            if !std::mem::take(&mut is_first) {
-                return ready(Err(Status::invalid_argument("this call takes one message")));
-            }
-            let Some(list_bytes) = (self.list_bytes)(&path, &message[PREFIX_BYTES..]) else {
-                return ready(Err(Status::invalid_argument("the request is not protobuf")));
-            };
-            decoder.raise(CALL_BYTES + COPIES * message.len() + list_bytes);
-            ready(match decoder.is_open() {
-                true => Ok(message),
-                false => Err(Status::resource_exhausted("this connection holds too much")),
-            })
+    pub fn charge(self, request: Request<Body>, call: Arc<Charge>) -> Request<Body> {
+        let path = request.uri().path().to_owned();
+        let mut reading = Reading { call: call.clone(), decoded_bytes: 0 };
+        let make_room = for_one_message(move |length| {
+            call.set(reading_bytes(length));
+            Ok(())
+        });
+        let mut weigh = move |message: Bytes| {
+            let list_bytes =
+                (self.list_bytes)(&path, &message[PREFIX_BYTES..]).ok_or_else(garbled)?;
+            reading.handle_message(message.len(), list_bytes).map(|()| message)
+        };
+        request.map(|body| {
+            let messages = announced_messages(body.into_data_stream(), self.max_bytes, make_room);
+            Body::new(axum::body::Body::from_stream(messages.map(move |message| weigh(message?))))
         })
+    }
+}
+
+/// The refusal of a request whose lists cannot be [weighed](Requests::list_bytes).
+pub fn garbled() -> Status {
+    Status::invalid_argument("the request is not protobuf")
+}
+
+/// For [`announced_messages`]: has `make_room` for the first message, and refuses a second.
+pub fn for_one_message(
+    make_room: impl FnOnce(usize) -> Result<(), Status>,
+) -> impl FnMut(Option<usize>) -> Result<(), Status> {
+    let mut make_room = Some(make_room);
+    move |length| {
+        let Some(length) = length else { return Ok(()) };
+        make_room.take().ok_or_else(|| Status::invalid_argument("this call takes one message"))?(
+            length,
+        )
     }
 }
 
@@ -65,8 +103,21 @@ pub fn whole_messages(
     frames: impl Stream<Item = Result<Bytes, Status>> + Unpin,
     max_bytes: usize,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
-    stream::try_unfold((frames, Bytes::new()), move |(mut frames, mut frame)| async move {
+    announced_messages(frames, max_bytes, |_| Ok(()))
+}
+
+/// The same. `announce` is told each message's length before any room is taken for it, and `None` when
+/// the reader asks for the next.
+pub fn announced_messages(
+    frames: impl Stream<Item = Result<Bytes, Status>> + Unpin,
+    max_bytes: usize,
+    announce: impl FnMut(Option<usize>) -> Result<(), Status>,
+) -> impl Stream<Item = Result<Bytes, Status>> {
+    let start = (frames, Bytes::new(), announce);
+    stream::try_unfold(start, move |(mut frames, mut frame, mut announce)| async move {
+        announce(None)?;
         let mut message = BytesMut::new();
+        let mut is_announced = false;
         loop {
             let length = match message[..] {
                 [_, a, b, c, d, ..] => u32::from_be_bytes([a, b, c, d]) as usize,
@@ -76,9 +127,12 @@ pub fn whole_messages(
                 let why = format!("a message has {length} bytes, and may have {max_bytes}");
                 return Err(Status::out_of_range(why));
             }
+            if message.len() == PREFIX_BYTES && !std::mem::replace(&mut is_announced, true) {
+                announce(Some(length))?;
+            }
             let missing = PREFIX_BYTES + length - message.len();
             if missing == 0 {
-                return Ok(Some((message.freeze(), (frames, frame))));
+                return Ok(Some((message.freeze(), (frames, frame, announce))));
             }
             if frame.is_empty() {
                 // An empty frame would keep the whole of the buffer that it was read into.
@@ -95,31 +149,28 @@ pub fn whole_messages(
     })
 }
 
-/// For messages that hold no list. Room is made for one as soon as its length has been read.
+/// For a stream of messages that hold no list. Each is charged for from when its length has been read
+/// until the next is asked for, so the reader must keep no buffer between two.
 pub fn charge_messages(
-    frames: impl Stream<Item = Result<Bytes, Status>>,
-    decoder: Arc<Charge>,
-    max_message_bytes: usize,
+    frames: impl Stream<Item = Result<Bytes, Status>> + Unpin,
+    call: Arc<Charge>,
+    max_bytes: usize,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
-    let mut messages = Framing::grpc();
-    frames.inspect_ok(move |frame| {
-        let longest = messages.lengths_in(frame).max().unwrap_or(0);
-        decoder.raise(CALL_BYTES + COPIES * longest.min(max_message_bytes));
+    announced_messages(frames, max_bytes, move |length| {
+        call.set(reading_bytes(length.unwrap_or(0)));
+        Ok(())
     })
 }
 
 /// A frame is charged for until it has gone to the socket, and `call` is kept until the last has.
+/// Each frame must have a buffer of its own.
 pub fn charge_response(
     response: Response<Body>,
     usage: Usage,
     call: impl Send + Sync + 'static,
 ) -> Response<Body> {
-    let call = Arc::new((usage.charge(0), call));
-    let charge = move |bytes: Bytes| {
-        let (encoder, _) = &*call;
-        encoder.raise((COPIES - 1) * bytes.len());
-        usage.charge_until_sent(bytes, call.clone())
-    };
+    let call = Arc::new(call);
+    let charge = move |bytes| usage.charge_until_sent(bytes, call.clone());
     response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&charge))))
 }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use axum::http::{Request, Response};
 use futures::TryFutureExt;
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
@@ -27,7 +26,7 @@ pub const MAX_HEADER_BYTES: u32 = 2048;
 /// A caller that vanishes without closing its connection is forgotten after twice this long.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 
-/// A gRPC service, as tonic makes them.
+/// A gRPC service that keeps no buffer from one message to the next.
 pub trait Grpc:
     Service<Request<Body>, Response = Response<Body>, Error = Infallible, Future: Send>
     + Clone
@@ -53,21 +52,19 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) {
     let serve_one = move |connection: Connection, stopping| {
-        converse(connection.tab().clone(), connection, service.clone(), requests, stopping)
+        converse(connection.tab().clone(), connection, service.clone(), Some(requests), stopping)
     };
     listener.serve(serve_one, stop).await;
 }
 
-/// The same, under TLS.
+/// The same under TLS, for a service that accounts for its calls and their requests itself.
 pub async fn serve_tls(
     listener: Listener,
     tls: TlsAcceptor,
     service: impl Grpc,
-    requests: Requests,
     stop: impl Future<Output = ()>,
 ) {
-    let serve_one =
-        move |usage, socket, stopping| converse(usage, socket, service, requests, stopping);
+    let serve_one = move |usage, socket, stopping| converse(usage, socket, service, None, stopping);
     listener.serve_tls(tls, serve_one, stop).await;
 }
 
@@ -75,19 +72,18 @@ fn converse(
     usage: Usage,
     socket: impl AsyncRead + AsyncWrite + Send + 'static,
     service: impl Grpc,
-    requests: Requests,
+    requests: Option<Requests>,
     stopping: Stopping,
 ) -> impl Future<Output = ()> + Send {
     let (socket, open_calls) = charge_tables(socket, &usage);
     let call = move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(usage.clone());
-        let decoder = Arc::new(usage.charge(CALL_BYTES));
-        let uri = request.uri().clone();
-        let request = request.map(|body| {
-            let frames = Body::new(body).into_data_stream();
-            let frames = requests.charge(uri.path(), frames, decoder.clone());
-            Body::new(axum::body::Body::from_stream(frames))
-        });
+        let mut request = request.map(Body::new);
+        let decoder = Arc::new(usage.charge(0));
+        if let Some(requests) = requests {
+            decoder.set(CALL_BYTES);
+            request = requests.charge(request, decoder.clone());
+        }
         let (usage, call) = (usage.clone(), open_calls.add());
         let response = service.clone().oneshot(request);
         response.map_ok(move |response| charge_response(response, usage, (decoder, call)))

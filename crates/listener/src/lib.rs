@@ -6,6 +6,7 @@
 //! listener's budget is used up, it hangs up on an idle connection of whoever holds the most. Work
 //! under way gives way only to other work, and idle connections time out. The [`Scheduler`]
 //! shares out the processor in the same spirit, and a [`FairSemaphore`] any work that goes on elsewhere.
+//! Where one connection carries many people's requests, a [`RequestBudget`] turns down those that do not fit.
 
 mod by_owner;
 mod connection;
@@ -17,6 +18,8 @@ mod listener;
 mod memory_budget;
 mod one_task;
 mod open_files;
+mod overflow;
+mod request_budget;
 mod scheduler;
 mod semaphore;
 mod sent;
@@ -32,6 +35,8 @@ pub use framing::Framing;
 pub use listener::{IDLE_TIMEOUT, Listener};
 pub use memory_budget::{CONNECTION_BYTES, MemoryBudget};
 pub use one_task::{Calls, Executor, in_one_task};
+pub use overflow::{displaced_requests, evicted_connections};
+pub use request_budget::{Displaced, RequestBudget, Reservation};
 pub use scheduler::{Scheduler, Turn};
 pub use semaphore::{FairSemaphore, Place};
 pub use sent::{count_sent, sent_bytes};

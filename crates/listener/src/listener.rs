@@ -11,7 +11,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::open_files::files;
-use crate::{CONNECTION_BYTES, Connection, MemoryBudget, Owner, Scheduler, Usage};
+use crate::{CONNECTION_BYTES, Connection, MemoryBudget, Owner, RequestBudget, Scheduler, Usage};
 
 /// For the ports that only a few have any business at.
 const FEW_CONNECTIONS: usize = 128;
@@ -94,6 +94,11 @@ impl Listener {
     pub fn held_bytes(&self) -> impl Fn() -> usize + Send + Sync + use<> {
         let room = self.room.clone();
         move || room.held_bytes()
+    }
+
+    /// Room for requests that are not charged to their connections. A port must have only one.
+    pub fn request_budget(&self) -> RequestBudget {
+        RequestBudget::within(self.room.clone())
     }
 
     /// Every connection from now on.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::net::TcpStream;
 
 use crate::open_files::files;
-use crate::usage::SharedUsageTable;
+use crate::usage::{SharedUsageTable, evict};
 use crate::usage_table::UsageTable;
 use crate::{Connection, Owner, Usage};
 
@@ -18,6 +18,7 @@ pub const CONNECTION_BYTES: usize = 96 << 10;
 #[derive(Clone)]
 pub struct MemoryBudget {
     table: SharedUsageTable,
+    bytes: usize,
     connection_bytes: usize,
     capacity: usize,
 }
@@ -37,7 +38,7 @@ impl MemoryBudget {
     fn with_charge(connection_bytes: usize, bytes: usize, strangers_bytes: usize) -> Self {
         let connection_bytes = CONNECTION_BYTES.max(connection_bytes);
         let table = Arc::new(UsageTable::new(bytes, strangers_bytes).into());
-        Self { table, connection_bytes, capacity: bytes / connection_bytes }
+        Self { table, bytes, connection_bytes, capacity: bytes / connection_bytes }
     }
 
     /// How many idle connections fit.
@@ -45,7 +46,17 @@ impl MemoryBudget {
         self.capacity
     }
 
-    /// What the connections hold.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// See [`UsageTable::set_aside`].
+    pub(crate) fn set_aside(&self, bytes: usize) {
+        let evicted = self.table.lock().set_aside(bytes);
+        evict(evicted);
+    }
+
+    /// What the connections and their requests hold.
     pub fn held_bytes(&self) -> usize {
         self.table.lock().held_bytes()
     }

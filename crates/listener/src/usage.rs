@@ -10,9 +10,9 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tonic::transport::server::TlsConnectInfo;
 
-use crate::Owner;
 use crate::unreceived::{self, Callback};
 use crate::usage_table::{UsageNo, UsageTable};
+use crate::{Owner, overflow};
 
 /// What a waiting frame costs beyond its bytes.
 pub const FRAME_BYTES: usize = 256;
@@ -133,11 +133,17 @@ impl Usage {
 
     fn change(&self, change: impl FnOnce(&mut UsageTable<Arc<Eviction>>) -> Vec<Arc<Eviction>>) {
         let evicted = change(&mut self.table.lock());
-        for eviction in evicted {
-            eviction.is_due.store(true, Ordering::Release);
-            eviction.waker.wake();
-            eviction.watcher.wake();
-        }
+        evict(evicted);
+    }
+}
+
+/// Tells the connections that their table has given up to end.
+pub(crate) fn evict(evicted: Vec<Arc<Eviction>>) {
+    for eviction in evicted {
+        overflow::EVICTIONS.count();
+        eviction.is_due.store(true, Ordering::Release);
+        eviction.waker.wake();
+        eviction.watcher.wake();
     }
 }
 
@@ -167,7 +173,7 @@ impl Charge {
         self.usage.owner().is_some()
     }
 
-    /// For a buffer, which grows and never shrinks.
+    /// For memory that is freed only when the connection ends.
     pub fn raise(&self, bytes: usize) {
         self.set(bytes.max(self.bytes.load(Ordering::Relaxed)));
     }

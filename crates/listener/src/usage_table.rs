@@ -58,6 +58,7 @@ pub struct Since(u64);
 pub struct UsageTable<T> {
     budget_bytes: usize,
     strangers_budget_bytes: usize,
+    aside_bytes: usize,
     connections: BTreeMap<UsageNo, Entry<T>>,
     strangers: Side,
     parties: Side,
@@ -105,6 +106,7 @@ impl<T> UsageTable<T> {
         Self {
             budget_bytes,
             strangers_budget_bytes,
+            aside_bytes: 0,
             connections: BTreeMap::new(),
             strangers: Side::default(),
             parties: Side::default(),
@@ -114,7 +116,13 @@ impl<T> UsageTable<T> {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.strangers.bytes() + self.parties.bytes()
+        self.strangers.bytes() + self.parties.bytes() + self.aside_bytes
+    }
+
+    /// From now on, so much of the budget is held by no connection. Each side gives up half of it.
+    pub fn set_aside(&mut self, bytes: usize) -> Vec<T> {
+        self.aside_bytes = bytes;
+        self.make_room(None)
     }
 
     /// Counts the evictions of parties that held less than one step. Whoever holds most goes first,
@@ -221,21 +229,24 @@ impl<T> UsageTable<T> {
 
     /// The pool that must lose a connection, and whether that is working.
     fn overfull_pool(&self) -> Option<(&Pool, bool)> {
-        let Self { budget_bytes: budget, strangers_budget_bytes, strangers, parties, .. } = self;
+        let Self { strangers, parties, .. } = self;
+        let budget = self.budget_bytes.saturating_sub(self.aside_bytes);
+        let strangers_budget_bytes =
+            budget.min(self.strangers_budget_bytes.saturating_sub(self.aside_bytes / 2));
         // Each side keeps this much free of work, in which newcomers have time to make a request.
-        let spare = (budget - strangers_budget_bytes).min(*strangers_budget_bytes) / 4;
+        let spare = (budget - strangers_budget_bytes).min(strangers_budget_bytes) / 4;
         // Strangers' small requests come and go. Each would otherwise take a party's work with it.
         let strangers_need = strangers.working.bytes.max(spare / 4) + spare;
         let parties_need = parties.working.bytes + spare;
-        if strangers_need > *strangers_budget_bytes
-            && strangers_need + parties_need.max(parties.bytes()) > *budget
+        if strangers_need > strangers_budget_bytes
+            && strangers_need + parties_need.max(parties.bytes()) > budget
         {
             Some((&strangers.working, true))
-        } else if strangers_need + parties_need > *budget {
+        } else if strangers_need + parties_need > budget {
             Some((&parties.working, true))
-        } else if self.held_bytes() <= *budget {
+        } else if self.held_bytes() <= self.budget_bytes {
             None
-        } else if strangers.bytes() > *strangers_budget_bytes || parties.waiting.bytes <= spare {
+        } else if strangers.bytes() > strangers_budget_bytes || parties.waiting.bytes <= spare {
             Some((&strangers.waiting, false))
         } else {
             Some((&parties.waiting, false))

@@ -50,6 +50,7 @@ pub fn run_probed_with<W: Future<Output = anyhow::Result<()>>>(
 ) -> anyhow::Result<()> {
     run(async {
         let (stop, probes) = (stop_signal()?.boxed().shared(), Probes::default());
+        publish_overflows(&probes);
         tokio::spawn(serve_probes(bind(http)?, probes.router().merge(routes)));
         let work = tokio::select! {
             biased;
@@ -69,6 +70,13 @@ pub fn run_probed_with<W: Future<Output = anyhow::Result<()>>>(
             result = work => result,
         }
     })
+}
+
+fn publish_overflows(probes: &Probes) {
+    let help = "Connections that were closed because their port had no memory left";
+    probes.counter("connections_evicted", help, tollgate_listener::evicted_connections);
+    let help = "Orders that were declined because their port had no memory left";
+    probes.counter("requests_displaced", help, tollgate_listener::displaced_requests);
 }
 
 /// Serves a role's health and metrics for ever. Anyone may call them, so they get a thread of their own.

@@ -6,6 +6,7 @@
 //! A [`Directory`] dials it too, and follows the replicas when the operator moves them.
 
 mod backoff;
+mod calls;
 mod cluster;
 mod convert;
 mod directory;
@@ -58,7 +59,6 @@ pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
 pub use tls::provider as tls_provider;
 pub use tollgate_protocol::REPLICAS;
 
-#[expect(clippy::too_many_lines, reason = "generated")]
 mod proto {
     pub use crate::encoded::EncodedEventBatch as Bulletin;
 

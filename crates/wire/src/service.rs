@@ -1,21 +1,27 @@
 //! The replica's end of the gRPC service.
 
+use std::convert::Infallible;
 use std::future::ready;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::future::BoxFuture;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use hyper::server::conn::http2;
+use hyper::{Request, Response};
 use hyper_util::rt::TokioTimer;
+use prost::Message;
 use tollgate_listener::grpc::Requests;
 use tollgate_protocol::Topics;
+use tonic::Status;
+use tonic::body::Body;
+use tonic::server::NamedService;
 use tonic::transport::Server;
-use tonic::{Request, Response, Status, Streaming};
 
+use crate::calls::{messages, only, respond};
 use crate::convert::{BadMessage, Convert};
 use crate::footprint::list_bytes;
-use crate::proto::judge_server::{self, JudgeServer};
 use crate::{Cursor, Directory, Encodings, Heartbeat, Judge, Pace, STREAM_WINDOW_BYTES, proto};
 
 /// The largest message that a replica reads; a larger one ends its stream.
@@ -72,27 +78,16 @@ pub fn http2_server<E>(executor: E) -> http2::Builder<E> {
 }
 
 /// `judge` as a service to add to a [`server`]. Its heartbeats pass on what `directory` knows.
-pub fn service(
-    judge: Arc<dyn Judge>,
-    directory: Directory,
-    encodings: Encodings,
-) -> JudgeServer<Edge> {
-    JudgeServer::new(Edge { judge, directory, encodings })
-        .max_decoding_message_size(MAX_REQUEST_BYTES)
+pub fn service(judge: Arc<dyn Judge>, directory: Directory, encodings: Encodings) -> Edge {
+    Edge { judge, directory, encodings }
 }
 
 /// Translates between protobuf and a [`Judge`].
+#[derive(Clone)]
 pub struct Edge {
     judge: Arc<dyn Judge>,
     directory: Directory,
     encodings: Encodings,
-}
-
-type Returned<T> = Result<Response<T>, Status>;
-type Stream<P> = BoxStream<'static, Result<P, Status>>;
-
-fn respond<T: Convert<P> + 'static, P>(items: BoxStream<'static, T>) -> Returned<Stream<P>> {
-    Ok(Response::new(items.map(|item| Ok(item.to_proto())).boxed()))
 }
 
 impl From<BadMessage> for Status {
@@ -101,62 +96,89 @@ impl From<BadMessage> for Status {
     }
 }
 
-#[tonic::async_trait]
-impl judge_server::Judge for Edge {
-    type PulsesStream = Stream<proto::Pulse>;
-    type SubmitStream = Stream<proto::Ack>;
-    type FeedStream = Stream<proto::Bulletin>;
-    type LogStream = Stream<proto::LogPart>;
+impl NamedService for Edge {
+    const NAME: &'static str = "tollgate.v1.Judge";
+}
 
-    async fn pulses(&self, request: Request<proto::PulsesRequest>) -> Returned<Self::PulsesStream> {
-        let pace = if request.get_ref().resting { Pace::Resting } else { Pace::Quick };
+impl tower::Service<Request<Body>> for Edge {
+    type Response = Response<Body>;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Self::Response, Infallible>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        self.clone().answer(request).map(|it| Ok(it.unwrap_or_else(Status::into_http))).boxed()
+    }
+}
+
+impl Edge {
+    async fn answer(self, request: Request<Body>) -> Result<Response<Body>, Status> {
+        let uri = request.uri().clone();
+        let body = request.into_body();
+        Ok(match uri.path().strip_prefix("/tollgate.v1.Judge/") {
+            Some("Pulses") => self.pulses(read(body).await?),
+            Some("Submit") => self.submit(body),
+            Some("Feed") => self.feed(read(body).await?)?,
+            Some("Introduce") => {
+                let introduction: proto::Introduction = read(body).await?;
+                self.judge.introduce(introduction.process).await;
+                respond(stream::iter([introduction]))
+            }
+            Some("Ask") => {
+                let query = Convert::from_proto(read::<proto::Query>(body).await?)?;
+                let reply = self.judge.query(query).await;
+                send::<proto::Reply>(stream::iter([
+                    reply.map_err(|why| Status::unavailable(why.0))?
+                ]))
+            }
+            Some("Log") => {
+                let request = Convert::from_proto(read::<proto::LogRequest>(body).await?)?;
+                send::<proto::LogPart>(self.judge.log(request))
+            }
+            _ => return Err(Status::unimplemented("the judge has no such method")),
+        })
+    }
+
+    fn pulses(&self, request: proto::PulsesRequest) -> Response<Body> {
+        let pace = if request.resting { Pace::Resting } else { Pace::Quick };
         let (directory, mut has_changed) = (self.directory.clone(), self.directory.changes());
         let with_news = move |heartbeat: Heartbeat| {
             let relocations = if has_changed() { directory.tell() } else { vec![] };
-            Ok(proto::Pulse { relocations, ..heartbeat.to_proto() })
+            proto::Pulse { relocations, ..heartbeat.to_proto() }
         };
-        Ok(Response::new(self.judge.heartbeats(pace).map(with_news).boxed()))
+        respond(self.judge.heartbeats(pace).map(with_news))
     }
 
-    async fn submit(
-        &self,
-        request: Request<Streaming<proto::Submission>>,
-    ) -> Returned<Self::SubmitStream> {
-        let decode = |message: Result<_, _>| Convert::from_proto(message.ok()?).ok();
-        let submissions = request.into_inner().scan((), move |(), message| ready(decode(message)));
-        respond(self.judge.submit(submissions.boxed()))
+    fn submit(&self, body: Body) -> Response<Body> {
+        let decode =
+            |message: Result<proto::Submission, _>| Convert::from_proto(message.ok()?).ok();
+        let submissions =
+            messages(body, MAX_REQUEST_BYTES).scan((), move |(), message| ready(decode(message)));
+        send::<proto::Ack>(self.judge.submit(submissions.boxed()))
     }
 
-    async fn introduce(
-        &self,
-        request: Request<proto::Introduction>,
-    ) -> Returned<proto::Introduction> {
-        self.judge.introduce(request.get_ref().process).await;
-        Ok(Response::new(request.into_inner()))
-    }
-
-    async fn ask(&self, request: Request<proto::Query>) -> Returned<proto::Reply> {
-        match self.judge.query(Convert::from_proto(request.into_inner())?).await {
-            Ok(reply) => Ok(Response::new(reply.to_proto())),
-            Err(why) => Err(Status::unavailable(why.0)),
-        }
-    }
-
-    async fn log(&self, request: Request<proto::LogRequest>) -> Returned<Self::LogStream> {
-        respond(self.judge.log(Convert::from_proto(request.into_inner())?))
-    }
-
-    async fn feed(&self, request: Request<proto::FeedRequest>) -> Returned<Self::FeedStream> {
-        let proto::FeedRequest { after, after_seal: seal, topics } = request.into_inner();
+    fn feed(&self, request: proto::FeedRequest) -> Result<Response<Body>, Status> {
+        let proto::FeedRequest { after, after_seal: seal, topics } = request;
         let topics: Topics = Convert::from_proto(topics)?;
         let is_shared = topics.only_server().is_none();
         let event_batches = self.judge.feed(after.map(|index| Cursor { index, seal }), topics);
         if !is_shared {
-            return respond(event_batches);
+            return Ok(send::<proto::Bulletin>(event_batches));
         }
         let encodings = self.encodings.clone();
-        Ok(Response::new(
-            event_batches.map(move |event_batch| Ok(encodings.of(&event_batch))).boxed(),
-        ))
+        Ok(respond(event_batches.map(move |event_batch| encodings.of(&event_batch))))
     }
+}
+
+async fn read<P: Message + Default>(body: Body) -> Result<P, Status> {
+    only(messages(body, MAX_REQUEST_BYTES)).await
+}
+
+fn send<P: Message + 'static>(
+    items: impl Stream<Item = impl Convert<P>> + Send + 'static,
+) -> Response<Body> {
+    respond(items.map(|item| item.to_proto()))
 }

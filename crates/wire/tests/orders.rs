@@ -17,8 +17,8 @@ use tokio_rustls::rustls::HandshakeKind;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_listener::Listener;
 use tollgate_protocol::{
-    ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey, PlacedOrder, Salt,
-    Sampling, Tariff, Task, Token,
+    BusyCause, ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey,
+    PlacedOrder, Salt, Sampling, Tariff, Task, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{
@@ -138,6 +138,53 @@ async fn an_order_that_is_never_finished_is_charged_for_its_prompt_as_decoded() 
     let channel = Endpoint::from_shared(endpoint).unwrap().connect_with_connector_lazy(connect);
     let _call = unfinished_call(channel, "/tollgate.v1.Seller/Sell", &message);
     until(|| held_bytes() > 2 * message.len() + TOKENS * size_of::<Token>()).await;
+}
+
+/// A server whose sales last until it is told to end them.
+#[derive(Default)]
+struct Dawdler {
+    sales: watch::Sender<usize>,
+    is_done: watch::Sender<bool>,
+}
+
+const ENDED: Delivery = Delivery::Declined(Decline::NotOffered);
+
+impl OrderTaker for Dawdler {
+    fn take(&self, _: PlacedOrder, _: Vec<Token>, _: Option<PartyKey>) -> TakenOrder {
+        self.sales.send_modify(|count| *count += 1);
+        let mut is_done = self.is_done.subscribe();
+        let end = async move { is_done.wait_for(|&it| it).await.map(|_| ENDED).unwrap() };
+        TakenOrder { is_funded: ready(true).boxed(), deliveries: end.into_stream().boxed() }
+    }
+
+    fn take_shorter(&self, _: tollgate_protocol::Signed<Order>) {}
+}
+
+#[tokio::test]
+async fn a_full_port_declines_the_orders_that_do_not_fit_and_cuts_no_sale() {
+    const ORDERS: usize = 240;
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", socket.local_addr().unwrap());
+    let server = Arc::<Dawdler>::default();
+    tokio::spawn(serve(Listener::for_many(socket, 32 << 20), tls(), server.clone(), pending()));
+    let gateways =
+        [(); 3].map(|()| Connections::new(Reach::anywhere()).at(seller(1).key(), &endpoint));
+    let order = order(&new_identity());
+    let buy = |nth: usize| {
+        tokio::spawn(gateways[nth % 3].sell(order.clone(), vec![1; 50_000]).collect::<Vec<_>>())
+    };
+
+    let calls = Vec::from_iter((0..ORDERS).map(buy));
+    let ended = || calls.iter().filter(|call| call.is_finished()).count();
+    until(|| ended() + *server.sales.borrow() >= ORDERS).await;
+    let sales = *server.sales.borrow();
+    server.is_done.send_replace(true);
+    let ends = futures::future::try_join_all(calls).await.unwrap();
+    let count = |end: Delivery| ends.iter().filter(|it| it[..] == [end.clone()]).count();
+    assert_eq!(count(ENDED), sales, "sales were cut");
+    assert!(0 < sales && sales < ORDERS);
+    assert_eq!(count(Delivery::Declined(Decline::busy(BusyCause::Sales, 250))), ORDERS - sales);
+    assert_eq!(buy(0).await.unwrap(), [ENDED]);
 }
 
 #[tokio::test]

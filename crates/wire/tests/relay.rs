@@ -8,9 +8,12 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
 use prost::encoding::bytes::encode as put_field;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
+use tollgate_listener::grpc::CALL_BYTES;
 use tollgate_listener::{Listener, http2};
 use tollgate_protocol::{Economics, GameParams, LogTime, PartyKey, Query, Reply, Topics};
 use tollgate_wire::{
@@ -18,6 +21,7 @@ use tollgate_wire::{
     Pace, REPLICAS, REQUESTS, Row, Submission, Unavailable, found,
 };
 use tonic::transport::Endpoint;
+use tower::ServiceExt;
 
 use self::unfinished::{unfinished_call, until};
 
@@ -29,8 +33,8 @@ impl Judge for Canned {
         stream::pending().boxed()
     }
 
-    fn submit(&self, _: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        stream::empty().boxed()
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        submissions.filter_map(|_| ready(None)).boxed()
     }
 
     fn query(&self, _: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
@@ -48,16 +52,20 @@ impl Judge for Canned {
     }
 }
 
+fn canned_service(log: Vec<LogPart>) -> impl http2::Grpc {
+    let at = || "127.0.0.1:1".to_owned();
+    let addresses = vec![Addresses { parties: at(), peers: at(), http: at() }; REPLICAS];
+    let cluster = found(addresses, GameParams::default(), Economics::default()).unwrap().cluster;
+    tollgate_wire::service(Arc::new(Canned(log)), cluster.into(), <_>::default())
+}
+
 /// Gives its address, and a way to read what its readers are charged.
 async fn relay(log: Vec<LogPart>, room_bytes: usize) -> (String, impl Fn() -> usize) {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
     let listener = Listener::for_many(socket, room_bytes);
     let held_bytes = listener.held_bytes();
-    let at = || "127.0.0.1:1".to_owned();
-    let addresses = vec![Addresses { parties: at(), peers: at(), http: at() }; REPLICAS];
-    let cluster = found(addresses, GameParams::default(), Economics::default()).unwrap().cluster;
-    let service = tollgate_wire::service(Arc::new(Canned(log)), cluster.into(), <_>::default());
+    let service = canned_service(log);
     tokio::spawn(http2::serve(listener, service, REQUESTS, pending()));
     (endpoint, held_bytes)
 }
@@ -101,6 +109,36 @@ async fn a_reader_takes_a_relay_s_large_parts_and_leaves_at_one_that_would_swell
     let taken: Vec<_> = reader.log(LogRequest::Snapshot).collect().await;
     assert_eq!(taken.len(), 2);
     assert!(taken == parts[..2]);
+}
+
+/// A listener charges a call nothing for the messages that have passed.
+#[test]
+fn an_open_call_keeps_no_buffer_of_a_long_message_either_way() {
+    const LENGTH: usize = 1 << 20;
+    let row = Row { table: 0, key: <_>::default(), value: vec![1; LENGTH].into() };
+    let service = canned_service(vec![LogPart::Rows(vec![row]); 2]);
+    let submission = field(2, vec![1; LENGTH]);
+    let prefix = [&[0][..], &(submission.len() as u32).to_be_bytes()].concat();
+    let submitted = stream::iter([prefix, submission].map(bytes::Bytes::from));
+    // It asks for the entries after the first.
+    let log_request = bytes::Bytes::from_static(&[0, 0, 0, 0, 2, 8, 1]);
+    let calls = [
+        ("Submit", submitted.clone().chain(stream::pending()).boxed(), false),
+        ("Log", stream::iter([log_request]).boxed(), true),
+    ];
+    for (method, frames, is_answered) in calls {
+        let body = StreamBody::new(frames.map(|it| Ok::<_, tonic::Status>(Frame::data(it))));
+        let request = hyper::Request::post(format!("/tollgate.v1.Judge/{method}"));
+        let call = service.clone().oneshot(request.body(tonic::body::Body::new(body)).unwrap());
+        let mut response = None;
+        let kept = allocation_counter::measure(|| {
+            let response = response.insert(call.now_or_never().unwrap().unwrap());
+            let sent = response.frame().now_or_never().map(|it| it.unwrap().unwrap().into_data());
+            assert_eq!(sent.map(|it| it.unwrap().len() > LENGTH), is_answered.then_some(true));
+        });
+        assert!(kept.bytes_max > LENGTH as u64);
+        assert!(kept.bytes_current < CALL_BYTES as i64, "{method} keeps {}", kept.bytes_current);
+    }
 }
 
 fn frame(kind: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {

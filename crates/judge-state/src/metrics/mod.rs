@@ -102,6 +102,7 @@ meters! {
     handshakes, true, "TLS handshakes finished there";
     strangers_refused, true, "Connections without a stake that found the line for a handshake full, or lost their place in it";
     parties_refused, true, "Bonded parties' connections that were refused because the same party had others waiting for a handshake";
+    connections_evicted, true, "Connections that were closed because their port had no memory left";
     parties_crowded_out, true, "Bonded parties' connections that were closed because there were too many parties";
     parties_told_to_wait, true, "Bonded parties' connections that were refused because every seat was taken";
     seats_taken, false, "Connections that bonded parties have open";

@@ -65,6 +65,7 @@ async fn whoever_leaves_too_many_calls_unfinished_is_hung_up_on_and_nobody_else(
     let (address, _) = start().await;
     let mut modest = send(address, (0..10).map(call)).await;
     until_hung_up(&mut send(address, (0..1000).map(call)).await).await;
+    assert!(tollgate_listener::evicted_connections() > 0);
     ping(&mut modest).await;
 
     let announce = |number| frame(DATA, 0, 2 * number + 1, &[0, 0, 0x10, 0, 0]);

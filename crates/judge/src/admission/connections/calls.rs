@@ -47,16 +47,15 @@ pub(super) fn answer(
 ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
     let (tab, call) = (caller.tab.clone(), open_calls.add());
     let decoder = Arc::new(tab.charge(CALL_BYTES));
-    let uri = request.uri().clone();
-    let request = request.map(|body| {
-        let frames = Body::new(body).into_data_stream();
-        axum::body::Body::from_stream(if uri.path().ends_with("/Submit") {
-            let frames = drain(frames, tab.clone(), open_calls.clone());
-            charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES).boxed()
-        } else {
-            REQUESTS.charge(uri.path(), frames, decoder.clone()).boxed()
-        })
-    });
+    let request = request.map(Body::new);
+    let request = match request.uri().path().ends_with("/Submit") {
+        true => request.map(|body| {
+            let frames = drain(body.into_data_stream(), tab.clone(), open_calls.clone());
+            let messages = charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES);
+            Body::new(axum::body::Body::from_stream(messages))
+        }),
+        false => REQUESTS.charge(request, decoder.clone()),
+    };
     let directory = caller.port.directory.clone();
     let encodings = caller.port.encodings.clone();
     let handler = CallHandler { replica: caller.replica().clone(), caller };

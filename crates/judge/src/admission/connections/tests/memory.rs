@@ -101,6 +101,21 @@ async fn a_connection_stays_charged_for_the_tables_that_its_calls_have_grown() {
 }
 
 #[tokio::test]
+async fn a_connection_is_not_charged_for_a_long_submission_once_that_has_been_answered() {
+    const LENGTH: usize = 500_000;
+    let bench = Bench::new().await;
+    let follower = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
+    let party = bench.cluster.as_party(bench.judge.operator());
+    let connection = party.dial(follower).await.unwrap();
+    let submission = Submission::new(0, None, vec![0; LENGTH].into());
+    let mut acks = connection.submit(stream::iter([submission]).chain(stream::pending()).boxed());
+    acks.next().await.unwrap();
+    until(|| bench.ports[follower as usize].memory.held_bytes() < LENGTH).await;
+    assert_open(&mut connection.heartbeats(Pace::Quick)).await;
+    assert!(acks.next().now_or_never().is_none(), "the call has ended");
+}
+
+#[tokio::test]
 async fn a_call_with_more_headers_than_it_is_charged_for_is_refused() {
     let bench = Bench::new().await;
     let (address, tls) = (&bench.cluster.replicas[0].parties, bench.cluster.party_tls(0));
