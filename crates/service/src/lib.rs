@@ -24,6 +24,8 @@ use tollgate_listener::{Listener, MemoryBudget};
 const DEFAULT_LOG: &str = "warn,openraft=off,chunked_wal::wal::chunked_wal=error,tollgate=info";
 /// How long a role that is asked to stop may go on with the work under way.
 const DRAIN: Duration = Duration::from_secs(30);
+/// How much longer it may take to close its connections and its files.
+const LAST_GOODBYES: Duration = Duration::from_millis(500);
 /// What the connections to a server's or an explorer's main port may hold together.
 pub const PUBLIC_ROOM_BYTES: usize = 256 << 20;
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
@@ -49,7 +51,9 @@ pub fn run_probed_with<W: Future<Output = anyhow::Result<()>>>(
     start: impl AsyncFnOnce(&Probes, Stop) -> anyhow::Result<W>,
 ) -> anyhow::Result<()> {
     run(async {
-        let (stop, probes) = (stop_signal()?.boxed().shared(), Probes::default());
+        survive_hangups()?;
+        let stop = stop_signal_with_deadline(DRAIN + LAST_GOODBYES)?.boxed().shared();
+        let probes = Probes::default();
         publish_overflows(&probes);
         tokio::spawn(serve_probes(bind(http)?, probes.router().merge(routes)));
         let work = tokio::select! {
@@ -115,6 +119,32 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()> + use<>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// The same, and the process ends `deadline` after it has been asked, whatever it is doing then.
+///
+/// Closing a store waits for its jobs, which a slow disk can draw out without limit. A kill is safe at any moment.
+pub fn stop_signal_with_deadline(
+    deadline: Duration,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let asked = stop_signal()?;
+    Ok(async move {
+        asked.await;
+        // A thread, since the runtime may be what is being waited for.
+        std::thread::spawn(move || {
+            std::thread::sleep(deadline);
+            tracing::warn!("ending without waiting any longer; check the disk");
+            flush_stderr();
+            std::process::exit(0);
+        });
+    })
+}
+
+/// From this call on, SIGHUP does not end the process. Operators send it to have files read again, and
+/// systemd does not restart a role that it has ended.
+pub fn survive_hangups() -> anyhow::Result<()> {
+    // Tokio never removes a handler that it has installed.
+    Ok(signal(SignalKind::hangup()).map(drop)?)
 }
 
 /// Opens a role's main port at `address`, or says why not.

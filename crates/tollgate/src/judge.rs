@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use tollgate_judge::{Config, Daemon, Listeners, Replica, Role, Setup, check_binding};
@@ -38,11 +39,15 @@ pub struct Args {
     time_checks: bool,
 }
 
+/// Twice the longest that a hand-over takes. A replica has nothing else to finish.
+const STOP_DEADLINE: Duration = Duration::from_secs(10);
+
 pub fn execute(args: Args) -> anyhow::Result<()> {
     tollgate_service::run(serve(args))
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
+    tollgate_service::survive_hangups()?;
     let secrets = ReplicaSecrets::read(&args.secrets)?;
     let directory = Directory::open_as(secrets.replica, &args.cluster, &args.data)?;
     let cluster = directory.cluster();
@@ -62,7 +67,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let daemon = Daemon::start(setup, listeners)?;
     tokio::select! {
         why = daemon.stopped() => return Err(why.into()),
-        () = tollgate_service::stop_signal()? => give_way(daemon.replica()).await,
+        () = tollgate_service::stop_signal_with_deadline(STOP_DEADLINE)? => give_way(daemon.replica()).await,
     }
     Ok(())
 }

@@ -215,3 +215,25 @@ async fn how_long_receipts_pause_when_a_leader_is_stopped_or_killed() {
     }
     traffic.audit(&mut judges, &ALL).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sigterm_ends_a_replica_whose_disk_hangs() {
+    // A replica reads its cluster file twice a second. A pipe in its place makes that read hang.
+    let folder = tempfile::tempdir().unwrap();
+    let [file, pipe] = ["cluster.toml", "pipe"].map(|name| folder.path().join(name));
+    let mut judges = Judges::start_with(|replica, mut node| {
+        if replica == 0 {
+            let path = node.argv.iter_mut().find(|it| it.ends_with("cluster.toml")).unwrap();
+            fs::copy(&*path, &file).unwrap();
+            *path = file.display().to_string();
+        }
+        node
+    })
+    .await;
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, &file).unwrap();
+    // This opens only once the replica has begun to read.
+    let opening = tokio::task::spawn_blocking(|| fs::File::options().write(true).open(file));
+    let _writer = patiently("the replica to read the pipe", opening).await.unwrap().unwrap();
+    judges.stop(0).await;
+}

@@ -38,6 +38,7 @@ mod restores;
 mod sdks;
 mod seats;
 mod several_models;
+mod signals;
 mod soundness;
 mod standbys;
 mod up;
