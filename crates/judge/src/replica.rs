@@ -30,7 +30,9 @@ use crate::consensus::receipts::Receipts;
 use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
-use crate::leadership::{LeaderTransfer, Monitor, watch_for_dead_end, watch_for_hung_flush};
+use crate::leadership::{
+    LeaderTransfer, Monitor, watch_for_dead_end, watch_for_hung_flush, watch_for_slow_flush,
+};
 use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
 use crate::recovery::fencing::{Fenced, Roster};
@@ -266,6 +268,7 @@ impl Replica {
             watch_for_dead_end(monitor.clone(), raft.clone(), host.clone(), self.payloads.clone());
         halt.spawn(watching.map(drop));
         halt.spawn(watch_for_hung_flush(self.leader_transfer.clone(), self.payloads.clone()));
+        halt.spawn(watch_for_slow_flush(self.leader_transfer.clone(), self.payloads.clone()));
         let lag = move || monitor.lag();
         halt.spawn(self.append_validation.clone().keep_time(
             raft.clone(),

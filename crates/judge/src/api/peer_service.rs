@@ -111,6 +111,7 @@ impl Replica {
                 return Ok(self.payloads.receive_pushes(sender, only!(Asked::Push, all(first))));
             }
             Asked::FreeBytes(_) => Answer::FreeBytes(self.machine.meters.disk_free_bytes.get()),
+            Asked::FlushTime(_) => self.flush_time()?,
             Asked::Fetch(request) => return Ok(self.payloads.serve(request)),
             Asked::Extent(_) => Answer::Extent(self.extent()),
             Asked::Footing(_) => Answer::Footing(encode(&self.footing()).into()),
@@ -194,6 +195,14 @@ impl Replica {
     fn signatures_of(&self, root: &[u8]) -> io::Result<Answer> {
         let signatures = self.admission.receipts.signatures_of(borsh::from_slice(root)?);
         Ok(Answer::RootSignatures(encode(&signatures).into()))
+    }
+
+    fn flush_time(&self) -> io::Result<Answer> {
+        let times = self
+            .payloads
+            .flush_times()
+            .ok_or_else(|| io::Error::other("it has made too few flushes"))?;
+        Ok(Answer::FlushTimeUs(times.end().as_micros() as u64))
     }
 
     fn footing(&self) -> Footing {
@@ -433,6 +442,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Fetch(_)
         | Asked::Extent(_)
         | Asked::FreeBytes(_)
+        | Asked::FlushTime(_)
         | Asked::ReadIndex(_)
         | Asked::Barrier(_)
         | Asked::LogTime(_)

@@ -5,6 +5,7 @@
 //! compares the two.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,6 +97,11 @@ impl Payloads {
     /// See [`PayloadDisk::awaited_flush`].
     pub fn awaited_flush(&self) -> Option<u64> {
         self.disk.awaited_flush()
+    }
+
+    /// See [`PayloadDisk::flush_times`].
+    pub fn flush_times(&self) -> Option<RangeInclusive<Duration>> {
+        self.disk.flush_times()
     }
 
     /// Keeps the payloads of every checkpoint from now on.

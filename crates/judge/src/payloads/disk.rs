@@ -1,12 +1,14 @@
 //! This replica's store of payloads, for tasks that must not block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::Instant;
 use tollgate_segments::{Id, Presence, Store};
 
 use super::prefixes::{self, Prefixes};
@@ -19,6 +21,8 @@ use crate::{Host, ReplicaId, proto};
 
 /// Writers wait while this much is on its way to the disk.
 const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
+/// How many of the latest flushes say how fast the disk is.
+const TIMED_FLUSHES: usize = 8;
 
 pub(crate) struct PayloadDisk {
     pub machine: Arc<Machine>,
@@ -29,6 +33,8 @@ pub(crate) struct PayloadDisk {
     room: Arc<Semaphore>,
     /// What the next flush will write.
     queued: Mutex<Vec<Write>>,
+    /// How long the latest flushes kept their first writes waiting, newest first.
+    flush_times: Mutex<VecDeque<Duration>>,
     arrivals: Arrivals,
     pins: Mutex<Pins>,
     prefixes: Mutex<Prefixes>,
@@ -104,6 +110,7 @@ impl PayloadDisk {
             halt,
             room: Semaphore::new(MAX_UNFLUSHED_BYTES).into(),
             queued: Mutex::default(),
+            flush_times: Mutex::default(),
             arrivals: Arc::default(),
             prefixes: Mutex::default(),
             pins: Pins { current, earlier: vec![] }.into(),
@@ -156,6 +163,18 @@ impl PayloadDisk {
     pub fn awaited_flush(&self) -> Option<u64> {
         let is_awaited = self.room.available_permits() < MAX_UNFLUSHED_BYTES;
         is_awaited.then(|| self.machine.meters.payload_flushes.get())
+    }
+
+    /// From the shortest of the latest flushes to the longest. None until there have been enough.
+    pub fn flush_times(&self) -> Option<RangeInclusive<Duration>> {
+        let times = self.flush_times.lock();
+        (times.len() == TIMED_FLUSHES).then_some(*times.iter().min()?..=*times.iter().max()?)
+    }
+
+    fn note_flush_time(&self, took: Duration) {
+        let mut times = self.flush_times.lock();
+        times.truncate(TIMED_FLUSHES - 1);
+        times.push_front(took);
     }
 
     /// `payload` as it is to be pushed.
@@ -218,18 +237,20 @@ impl PayloadDisk {
         // The pool has one thread, so all that comes during one flush shares the next.
         if is_first {
             let disk = self.clone();
-            self.cpu.spawn(Pool::Flush, Box::new(move || disk.flush_queued()));
+            let queued_at = Instant::now();
+            self.cpu.spawn(Pool::Flush, Box::new(move || disk.flush_queued(queued_at)));
         }
         async { result.await.map_err(|_| io::Error::other("payloads cannot be written")) }
     }
 
-    fn flush_queued(&self) {
+    fn flush_queued(&self, queued_at: Instant) {
         let (writes, store) = (std::mem::take(&mut *self.queued.lock()), &self.bindings.store);
         let payloads = writes.iter().flat_map(|write| &write.payloads);
         let payloads = Vec::from_iter(payloads.map(|it| (it.id(), it.packed().clone())));
         let written = self.halt.check().and_then(|()| store.append(&payloads));
         if self.halt.disk(written.and_then(|()| store.flush())).is_ok() {
             self.machine.meters.payload_flushes.add(1);
+            self.note_flush_time(queued_at.elapsed());
             writes.into_iter().for_each(|write| _ = write.flushed.send(()));
             let mut prefixes = self.prefixes.lock();
             payloads.iter().for_each(|(id, payload)| prefixes.insert(*id, payload));

@@ -153,6 +153,26 @@ fn refilled_replicas_that_restart_as_the_last_holders_bring_the_judge_back() {
     }
 }
 
+#[test]
+fn a_leader_whose_disk_alone_is_slow_gives_way() {
+    let busy =
+        (0..).map(|seed| Scenario::draw(seed, Kind::Tokens)).filter(|it| it.errands.len() > 16);
+    for mut scenario in busy.take(2) {
+        // So that each claim has a flush of its own.
+        (0..).zip(&mut scenario.errands).for_each(|(nth, errand)| errand.at_ms = 1500 * nth);
+        let mut run = Run::calm(scenario);
+        let slow = run.survey.leader;
+        // Each purchase begins with one of these, so its flush takes most of that time.
+        for from_ms in (run.world.now_ms()..).step_by(1500).take(22) {
+            let fault = Fault::HungFlush(slow.unwrap());
+            run.coming.push(Spell { from_ms, until_ms: from_ms + 1300, fault });
+        }
+        run.pass(32_000);
+        assert!(run.survey.leader.is_some() && run.survey.leader != slow, "it still leads");
+        assert_eq!(run.finish().violation, None);
+    }
+}
+
 /// Known issue S1. Each jump ends a lease, and so costs an election and a grace.
 #[test]
 #[should_panic(expected = "log time has gained under a second")]
