@@ -447,6 +447,28 @@ async fn a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_
     assert_eq!(outcomes, (true, false, false));
 }
 
+/// Known issue K4. Nothing that the replicas keep of purged entries says where an earlier term ended.
+#[tokio::test]
+#[should_panic(expected = "it has stopped, though nothing was undone")]
+async fn a_mirror_that_is_a_change_of_leader_behind_a_purged_log_goes_on_into_a_new_epoch() {
+    let (mut judge, mirror) = based().await;
+    let data = mirror.kill().await;
+    judge.term += 1;
+    let Head { term, index, .. } = judge.second(issue(200)).await;
+    judge.term = TERMS_PER_EPOCH;
+    let last = judge.snapshot().await.head.index;
+    let applied = Position { term: judge.term, index: last };
+    let history = History { before_epoch: Some(Position { term, index }), ..History::at(applied) };
+    judge.edit(|script| {
+        script.compacted = last;
+        script.pulsed_term = Some(judge.term);
+        script.history = Some(history);
+    });
+    let mirror = Running::start_in(data, &judge, None).await;
+    let status = mirror.until(|it| it.stopped || it.verified == last).await;
+    assert!(!status.restored, "it has stopped, though nothing was undone");
+}
+
 #[tokio::test]
 async fn a_mirror_that_was_away_still_proves_a_fork_in_the_epoch_that_it_was_in() {
     let data = early(None).await.1.kill().await;

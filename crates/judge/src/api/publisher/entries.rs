@@ -19,11 +19,14 @@ const PART_ENTRIES: u64 = 1024;
 
 impl Publisher {
     pub(super) fn entries(self: Arc<Self>, after: u64) -> impl Stream<Item = LogPart> {
+        let last_as_leader = self.last_sent_as_leader(after);
         stream::unfold(Some(after), move |after| {
             let publisher = self.clone();
             async move {
                 let after = after?;
-                publisher.wait_for_entries(after).await?;
+                if after >= last_as_leader || !publisher.leads() {
+                    publisher.wait_for_entries(after).await?;
+                }
                 let (reading, records) = publisher.records(after).remote_handle();
                 tokio::spawn(reading);
                 let records = records.await?;
@@ -33,6 +36,17 @@ impl Publisher {
                 })
             }
         })
+    }
+
+    /// How far a leader takes a reader that has the log up to `after`. Usually it leaves that to followers.
+    ///
+    /// But after a salvage the leader may be the only replica with the entries before the new epoch. A mirror
+    /// that lacks some needs them, and those up to a head of that epoch, to see that its own were not undone.
+    fn last_sent_as_leader(&self, after: u64) -> u64 {
+        let history = self.machine.history();
+        let is_needed = history.before_epoch.is_some_and(|last| after <= last.index)
+            && self.host.log.state().purged.index <= after;
+        if is_needed { history.applied.index } else { 0 }
     }
 
     /// Returns None if this replica leads. It polls, because a notification for each entry would

@@ -1,8 +1,8 @@
 //! The signed log, for anyone who asks: `entries`, `heads` and `snapshots`.
 //!
 //! Readers are not trusted. The replica keeps only a position for each, so a slow one delays
-//! neither compaction nor log time. The leader sends nothing but its heads. A follower reads its
-//! disk for one reader at a time, and for at most half of the time.
+//! neither compaction nor log time. The leader sends only its heads, and the entries that lead into a new
+//! epoch. A replica reads its disk for one reader at a time, and for at most half of the time.
 
 mod entries;
 mod heads;

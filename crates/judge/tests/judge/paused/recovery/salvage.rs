@@ -1,5 +1,7 @@
 //! Three or four disks are lost. The judge waits, and only the operator's salvage gives anything up.
 
+use tollgate_wire::{LogPart, LogRequest};
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -256,4 +258,33 @@ async fn neither_a_salvage_nor_a_vouch_calls_a_judge_healthy_that_commits_nothin
             assert!(why.contains("committing nothing") && !why.contains("by itself"), "{why}");
         }
     }
+}
+
+/// The others may have been refilled by a snapshot, and a mirror cannot enter the epoch without these entries.
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_leads_sends_a_reader_the_entries_into_the_new_epoch_and_no_others() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let survivor = all[0];
+    let behind = hosts[survivor].replica.status().applied - 1;
+    for process in &mut all[1..] {
+        *process = hosts.wipe(*process).await;
+    }
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    hosts.salvage(survivor).await.unwrap();
+    hosts.assert_balance(&all, 100).await;
+    assert!(hosts.leads(survivor));
+
+    let leader = &hosts[survivor].replica;
+    let indexes_after = |after| {
+        let parts = leader.log(LogRequest::Entries { after }).flat_map(|part| match part {
+            LogPart::Entries(records) => stream::iter(records),
+            other => panic!("{other:?}"),
+        });
+        parts.map(|record| record.index).collect::<Vec<_>>()
+    };
+    let applied = leader.status().applied;
+    assert!(indexes_after(behind).await.starts_with(&Vec::from_iter(behind + 1..=applied)));
+    assert!(hosts.issue(&all, 200).await);
+    assert_eq!(indexes_after(applied).await, [0; 0]);
 }
