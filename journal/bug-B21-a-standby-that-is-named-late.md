@@ -14,4 +14,4 @@ The judge also lists a server's games for a standby only while that is named. So
 
 **What it costs.** Those reads.
 
-**Tests.** player `a_standby_that_is_named_after_its_enrolment_was_refused_saves_the_answer`; the simulator's kind `consents`, with the planted bugs `unnamed-standby-gives-up` and `standby-ignores-its-naming`.
+**Tests.** player `a_standby_that_is_named_after_its_enrolment_was_refused_saves_the_answer`; the simulator's kind `consents`, with the planted bug `standby-ignores-its-naming`. The simulator did not catch the dropped orphan when that alone was planted, since the new look after a naming finds it again.

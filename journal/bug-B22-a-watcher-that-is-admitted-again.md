@@ -12,4 +12,4 @@
 
 **What it costs.** A removed watcher sends up to 257 refused challenges 16 times a response window, until their windows close. A monitored watcher makes one more query every 5 s.
 
-**Tests.** player `a_lie_that_is_found_while_its_watcher_is_removed_falls_once_that_is_admitted_again`; market `a_watcher_is_ready_only_while_it_is_admitted`; the simulator's kind `consents`, with the planted bug `removed-watcher-gives-up`.
+**Tests.** player `a_lie_that_is_found_while_its_watcher_is_removed_falls_once_that_is_admitted_again`; market `a_watcher_is_ready_only_while_it_is_admitted`; the simulator's kind `consents`, with the planted bug `removed-watcher-gives-up`. It missed that at first, since its mob challenged the lies too.

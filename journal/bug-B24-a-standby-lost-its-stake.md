@@ -16,4 +16,4 @@
 
 **What it costs.** A new act and a new refusal in the protocol.
 
-**Tests.** player `a_standby_that_its_server_does_not_name_bonds_no_lie`; rules `an_enrolment_as_the_standby_is_taken_only_while_the_key_is_named_and_never_locks_a_bond`.
+**Tests.** player `a_standby_that_its_server_does_not_name_bonds_no_lie`; rules `an_enrolment_as_the_standby_is_taken_only_while_the_key_is_named_and_never_locks_a_bond`; the simulator's kind `consents`, with the planted bug `standby-enrols-with-a-bond`.

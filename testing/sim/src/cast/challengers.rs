@@ -74,11 +74,16 @@ impl Actor {
             tokio::spawn(self.clone().overdraw(parties[0].clone()));
         }
         let has_orphans = scenario.server_lost_at_ms.is_some() || scenario.consents.is_some();
+        let cheater = scenario.identities(Node::CHEATER)[0].key();
         let mut feed = client.feed(Topics { claims: true, ..Topics::default() });
         loop {
             let News::Events { events, .. } = feed.next().await else { continue };
             for event in events {
                 let Event::Claimed(claim) = event else { continue };
+                // Its challenge of a lie would cover for the watchers.
+                if scenario.consents.is_some() && claim.server == cheater {
+                    continue;
+                }
                 let fetched = fetch(client.clone(), claim.answer).shared();
                 for (no, party) in (0..)
                     .zip(&parties)
