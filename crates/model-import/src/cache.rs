@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use crate::error::Error;
 
 const LOCK: &str = "lock";
+const SMALL_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Entry {
     directory: PathBuf,
@@ -44,17 +45,33 @@ impl Entry {
         self.publish(&draft).and_then(|()| open(&self.file)).map_err(|cause| self.error(cause))
     }
 
+    /// Puts what `make` writes in the file's place. There is no moment with neither.
+    pub fn replace(&self, make: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        let _lock = lock(&self.directory.join(LOCK))?;
+        let scratch = self.clear()?;
+        let draft = scratch.path().join("draft");
+        make(&draft)?;
+        self.publish(&draft)
+    }
+
+    pub fn file(&self) -> &Path {
+        &self.file
+    }
+
     pub fn error(&self, cause: io::Error) -> Error {
         Error::Cache { directory: self.directory.clone(), cause }
     }
 
     /// Removes other versions, which their readers keep until they close them, and whatever a
-    /// killed maker left. Gives a scratch directory in their place.
+    /// killed maker left. Gives a scratch directory in their place. A small file of this version stays until
+    /// it is replaced, since even a damaged one shows that there was one. A large one must make room.
     fn clear(&self) -> io::Result<tempfile::TempDir> {
         for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
             if entry.file_type()?.is_dir() {
                 fs::remove_dir_all(entry.path())?;
+            } else if entry.path() == self.file && entry.metadata()?.len() <= SMALL_BYTES {
+                continue;
             } else if entry.file_name() != LOCK {
                 fs::remove_file(entry.path())?;
             }
@@ -62,10 +79,16 @@ impl Entry {
         tempfile::tempdir_in(&self.directory)
     }
 
-    /// Without the sync, a power cut could leave the name on a file with holes in it.
+    /// Without the syncs, a power cut could leave the name on a file with holes in it, or lose the name.
     fn publish(&self, draft: &Path) -> io::Result<()> {
         File::open(draft)?.sync_all()?;
-        fs::rename(draft, &self.file)
+        fs::rename(draft, &self.file)?;
+        // The directory may be new too.
+        self.directory
+            .canonicalize()?
+            .ancestors()
+            .take(2)
+            .try_for_each(|it| File::open(it)?.sync_all())
     }
 }
 

@@ -125,6 +125,17 @@ pub(crate) fn folder_tokenizer(
     Ok(tokenizer)
 }
 
+pub(crate) fn check_meaning(files: &dyn Files, precision: Precision) -> Result<(), Error> {
+    let mut config = read_config(files)?;
+    if let Some(cause) = config.misreading.take() {
+        return Err(files.refuse(cause));
+    }
+    // This bounds the size of the vocabulary.
+    Outline::of_config(&config, config.may_tie_output, precision)
+        .map_err(|cause| files.refuse(cause))?;
+    crate::tokenizer::check_declared_tokens(files, &config)
+}
+
 fn read_config(files: &dyn Files) -> Result<Config, Error> {
     Config::new(files.required_json("config.json")?).map_err(|cause| files.refuse(cause))
 }

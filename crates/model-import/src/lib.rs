@@ -125,6 +125,20 @@ impl Catalog {
         })
     }
 
+    /// Refuses a model whose files mean something else to `transformers` than they do here. It must pass
+    /// before it is registered. Opening it does not ask, since an earlier release may have registered it, and
+    /// its answers must still be defended with that root and tokenizer.
+    pub fn check_meaning(&self, name: &ModelName) -> Result<(), Error> {
+        if !matches!(name.source(), ModelName::Hub(_) | ModelName::Gguf(_)) {
+            return Ok(());
+        }
+        match self.origin(name)? {
+            Origin::Seeded(_) | Origin::Gguf(_) => Ok(()),
+            Origin::Folder(path) => import::check_meaning(&Local(path), name.precision()),
+            Origin::Hub(snapshot) => import::check_meaning(&snapshot, name.precision()),
+        }
+    }
+
     /// What `name` means on this machine: a legacy file, if a variable supplies one for it.
     pub fn resolve(&self, name: &ModelName) -> ModelName {
         let is_supplied = name.legacy().is_some_and(|it| self.supplied.contains_key(it.variable));

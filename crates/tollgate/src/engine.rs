@@ -43,7 +43,9 @@ enum KernelChoice {
 impl EngineArgs {
     /// Opens the model's tokenizer.
     pub fn tokenizer(&self) -> anyhow::Result<Tokenizer> {
-        Ok(Catalog::from_env().tokenizer(&self.model)?)
+        let catalog = Catalog::from_env();
+        catalog.check_meaning(&self.model)?;
+        Ok(catalog.tokenizer(&self.model)?)
     }
 
     pub fn revision(&self) -> Revision {

@@ -117,6 +117,9 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let (mut spent, mut decoder) = (Spent::default(), Decoder::default());
     while !run.is_finished() {
         let token = next_token(&engine, &mut run, &mut spent);
+        if run.task().stop.contains(&token) && tokenizer.stop_tokens().contains(&token) {
+            continue;
+        }
         if output.stream(&decoder.push(&tokenizer, token)?).is_err() {
             // The reader has gone, as `head` does when it has enough.
             return Ok(());
@@ -126,7 +129,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
 
     let total = spent.prefill + spent.decode + spent.commit;
     let report = Report {
-        text: tokenizer.decode(run.output())?,
+        text: tokenizer.decode(tokenizer.without_end(run.output()))?,
         tokens: run.output().to_vec(),
         prompt_tokens: run.prompt().len(),
         root: root.to_string(),

@@ -72,7 +72,7 @@ fuzz_target!(init: tollgate_fuzz::sow("folders", seeds().iter().map(Value::to_st
     let chat = Conversation::new(vec![Message::new("user", "hi é</s>\0")]);
     _ = tokenizer.decode(&tokenizer.encode_conversation(&chat).unwrap_or_default());
     let tools = vec![json!({"type": "function", "function": {"name": "f"}}).into()];
-    if let Ok((chat, _)) = tokenizer.adapt_tools(Conversation { tools, ..chat }) {
+    if let Ok((chat, _)) = tokenizer.adapt_tools(Conversation { tools, ..chat }, false) {
         _ = tokenizer.encode_conversation(&chat);
     }
 });

@@ -1,7 +1,7 @@
 //! The body of a request to any endpoint, on through the tokenizer and the stop strings.
 
 #![no_main]
-#![expect(dead_code, reason = "only the reading half of these modules is used")]
+#![expect(dead_code, unused_imports, reason = "only the reading half of these modules is used")]
 
 #[path = "../../../crates/gateway/src/openai"]
 mod openai {

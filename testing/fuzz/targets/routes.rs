@@ -2,7 +2,7 @@
 //! whole and as a stream.
 
 #![no_main]
-#![expect(dead_code, reason = "nothing is bought")]
+#![expect(dead_code, unused_imports, reason = "nothing is bought")]
 
 #[path = "../../../crates/gateway/src/openai"]
 mod openai {
@@ -60,10 +60,7 @@ fuzz_target!(init: tollgate_fuzz::sow("routes", seeds().iter().map(Value::to_str
 /// What a stream says must not depend on how the answer was split into tokens.
 fn respond(prepared: &Prepared, answer: &str) {
     let (request, input) = prepared.choice(prepared.choices() - 1);
-    let section = match request.endpoint {
-        Endpoint::Text => Section::Answer,
-        _ => Section::after_prompt(request.starts_in_reasoning, &input.steering),
-    };
+    let section = Section::first(&request);
     let reply = || Reply::new(&request, zeros(), input.prompt.len(), section);
     let ending = ending(!answer.len().is_multiple_of(4));
     let whole = reply().whole(answer, &ending);

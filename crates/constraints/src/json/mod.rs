@@ -5,6 +5,7 @@
 //! it could not enforce is refused, and never ignored.
 
 mod exclusion;
+mod multiples;
 mod number;
 mod pattern;
 mod shape;

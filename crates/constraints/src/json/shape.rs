@@ -9,6 +9,7 @@ use std::rc::Rc;
 use percent_encoding::percent_decode_str;
 use serde_json::{Map, Value};
 
+use super::multiples::Decimal;
 use super::number::{Bound, Range, compare, float};
 use super::pattern::{self, Pattern};
 use super::string::Strings;
@@ -91,13 +92,15 @@ pub struct Document<'a> {
     rebased: HashSet<*const Part>,
     patterns: RefCell<HashMap<String, Vec<Rc<Pattern>>>>,
     steps: Cell<usize>,
+    /// Whether a constant has been held against a `multipleOf`, which earlier releases did in floats.
+    pub has_divided: Cell<bool>,
     pub deadline: Deadline,
 }
 
 impl<'a> Document<'a> {
     pub fn new(root: &'a Value, deadline: Deadline) -> Self {
-        let (anchors, rebased, patterns, steps) = Default::default();
-        let mut document = Self { root, anchors, rebased, patterns, steps, deadline };
+        let (anchors, rebased, patterns, steps, has_divided) = Default::default();
+        let mut document = Self { root, anchors, rebased, patterns, steps, has_divided, deadline };
         document.index(root, false);
         document
     }
@@ -370,7 +373,9 @@ impl<'a> Document<'a> {
                 }
                 Value::Number(number) => {
                     let divides = |step: &Value| {
-                        step.as_f64().is_none_or(|step| (float(number) / step).fract() == 0.0)
+                        self.has_divided.set(true);
+                        step.as_number()
+                            .is_none_or(|step| Decimal::of(step).divides(Decimal::of(number)))
                     };
                     shape.range()?.contains(number) && shape.values("multipleOf").all(divides)
                 }

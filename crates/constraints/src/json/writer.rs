@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use serde_json::Value;
 
+use super::multiples::{self, Decimal, MAX_MULTIPLES};
 use super::pattern::{MAX_PATTERNS, Pattern};
 use super::shape::{self, Document, Fit, KEYWORDS, Part, Shape, types};
 use super::{exclusion, string};
@@ -16,8 +17,6 @@ const MAX_DEPTH: usize = 64;
 const MAX_RECURSION: usize = 4;
 /// How many arrays and objects may nest within a value that has no schema.
 const MAX_FREE_DEPTH: usize = 2;
-/// The most values that are listed one by one to enforce a `multipleOf`.
-const MAX_MULTIPLES: i128 = 1000;
 
 /// How much room the automaton gives to spellings. Nesting is never given up for size, since the
 /// output would silently lose what the model meant to put there.
@@ -54,7 +53,10 @@ pub fn write(
     let mut shapes = document.shapes(&[schema])?;
     shapes.iter_mut().filter(|_| is_object).for_each(|shape| shape.types &= types::OBJECT);
     let open = vec![schema];
-    Writer { nfa, document: &document, limits, open, depth: 0, free_depth: 0 }.any_of(shapes, next)
+    let mut writer = Writer { nfa, document: &document, limits, open, depth: 0, free_depth: 0 };
+    let start = writer.any_of(shapes, next)?;
+    nfa.is_revised |= document.has_divided.get();
+    Ok(start)
 }
 
 /// A part, and one of its `patternProperties`.
@@ -187,24 +189,19 @@ impl<'a> Writer<'_, 'a> {
         if let Some(places) = (0..=self.limits.places).find(is_step) {
             return range.write(self.nfa, if is_integer { 0 } else { places }, false, next);
         }
-        let (low, high) = range.scaled(0).into_inner();
-        match steps[..] {
-            [step]
-                if step > 1.0
-                    && step.fract() == 0.0
-                    && (high - low) / step as i128 <= MAX_MULTIPLES =>
-            {
-                let step = step as i128;
-                let multiples =
-                    (-(-low).div_euclid(step)..=high.div_euclid(step)).map(|it| it * step);
-                let options = multiples.map(|it| self.nfa.text(&it.to_string(), next));
-                let options = options.collect::<Result<Vec<_>, _>>()?;
-                self.nfa.either(options)
-            }
-            _ => Err(Error::schema(format!(
+        let steps = shape.values("multipleOf").map(|it| it.as_number().map(Decimal::of));
+        let steps: Option<Vec<_>> = steps.chain(is_integer.then_some(Some(Decimal::ONE))).collect();
+        let texts =
+            steps.and_then(|steps| multiples::spellings(&range, &steps, self.limits.places));
+        let texts = texts.ok_or_else(|| {
+            Error::schema(format!(
                 "a \"multipleOf\" that is no power of a tenth, and leaves over {MAX_MULTIPLES} values"
-            ))),
-        }
+            ))
+        })?;
+        self.document.spend(texts.len() / 16)?;
+        let options = texts.iter().map(|text| self.nfa.text(text, next));
+        let options = options.collect::<Result<Vec<_>, _>>()?;
+        self.nfa.either(options)
     }
 
     fn string(&mut self, shape: &Shape, more: &[Rc<Pattern>], next: State) -> Result<State, Error> {

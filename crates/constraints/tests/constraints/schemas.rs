@@ -221,3 +221,17 @@ fn an_unusual_spelling_does_not_escape_an_excluded_format() {
     let schema = json!({"enum": ["2027-01-31t12:00:00z", 7], "not": {"type": "string", "format": "date-time"}});
     assert_takes(&schema, &["7"]);
 }
+
+#[test]
+fn a_multiple_is_reckoned_in_decimals() {
+    let taken = |schema: Value, texts: &[&'static str]| {
+        let words = compile(Constraint::Schema(schema)).unwrap();
+        Vec::from_iter(texts.iter().copied().filter(|text| matches(&words, text.as_bytes())))
+    };
+    let texts = ["-1.5", "-0.5", "0", "0.25", "0.3", "0.35", "2", "2.0", "3", "4.5", "5.5"];
+    let halves = json!({"type": "number", "minimum": -1, "maximum": 5, "multipleOf": 0.5});
+    assert_eq!(taken(halves, &texts), ["-0.5", "0", "2", "2.0", "3", "4.5"]);
+    let whole = json!({"type": "integer", "minimum": -2, "maximum": 5, "multipleOf": 1.5});
+    assert_eq!(taken(whole, &texts), ["0", "3"]);
+    assert_eq!(taken(json!({"enum": [0.3, 0.35, 2], "multipleOf": 0.1}), &texts), ["0.3", "2"]);
+}

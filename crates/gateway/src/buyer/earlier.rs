@@ -1,7 +1,7 @@
 //! Knowing a retry of a purchase from before an upgrade, when its id can no longer be worked out.
 //!
-//! An id covers the model's root and the steering's words. An upgrade may retire the model, and releases
-//! compile one schema to different words. So the judge's transcript is held against the request instead.
+//! An id covers the model's root, the prompt and the steering. An upgrade may retire the model, and releases
+//! make different ones of one chat or schema. So the judge's transcript is held against the request instead.
 
 use tollgate_protocol::{AnswerId, AnswerRef, Salt, Task, Transcript};
 
@@ -20,7 +20,15 @@ impl Buyer {
         let view = self.client.agreed_answer(AnswerRef::Id(id)).await?;
         let earlier = self.client.bought_transcript(view.receipt.answer, &purchase.user).await?;
         let Task { prompt_len, steering_len, prompt_root, salt, .. } = earlier.task;
+        // A chat that states no limit gets the rest of the context, which depends on its prompt.
+        let max_tokens = match purchase.servers.earlier_prompt() {
+            Some(_) if purchase.early_end.fits_balance => {
+                self.manifest.context.saturating_sub(prompt_len)
+            }
+            _ => purchase.max_tokens,
+        };
         let asked = Task {
+            max_tokens,
             prompt_len,
             steering_len,
             prompt_root,
@@ -40,13 +48,13 @@ impl Buyer {
         (is_same_model && is_same_order && self.has_same_input(purchase, &earlier)).then_some(salt)
     }
 
-    fn has_same_input<R>(&self, purchase: &Purchase<R>, earlier: &Transcript) -> bool {
+    fn has_same_input(&self, purchase: &Purchase<impl Route>, earlier: &Transcript) -> bool {
         let Transcript { task, prompt: input, output, .. } = earlier;
         let (prompt, steering) = input.split_at(task.prompt_in(input).len());
         let is_from_earlier_compiler = task.salt == Salt::NONE
             || tollgate_constraints::may_predate(steering, &purchase.steering);
         let tokenizer = self.tokenizer.as_ref().filter(|_| is_from_earlier_compiler);
-        prompt == purchase.prompt
+        prompt == purchase.servers.earlier_prompt().unwrap_or(&purchase.prompt)
             && (steering == purchase.steering
                 || tokenizer.is_some_and(|tokenizer| {
                     let pieces = output.iter().filter(|token| !task.stop.contains(token));

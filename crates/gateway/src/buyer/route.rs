@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::{AnswerId, PartyKey, Tariff};
+use tollgate_protocol::{AnswerId, PartyKey, Tariff, Token};
 
 /// How to order from one server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +25,11 @@ pub trait Route: Send + Sync {
 
     /// A server's first token has come, and it `took` this long from the order.
     fn began(&self, _took: Duration) {}
+
+    /// The prompt that an earlier release made of the same request, if that was another.
+    fn earlier_prompt(&self) -> Option<&[Token]> {
+        None
+    }
 
     /// Any tokens from now on are of the answer that an earlier release bought under `id`.
     fn recall(&self, _id: AnswerId) {}

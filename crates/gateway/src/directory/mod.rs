@@ -21,7 +21,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 use tollgate_protocol::{
-    AccountView, AnswerId, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff,
+    AccountView, AnswerId, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff, Token,
 };
 
 use self::draw::{Draw, Standing};
@@ -105,6 +105,8 @@ pub struct Lottery {
     pub first_token_after: Arc<OnceLock<Duration>>,
     /// The answer's id, if an earlier release bought it.
     pub earlier_id: Arc<OnceLock<AnswerId>>,
+    /// The prompt that such a release made of the same request, if that was another.
+    pub earlier_prompt: Option<Arc<[Token]>>,
 }
 
 impl Directory {
@@ -141,6 +143,7 @@ impl Directory {
             tolerance,
             first_token_after: Arc::default(),
             earlier_id: Arc::default(),
+            earlier_prompt: None,
         })
     }
 
@@ -156,6 +159,7 @@ impl Directory {
             tolerance: 0.0,
             first_token_after: Arc::default(),
             earlier_id: Arc::default(),
+            earlier_prompt: None,
         }
     }
 
@@ -352,6 +356,10 @@ impl Route for Lottery {
 
     fn began(&self, took: Duration) {
         _ = self.first_token_after.set(took);
+    }
+
+    fn earlier_prompt(&self) -> Option<&[Token]> {
+        self.earlier_prompt.as_deref()
     }
 
     fn recall(&self, id: AnswerId) {

@@ -68,7 +68,7 @@ pub async fn content(
         "object": "answer.content",
         "status": view.status.to_string(),
         "prompt": text(task.prompt_in(&prompt)),
-        "text": text(&output),
+        "text": model.and_then(|model| text(model.tokenizer.without_end(&output))),
         "tokens": output,
         // What an explorer needs in order to run the order again.
         "transcript": hex::encode(encode(&(&task, &prompt, &output))),

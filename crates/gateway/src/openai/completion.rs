@@ -26,7 +26,7 @@ use super::input::Input;
 use super::logprobs::Echo;
 use super::models::Model;
 use super::payer::{self, LoggedPurchase, Payer};
-use super::reply::{self, Ending, Reply, Section};
+use super::reply::{self, Ending, Marks, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, logprobs};
@@ -59,6 +59,7 @@ pub struct Completion {
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
+    marks: Marks,
     echo: Option<Echo>,
     /// The echo, until it has been sent.
     unsent: String,
@@ -93,12 +94,13 @@ impl Completion {
         let user = payer.user().clone();
         let mut shortage = None;
         let routed = route(&gateway, &model, &request, &mut payer, lengths, &mut shortage).await;
-        let (servers, unorderable) = match routed {
+        let (mut servers, unorderable) = match routed {
             Ok(servers) => (servers, None),
             // A retry needs neither a server nor credits if the judge has its answer.
             Err(error) if ticket.is_retry => (model.directory.no_route(lengths), Some(error)),
             Err(error) => return Err(error),
         };
+        servers.earlier_prompt.clone_from(&request.earlier_prompt);
         let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
         if !ticket.save().await {
             return Err(ApiError::out_of_files());
@@ -127,10 +129,7 @@ impl Completion {
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),
         };
-        let first_section = match request.endpoint {
-            Endpoint::Text => Section::Answer,
-            _ => Section::after_prompt(request.starts_in_reasoning, &steering),
-        };
+        let first_section = Section::first(&request);
         let purchase = Purchase {
             nonce: ticket.nonce,
             prompt,
@@ -173,6 +172,7 @@ impl Completion {
             hides_output: request.hides_output,
             decoder: Decoder::default(),
             stops,
+            marks: Marks::new(&request),
             hang_up,
             echo,
             gateway,
@@ -274,8 +274,17 @@ impl Completion {
 
     fn text(&mut self, tokens: &[Token]) -> String {
         let mut text = std::mem::take(&mut self.unsent);
+        let tokenizer = &self.model.tokenizer;
+        let has_ended = tokens.last().is_some_and(|last| self.stop_tokens.contains(last));
+        // A control token has no text to hide, and a stop string may name it.
+        let has_text = tokens.last().is_some_and(|&last| !matches!(tokenizer.piece(last), Ok([])));
+        let tokens = if has_ended && has_text { tokenizer.without_end(tokens) } else { tokens };
         for &token in tokens.iter().filter(|_| !self.hides_output) {
-            text += &self.stops.push_token(&self.model.tokenizer, &mut self.decoder, token);
+            let released = self.stops.push_token(tokenizer, &mut self.decoder, token);
+            if !self.stops.has_stopped() {
+                self.marks.note(tokenizer, token);
+            }
+            text += &self.marks.show(&released);
         }
         text
     }
@@ -284,6 +293,7 @@ impl Completion {
     fn end(&mut self, bought: Bought) -> (String, Ending) {
         let rest = self.stops.push(&std::mem::take(&mut self.decoder).finish(), true)
             + &self.stops.flush();
+        let rest = self.marks.show(&rest);
         let has_stopped = self.stops.has_stopped()
             || bought.output.last().is_some_and(|last| self.stop_tokens.contains(last));
         // A constrained run also stops where its model cannot spell what must come next.

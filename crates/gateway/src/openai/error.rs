@@ -155,7 +155,12 @@ impl ApiError {
         };
         let Self { message, param, code, .. } = self;
         // The outer `type` makes it an error in Anthropic's shape as well.
-        json!({"type": "error", "error": {"message": message, "type": kind, "param": param, "code": code}})
+        let mut body = json!({"type": "error", "error": {"message": message, "type": kind, "param": param, "code": code}});
+        // On this code, the agent loop of Anthropic's SDK sends its whole history instead.
+        if param.as_deref() == Some("thread") {
+            body["error"]["details"] = json!({"error_code": "thread_unsupported_request"});
+        }
+        body
     }
 }
 

@@ -1,11 +1,13 @@
 //! From a request to what its order carries: the prompt's tokens and the steering.
 
+use std::sync::Arc;
+
 use tollgate_constraints::{REASONING_TAGS, Revision};
 use tollgate_model_import::{Conversation, TextError, Tokenizer};
 use tollgate_protocol::{Lengths, MAX_TOKENS, Token};
 
 use super::error::ApiError;
-use super::request::{Endpoint, Prompt, Request};
+use super::request::{Endpoint, Prompt, Request, with_turns_joined};
 use super::steering_cache::SteeringCache;
 
 /// OpenAI's length limit for a text completion that names none. A chat's is the context.
@@ -47,7 +49,11 @@ impl Prepared {
             let lengths = lengths(context, request.endpoint, tokens.len(), request.max_tokens)?;
             // Only a text is needed again, for its echo.
             let prompt = match prompt {
-                Prompt::Messages(_) => Prompt::Messages(Conversation::new(Vec::new())),
+                Prompt::Messages(chat) => {
+                    request.earlier_prompt =
+                        earlier_prompt(&chat, request.endpoint, &tokens, tokenizer)?;
+                    Prompt::Messages(Conversation::new(Vec::new()))
+                }
                 other => other,
             };
             prompts.push((prompt, tokens, lengths));
@@ -121,27 +127,49 @@ fn chat_tokens(
     request: &mut Request,
     tokenizer: &Tokenizer,
 ) -> Result<Vec<Token>, TextError> {
-    let adapted = speaks_of_tools(chat).then(|| tokenizer.adapt_tools(chat.clone()));
+    let joined = joined(chat, request.endpoint);
+    let chat = joined.as_ref().unwrap_or(chat);
+    let is_constrained = request.needs_automaton();
+    let adapted =
+        chat.speaks_of_tools().then(|| tokenizer.adapt_tools(chat.clone(), is_constrained));
     let (adapted, format) = adapted.transpose()?.unzip();
     let tokens = tokenizer.encode_conversation(adapted.as_ref().unwrap_or(chat))?;
-    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer)?;
+    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer, is_constrained)?;
     if let Some(format) = format {
         request.use_format(format);
     }
     Ok(tokens)
 }
 
-/// Text before the prompt's last control token is not the assistant's, and so opens nothing.
-fn opens_reasoning(prompt: &[Token], tokenizer: &Tokenizer) -> Result<bool, TextError> {
-    let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
-    let is_control = |&token: &Token| tokenizer.piece(token).is_ok_and(<[u8]>::is_empty);
-    let text = tokenizer.decode(end.rsplit(is_control).next().unwrap_or_default())?;
-    Ok(text.trim_end().ends_with(REASONING_TAGS[0]))
+/// Only `/v1/responses` gives the parts of one turn as items of their own.
+fn joined(chat: &Conversation, endpoint: Endpoint) -> Option<Conversation> {
+    (endpoint == Endpoint::Responses).then(|| with_turns_joined(chat))?
 }
 
-fn speaks_of_tools(chat: &Conversation) -> bool {
-    !chat.tools.is_empty()
-        || chat.messages.iter().any(|it| !it.tool_calls.is_empty() || it.tool_call_id.is_some())
+/// An output that `is_constrained` can have no control token, so it could never close a tag that is one.
+fn opens_reasoning(
+    prompt: &[Token],
+    tokenizer: &Tokenizer,
+    is_constrained: bool,
+) -> Result<bool, TextError> {
+    let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
+    let opens = |text: String| text.trim_end().ends_with(REASONING_TAGS[0]);
+    Ok(opens(tokenizer.spell_out(end)?) && (!is_constrained || opens(tokenizer.decode(end)?)))
+}
+
+/// The prompt that earlier releases made of `chat`, unless it is `prompt` or they refused the chat.
+fn earlier_prompt(
+    chat: &Conversation,
+    endpoint: Endpoint,
+    prompt: &[Token],
+    tokenizer: &Tokenizer,
+) -> Result<Option<Arc<[Token]>>, ApiError> {
+    match tokenizer.earlier_prompt(chat, joined(chat, endpoint).is_none().then_some(prompt)) {
+        Err(error @ TextError::TemplateNotRun(_)) => {
+            Err(ApiError::unavailable("overloaded", error))
+        }
+        earlier => Ok(earlier.ok().filter(|earlier| earlier != prompt).map(Arc::from)),
+    }
 }
 
 /// The prompt's length and the length limit. Neither is ever cut to fit.

@@ -85,12 +85,12 @@ fn offsets(tokenizer: &Tokenizer, echo: Option<&Echo>, output: &[Token]) -> Vec<
 }
 
 fn spelt(tokenizer: &Tokenizer, token: Token) -> String {
-    String::from_utf8_lossy(tokenizer.piece(token).unwrap_or_default()).into_owned()
+    String::from_utf8_lossy(tokenizer.spelling(token).unwrap_or_default()).into_owned()
 }
 
 /// A part of a character is written as OpenAI does, since all such parts would otherwise share one key.
 fn unambiguous(tokenizer: &Tokenizer, token: Token) -> String {
-    let piece = tokenizer.piece(token).unwrap_or_default();
+    let piece = tokenizer.spelling(token).unwrap_or_default();
     let escaped = || String::from_iter(piece.iter().map(|byte| format!("\\x{byte:02x}")));
     str::from_utf8(piece).map_or_else(|_| format!("bytes:{}", escaped()), str::to_owned)
 }

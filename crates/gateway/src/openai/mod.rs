@@ -435,7 +435,9 @@ async fn models(
 ) -> Result<Json<Value>, ApiError> {
     gateway.user(&headers)?;
     let data = Vec::from_iter(gateway.models.iter().map(|model| model.describe()));
-    Ok(Json(json!({"object": "list", "data": data})))
+    let [first_id, last_id] = [data.first(), data.last()].map(|it| it.map(|model| &model["id"]));
+    Ok(Json(json!({"object": "list", "data": data, "has_more": false,
+        "first_id": first_id, "last_id": last_id})))
 }
 
 async fn model(

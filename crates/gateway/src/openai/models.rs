@@ -83,7 +83,7 @@ impl Model {
         self.buyer.manifest()
     }
 
-    /// OpenAI's fields, vLLM's and OpenRouter's. A price is the least that a server asks for a token.
+    /// OpenAI's fields, Anthropic's, vLLM's and OpenRouter's. A price is the least that a server asks for a token.
     pub fn describe(&self) -> Value {
         let Manifest { name, context, .. } = self.manifest();
         let price = |prompt, output| {
@@ -95,6 +95,9 @@ impl Model {
             "object": "model",
             "created": 0,
             "owned_by": "tollgate",
+            "type": "model",
+            "display_name": name,
+            "created_at": "1970-01-01T00:00:00Z",
             "name": name,
             "root": self.manifest().root().to_string(),
             "context_length": context,

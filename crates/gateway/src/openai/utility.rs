@@ -70,7 +70,7 @@ async fn detokenize(
     answer(&gateway, &headers, body, |gateway, body| {
         let (model, tokens) = request::to_detokenize(body)?;
         let model = model.map_or(Ok(gateway.models.first()), |name| gateway.models.named(&name))?;
-        let text = model.tokenizer.decode(&tokens);
+        let text = model.tokenizer.spell_out(&tokens);
         Ok(json!({"prompt": text.map_err(|why| ApiError::bad("tokens", "invalid_value", why))?}))
     })
     .await

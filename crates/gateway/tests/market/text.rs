@@ -7,9 +7,8 @@ use serde_json::{Value, json};
 use tollgate_gateway::openai::{Config, Gateway};
 use tollgate_protocol::{Delivery, Logprob, Token};
 
-use crate::api::post_to;
 use crate::hostile::post;
-use crate::specimen::{F32, Specimen, text};
+use crate::specimen::{F32, Specimen};
 use crate::square::{PLENTY, Square};
 
 const START: Token = 1;
@@ -28,18 +27,8 @@ async fn choice(output: &'static [Token], extra: Value) -> Value {
     body["choices"][0].take()
 }
 
-/// The message that a chat gets under the tokenizer of `specimen`, if its server claims `output`.
-async fn message(specimen: Specimen, content: &str, output: &'static [Token]) -> Value {
-    let square = Square::open().await;
-    let api = claiming(&square, specimen, output).await;
-    let messages = [json!({"role": "user", "content": content})];
-    let body = json!({"model": "tiny", "messages": messages, "max_tokens": 9});
-    let mut reply = post_to(api, "/v1/chat/completions", None, body).await;
-    reply.parts[0]["choices"][0]["message"].take()
-}
-
 /// A gateway with the tokenizer of `specimen`, whose server claims `output`.
-async fn claiming(square: &Square, specimen: Specimen, output: &'static [Token]) -> Router {
+pub async fn claiming(square: &Square, specimen: Specimen, output: &'static [Token]) -> Router {
     let server = square.rogue("server", move |deal| async move {
         let prompt = deal.order.body.task.prompt_in(&deal.prompt);
         let scored = prompt[1..].iter().chain(output);
@@ -109,8 +98,9 @@ async fn a_stop_string_may_mix_control_tokens_and_text() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_tag_at_the_end_of_a_users_turn_opens_no_reasoning() {
-    let template = text("{{ messages[0].content }}</s>");
-    let specimen = Specimen::new(F32).with("tokenizer.chat_template", template);
-    assert_eq!(message(specimen, "hi <think>", &[H, I, END]).await["content"], "hi");
+async fn a_control_token_has_its_name_in_log_probabilities() {
+    let choice =
+        choice(&[H, START], json!({"prompt": "hi", "echo": true, "logprobs": 0, "max_tokens": 2}))
+            .await;
+    assert_eq!(choice["logprobs"]["tokens"], json!(["<s>", " hi", "h", "<s>"]));
 }

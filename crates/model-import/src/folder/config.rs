@@ -63,6 +63,8 @@ pub(crate) struct Config {
     pub may_tie_output: bool,
     /// Its `eos_token_id`: null, a token or a list of tokens.
     pub ends: Json,
+    /// Why a new model must not be made of it, though one that is registered must keep its root.
+    pub misreading: Option<Refusal>,
 }
 
 impl Config {
@@ -99,8 +101,35 @@ impl Config {
             vocabulary: required(&keys, "vocab_size")? as usize,
             may_tie_output: [&file, &keys].iter().any(|it| it["tie_word_embeddings"] == true),
             ends: keys["eos_token_id"].clone(),
+            misreading: misreading(&keys, kind),
         })
     }
+}
+
+/// A key that is restated otherwise than `transformers` reads it.
+fn misreading(keys: &Json, kind: &str) -> Option<Refusal> {
+    const ORIGINAL: &str = "original_max_position_embeddings";
+    let parameters = &keys["rope_parameters"];
+    let rope = overlaid(&[parameters, &parameters["full_attention"], &keys["rope_scaling"]]);
+    let is_stretched_by = |kind: &str| rope["rope_type"] == kind || rope["type"] == kind;
+    let has_window =
+        ["mistral", "mixtral", "ministral3"].contains(&kind) && !keys["sliding_window"].is_null();
+    let is_zero = |key: &&str| matches!(float_bits(&rope, key), Ok(Some(0)));
+    let (what, advice) = if ["yarn", "llama3"].into_iter().any(is_stretched_by)
+        && !keys[ORIGINAL].is_null()
+        && keys[ORIGINAL] != rope[ORIGINAL]
+    {
+        (format!("{ORIGINAL} outside the RoPE's own keys"), "move it there, in a copy of the model")
+    } else if is_stretched_by("yarn")
+        && let Some(key) = ["beta_fast", "beta_slow"].into_iter().find(is_zero)
+    {
+        (format!("{key} = 0"), "remove it, in a copy of the model")
+    } else if has_window && keys["use_sliding_window"] == false {
+        (format!("use_sliding_window = false in a {kind}"), "remove it, in a copy of the model")
+    } else {
+        return None;
+    };
+    Some(Refusal::Unsupported { what, advice })
 }
 
 fn common_defaults() -> Json {

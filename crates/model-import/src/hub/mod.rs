@@ -5,5 +5,6 @@
 //! the hub is down, and after the repository has changed.
 
 pub(crate) mod client;
-pub(crate) mod repository;
+pub(crate) mod memory;
+mod repository;
 pub(crate) mod snapshot;

@@ -8,14 +8,12 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
 use super::client::{Client, Failure, Listing};
+use super::memory::Memory;
 use super::repository::{Repository, segment};
-use crate::cache::{self, Entry};
+use crate::cache;
 use crate::error::Error;
-use crate::fingerprint::Fingerprint;
+use crate::fingerprint::{Fingerprint, GIT_DIGITS, is_hash};
 use crate::folder::files::{Files, read_prefix};
 use crate::progress;
 
@@ -33,11 +31,16 @@ impl<'a> Snapshot<'a> {
     pub fn open(client: &'a Client, cache: &Path, name: &'a str) -> Result<Self, Error> {
         let repository = Repository::parse(name)?;
         let directory = cache.join("hub").join(repository.id);
-        let list = || client.list(repository).map_err(|why| failed(format!("hf:{name}"), why));
         let revisions = directory.join("revisions");
-        let listing = remembered(&revisions, repository.revision, list)?;
+        let pin = Memory::new(&revisions, repository.revision);
+        let listing = pin.recall_or(|| {
+            if pin.path().exists() && !is_hash(repository.revision, GIT_DIGITS) {
+                return Err(damaged_pin(name, pin.path(), &revisions));
+            }
+            client.list(repository).map_err(|why| failed(format!("hf:{name}"), why))
+        })?;
         // From now on the commit's own name needs no hub either.
-        let listing = remembered(&revisions, &listing.commit.clone(), || Ok(listing))?;
+        let listing = Memory::new(&revisions, &listing.commit).recall_or(|| Ok(listing))?;
         Ok(Self { client, id: repository.id, directory, listing, checked: RefCell::default() })
     }
 
@@ -47,9 +50,25 @@ impl<'a> Snapshot<'a> {
     }
 
     fn fingerprint(&self, name: &str) -> Result<Fingerprint, Error> {
-        let ask =
-            || self.client.fingerprint(&self.remote(name)).map_err(|why| self.failed(name, why));
-        remembered(&self.directory.join("fingerprints").join(&self.listing.commit), name, ask)
+        self.kept_fingerprint(name).recall_or(|| self.ask_fingerprint(name))
+    }
+
+    fn kept_fingerprint(&self, name: &str) -> Memory {
+        Memory::new(&self.directory.join("fingerprints").join(&self.listing.commit), name)
+    }
+
+    fn ask_fingerprint(&self, name: &str) -> Result<Fingerprint, Error> {
+        self.client.fingerprint(&self.remote(name)).map_err(|why| self.failed(name, why))
+    }
+
+    /// If a file is there and wrong, the fault may be that of a fingerprint which rotted before it had a checksum.
+    fn fetch(&self, name: &str, kept: &Fingerprint) -> Result<(), Error> {
+        let is_in_doubt = self.local(name).exists() && kept.check(&self.local(name)).is_err();
+        let stated = is_in_doubt.then(|| self.ask_fingerprint(name)).transpose()?;
+        if let Some(stated) = &stated {
+            self.kept_fingerprint(name).replace(stated)?;
+        }
+        self.download(name, stated.as_ref().unwrap_or(kept)).map_err(|why| self.failed(name, why))
     }
 
     fn remote(&self, name: &str) -> String {
@@ -122,7 +141,7 @@ impl Files for Snapshot<'_> {
         if !self.checked.borrow().contains(name) {
             let expected = self.fingerprint(name)?;
             if expected.check(&path).is_err() {
-                self.download(name, &expected).map_err(|why| self.failed(name, why))?;
+                self.fetch(name, &expected)?;
             }
             self.checked.borrow_mut().insert(name.to_owned());
         }
@@ -130,18 +149,18 @@ impl Files for Snapshot<'_> {
     }
 }
 
-/// What the hub answered when it was first asked about `subject`.
-fn remembered<T: Serialize + DeserializeOwned>(
-    directory: &Path,
-    subject: &str,
-    ask: impl FnOnce() -> Result<T, Error>,
-) -> Result<T, Error> {
-    let entry = Entry::new(directory, &segment(subject), "answer.json");
-    let open = |path: &Path| Ok(serde_json::from_slice(&fs::read(path)?)?);
-    entry.open_or_make(open, |draft| {
-        let json = serde_json::to_vec(&ask()?).expect("it has only strings and numbers");
-        fs::write(draft, json).map_err(|cause| entry.error(cause))
-    })
+/// To ask again would move the name to the newest commit, which may be another model.
+fn damaged_pin(name: &str, pin: &Path, revisions: &Path) -> Error {
+    let names = fs::read_dir(revisions).into_iter().flatten().flatten();
+    let names = names.filter_map(|entry| entry.file_name().into_string().ok());
+    let commits = Vec::from_iter(names.filter(|it| is_hash(it, GIT_DIGITS))).join(", ");
+    Error::Download {
+        name: format!("hf:{name}"),
+        cause: format!("{}, which names its commit, is damaged", pin.display()),
+        advice: format!(
+            "give the commit as @REVISION (the cache has {commits}), or delete that file to take the newest"
+        ),
+    }
 }
 
 fn failed(name: String, why: Failure) -> Error {

@@ -61,25 +61,25 @@ impl CallFormat {
     }
 
     /// The template's own format, unless it ignores tools or writes arguments other than as JSON.
-    /// `as_text` takes control tokens out of a piece, since an answer's text does not show them.
-    pub(super) fn learn(
-        render: Render,
-        as_text: &dyn Fn(&str) -> String,
-    ) -> Result<Option<Self>, TextError> {
+    pub(super) fn learn(render: Render) -> Result<Option<Self>, TextError> {
         let [Some(plain), Some(single), double] =
             [probe(render, 0)?, probe(render, 1)?, probe(render, 2)?]
         else {
             return Ok(None);
         };
-        let Some(own) = Self::read(&plain, &single, double.as_deref()) else { return Ok(None) };
+        Ok(Self::read(&plain, &single, double.as_deref()))
+    }
+
+    /// The format as a reader knows it, to whom `show` gives each of its pieces, unless no call can be found so.
+    pub(super) fn shown_by(&self, show: &dyn Fn(&str) -> String) -> Option<Self> {
         let format = Self {
-            open: as_text(&own.open).trim_start().to_owned(),
-            middle: as_text(&own.middle),
-            between: own.between.map(|it| as_text(&it)),
-            close: as_text(&own.close).trim_end().to_owned(),
+            open: show(&self.open).trim_start().to_owned(),
+            middle: show(&self.middle),
+            between: self.between.as_deref().map(show),
+            close: show(&self.close).trim_end().to_owned(),
         };
         // An ordinary word would be taken for the start of a call.
-        Ok(format.open.starts_with(|first: char| !first.is_alphanumeric()).then_some(format))
+        format.open.starts_with(|first: char| !first.is_alphanumeric()).then_some(format)
     }
 
     /// Compares the prompts in which the assistant says something, makes one call, and makes two.

@@ -21,8 +21,8 @@ pub struct Conversation {
     pub date: Date,
     /// Further variables for the template, such as `enable_thinking`. None may be one of [`Self::RESERVED`].
     pub settings: BTreeMap<String, Json>,
-    /// The start of the assistant's next message, which the model is to continue.
-    pub prefill: String,
+    /// Whether the model is to continue the last message, which is then the assistant's.
+    pub is_continued: bool,
 }
 
 /// One turn of a conversation.
@@ -34,6 +34,8 @@ pub struct Message {
     pub name: Option<String>,
     /// What is said.
     pub content: String,
+    /// What an assistant thought before it spoke. The template decides whether the model sees that again.
+    pub reasoning: String,
     /// The calls that an assistant makes.
     pub tool_calls: Vec<ToolCall>,
     /// The call that a tool answers.
@@ -69,8 +71,14 @@ impl Conversation {
 
     /// These turns, with no tools, on the default date.
     pub fn new(messages: Vec<Message>) -> Self {
-        let (tools, settings, prefill) = Default::default();
-        Self { messages, tools, date: Self::DEFAULT_DATE, settings, prefill }
+        let (tools, settings) = Default::default();
+        Self { messages, tools, date: Self::DEFAULT_DATE, settings, is_continued: false }
+    }
+
+    /// Whether it has tools, calls or results, and so must be [adapted](super::Tokenizer::adapt_tools).
+    pub fn speaks_of_tools(&self) -> bool {
+        !self.tools.is_empty()
+            || self.messages.iter().any(|it| !it.tool_calls.is_empty() || it.tool_call_id.is_some())
     }
 
     /// The variables that `transformers` gives a template.
@@ -83,11 +91,11 @@ impl Conversation {
             }
             messages.push(message.value(&called));
         }
-        let tools: Vec<_> = self.tools.iter().map(|tool| tool.0.clone()).collect();
+        let tools: Vec<_> = self.tools.iter().map(Json::value).collect();
         let tools = if tools.is_empty() { Value::from(()) } else { tools.into() };
-        let settings = self.settings.iter().map(|(name, value)| (name.clone(), value.0.clone()));
+        let settings = self.settings.iter().map(|(name, value)| (name.clone(), value.value()));
         let settings = Value::from_pairs(settings);
-        context!(messages, tools, documents => (), add_generation_prompt => true, ..settings)
+        context!(messages, tools, documents => (), add_generation_prompt => !self.is_continued, ..settings)
     }
 }
 
@@ -95,14 +103,26 @@ impl Message {
     /// What `role` says.
     pub fn new(role: impl Into<String>, content: impl Into<String>) -> Self {
         let (role, content) = (role.into(), content.into());
-        Self { role, name: None, content, tool_calls: Vec::new(), tool_call_id: None }
+        Self {
+            role,
+            name: None,
+            content,
+            reasoning: String::new(),
+            tool_calls: Vec::new(),
+            tool_call_id: None,
+        }
     }
 
     /// Templates ask whether a key is there, so one with nothing to say is left out. `called` has the
     /// function of each call in the latest turn that is no result.
     fn value(&self, called: &BTreeMap<&String, &String>) -> Value {
-        let Self { role, name, content, tool_calls, tool_call_id } = self;
+        let Self { role, name, content, reasoning, tool_calls, tool_call_id } = self;
         let mut fields = vec![("role", role.clone().into()), ("content", content.clone().into())];
+        if !reasoning.is_empty() {
+            fields.extend(
+                ["reasoning", "reasoning_content"].map(|key| (key, reasoning.clone().into())),
+            );
+        }
         if !tool_calls.is_empty() {
             let calls: Vec<_> = tool_calls.iter().map(ToolCall::value).collect();
             fields.push(("tool_calls", Value::from(calls)));
@@ -120,7 +140,7 @@ impl Message {
 
 impl ToolCall {
     fn value(&self) -> Value {
-        let function = context!(name => self.name.clone(), arguments => self.arguments.0.clone());
+        let function = context!(name => self.name.clone(), arguments => self.arguments.value());
         context!(id => self.id.clone(), type => "function", function)
     }
 }

@@ -71,7 +71,6 @@ impl Parts {
                 }
             }
         }
-        edit_strings(&mut decoy["prefill"], &mut disguise);
         edit_strings(&mut decoy["tools"], &mut |text| {
             if !KEYWORDS.split(' ').any(|keyword| keyword == text) {
                 self.disguise(text);

@@ -1,8 +1,9 @@
 //! JSON as Python writes it. A model was trained on those very spaces, in that order of keys.
 
 use std::fmt::{self, Write};
+use std::sync::Arc;
 
-use minijinja::value::{Kwargs, ValueKind};
+use minijinja::value::{Kwargs, Object, ObjectRepr, ValueKind};
 use minijinja::{Error, ErrorKind, Value};
 
 /// The most that a template may write.
@@ -17,11 +18,70 @@ pub(super) const ESCAPES: std::ops::RangeInclusive<char> = '\u{fdd0}'..='\u{fdef
 /// A JSON value whose objects keep their keys in the order in which they were written.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(transparent)]
-pub struct Json(pub(super) Value);
+pub struct Json(serde_json::Value);
 
 impl From<serde_json::Value> for Json {
     fn from(value: serde_json::Value) -> Self {
-        serde_json::from_value(value).expect("a template's values include all of JSON's")
+        Self(value)
+    }
+}
+
+impl Json {
+    /// `serde_json` rounds an integer that fits no 64 bits. A string of this noncharacter and the integer's
+    /// digits stands for it exactly.
+    pub const INTEGER_MARK: char = '\u{ffff}';
+
+    /// What a template is given.
+    pub(super) fn value(&self) -> Value {
+        for_template(&self.0)
+    }
+
+    /// Rounds its long integers, as `serde_json` would have.
+    pub(super) fn round(&mut self) {
+        let mut unvisited = vec![&mut self.0];
+        while let Some(value) = unvisited.pop() {
+            if let Some(rounded) = digits_of(value).and_then(|digits| digits.parse().ok()) {
+                *value = rounded;
+            }
+            match value {
+                serde_json::Value::Array(items) => unvisited.extend(items),
+                serde_json::Value::Object(members) => unvisited.extend(members.values_mut()),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn for_template(value: &serde_json::Value) -> Value {
+    match (value, digits_of(value)) {
+        (_, Some(digits)) => Value::from_object(LongInteger(digits.to_owned())),
+        (serde_json::Value::Array(items), _) => {
+            Vec::from_iter(items.iter().map(for_template)).into()
+        }
+        (serde_json::Value::Object(members), _) => {
+            Value::from_pairs(members.iter().map(|(key, value)| (key.clone(), for_template(value))))
+        }
+        _ => serde::Deserialize::deserialize(value)
+            .expect("a template's values include all of JSON's"),
+    }
+}
+
+fn digits_of(value: &serde_json::Value) -> Option<&str> {
+    let digits = value.as_str()?.strip_prefix(Json::INTEGER_MARK)?;
+    let magnitude = digits.strip_prefix('-').unwrap_or(digits);
+    (!magnitude.is_empty() && magnitude.bytes().all(|it| it.is_ascii_digit())).then_some(digits)
+}
+
+#[derive(Debug)]
+struct LongInteger(String);
+
+impl Object for LongInteger {
+    fn repr(self: &Arc<Self>) -> ObjectRepr {
+        ObjectRepr::Plain
+    }
+
+    fn render(self: &Arc<Self>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
     }
 }
 
@@ -33,7 +93,7 @@ impl fmt::Display for Json {
         let mut writer =
             Writer { text, indent: None, comma, colon, ascii_only: false, sorts_keys: false };
         // A value that was read from a request is within both limits of the writer.
-        _ = writer.value(&self.0, 0);
+        _ = writer.value(&self.value(), 0);
         f.write_str(&writer.text)
     }
 }
@@ -68,6 +128,9 @@ impl Writer {
             return Err(failure("the value is too large for tojson"));
         }
         match value.kind() {
+            _ if value.downcast_object_ref::<LongInteger>().is_some() => {
+                write!(self.text, "{value}")?
+            }
             ValueKind::None => self.text += "null",
             ValueKind::Bool => self.text += if value.is_true() { "true" } else { "false" },
             ValueKind::Number if value.is_integer() => write!(self.text, "{value}")?,

@@ -5,6 +5,7 @@ mod chat;
 mod conversation;
 mod decoder;
 mod digest;
+mod earlier;
 mod escaping;
 mod foreign;
 mod forgery;
@@ -33,6 +34,7 @@ pub use self::decoder::Decoder;
 use self::digest::Digest;
 use self::foreign::ForeignTemplate;
 pub use self::foreign::isolate_templates;
+pub(crate) use self::from_folder::check_declared_tokens;
 pub use self::json::Json;
 use self::tools::ToolSupport;
 use self::trained::TrainedEncoder;
@@ -95,6 +97,8 @@ pub struct Tokenizer {
     pieces: Vec<Box<[u8]>>,
     context: u32,
     start: Option<Token>,
+    /// Whether a chat gets that token though its template writes none, as in llama.cpp.
+    starts_chats: bool,
     stop: Vec<Token>,
     /// What ends an answer in a chat besides.
     turn_ends: Vec<Token>,
@@ -125,6 +129,20 @@ impl Template {
             Self::Foreign(template) => template.render(chat),
         }
     }
+
+    /// The prompt up to the end of the last message's content. That is found as `transformers` finds it.
+    fn render_unfinished(&self, chat: &Conversation) -> Result<String, TextError> {
+        const END: &str = "CONTINUE_FINAL_MESSAGE_TAG";
+        let mut chat = chat.clone();
+        if let Some(last) = chat.messages.last_mut() {
+            last.content += &format!("{END} ");
+        }
+        let prompt = self.render(&chat)?;
+        let lost = || TextError::Refused("it leaves out the one that is to be continued".into());
+        let (before, after) = prompt.rsplit_once(END).ok_or_else(lost)?;
+        // A template that has trimmed the space would have trimmed the content.
+        Ok(if after.starts_with(' ') { before } else { before.trim_end() }.to_owned())
+    }
 }
 
 enum Encoder {
@@ -142,8 +160,9 @@ impl Tokenizer {
         config: &Config,
         context: usize,
     ) -> Result<Self, Error> {
-        Self::trained(from_folder::describe(files, config)?, context)
-            .map_err(|cause| files.refuse(cause))
+        let tokenizer = Self::trained(from_folder::describe(files, config)?, context);
+        // `transformers` leaves a chat's start to its template.
+        Ok(Self { starts_chats: false, ..tokenizer.map_err(|cause| files.refuse(cause))? })
     }
 
     /// What a manifest knows it by. Two tokenizers with one digest give the same tokens for every text
@@ -191,6 +210,7 @@ impl Tokenizer {
         const TEMPLATE: &str = "{% for message in messages %}{{ message.role | capitalize }}: \
                                 {{ message.content | trim }}\n{% endfor %}Assistant:";
         self.template = Template::trusted(TEMPLATE);
+        self.starts_chats = true;
         let line_ends = ["\n", "\n\n"].iter().filter_map(|end| self.encode(end).ok()?.pop());
         self.turn_ends = line_ends.collect();
         let digest = Digest::of("transcripts").text(self.digest.to_string()).text(TEMPLATE);
@@ -201,19 +221,22 @@ impl Tokenizer {
     /// The prompt for raw text, led by the model's start token if it has one. A control token
     /// spelt out in the text, such as `<|im_end|>`, becomes that token.
     pub fn encode(&self, text: &str) -> Result<Vec<Token>, TextError> {
-        self.encode_escaped(text, None)
+        Ok(self.with_start(self.encode_escaped(text, None)?))
     }
 
     fn encode_escaped(&self, text: &str, escape: Option<char>) -> Result<Vec<Token>, TextError> {
-        let mut tokens = match &self.encoder {
-            Encoder::Bytes => text.bytes().map(Token::from).collect(),
-            Encoder::Trained(encoder) => encoder.encode(text, escape)?,
-        };
+        match &self.encoder {
+            Encoder::Bytes => Ok(text.bytes().map(Token::from).collect()),
+            Encoder::Trained(encoder) => encoder.encode(text, escape),
+        }
+    }
+
+    fn with_start(&self, mut tokens: Vec<Token>) -> Vec<Token> {
         // Some chat templates spell the start token out, and a second one harms the answer.
         if let Some(start) = self.start.filter(|start| tokens.first() != Some(start)) {
             tokens.insert(0, start);
         }
-        Ok(tokens)
+        tokens
     }
 
     /// The prompt that asks for the assistant's next message, with no tools and no date given.
@@ -228,23 +251,34 @@ impl Tokenizer {
         let (escaped, escape) = self.escape(chat)?.unzip();
         let prompt = self.render(escaped.as_ref().unwrap_or(chat))?;
         self.refuse_forgery(chat, &prompt, escape)?;
-        self.encode_escaped(&prompt, escape)
+        let tokens = self.encode_escaped(&prompt, escape)?;
+        Ok(if self.starts_chats { self.with_start(tokens) } else { tokens })
     }
 
     fn render(&self, chat: &Conversation) -> Result<String, TextError> {
         let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
-        Ok(for_tools.unwrap_or(&self.template).render(chat)? + &chat.prefill)
+        let template = for_tools.unwrap_or(&self.template);
+        if chat.is_continued { template.render_unfinished(chat) } else { template.render(chat) }
     }
 
     /// A conversation that has tools, calls or results, in a form that this model's template takes, and
     /// the format in which the model will call tools. That is the template's own if it writes calls as JSON.
-    pub fn adapt_tools(&self, chat: Conversation) -> Result<(Conversation, CallFormat), TextError> {
+    /// An output that `is_constrained` can have no control tokens, so neither has its format.
+    pub fn adapt_tools(
+        &self,
+        chat: Conversation,
+        is_constrained: bool,
+    ) -> Result<(Conversation, CallFormat), TextError> {
+        Ok(self.tool_support()?.adapt(chat, is_constrained))
+    }
+
+    fn tool_support(&self) -> Result<&ToolSupport, TextError> {
         if let Some(support) = self.tool_support.get() {
-            return Ok(support.adapt(chat));
+            return Ok(support);
         }
         let as_text = |text: &str| self.without_control_tokens(text);
         let support = ToolSupport::learn(&|chat| self.render(chat), &as_text)?;
-        Ok(self.tool_support.get_or_init(|| support).adapt(chat))
+        Ok(self.tool_support.get_or_init(|| support))
     }
 
     /// The text of a whole answer: the same as a [`Decoder`] gives piece by piece.
@@ -255,6 +289,29 @@ impl Tokenizer {
             text += &decoder.push(self, token)?;
         }
         Ok(text + &decoder.finish())
+    }
+
+    /// The text that `tokens` were made from, with their control tokens spelt out.
+    pub fn spell_out(&self, tokens: &[Token]) -> Result<String, TextError> {
+        let pieces = tokens.iter().map(|&token| self.spelling(token));
+        Ok(String::from_utf8_lossy(&pieces.collect::<Result<Vec<_>, _>>()?.concat()).into_owned())
+    }
+
+    /// The bytes that `token` stands for, or the name of a control token.
+    pub fn spelling(&self, token: Token) -> Result<&[u8], TextError> {
+        match self.piece(token)? {
+            [] => Ok(self.literal(token).unwrap_or_default().as_bytes()),
+            piece => Ok(piece),
+        }
+    }
+
+    /// An `output` without the token that ended it. That is no part of the answer, even where the model's
+    /// files give it a text.
+    pub fn without_end<'a>(&self, output: &'a [Token]) -> &'a [Token] {
+        match output.split_last() {
+            Some((last, answer)) if self.stop.contains(last) => answer,
+            _ => output,
+        }
     }
 
     /// How a text spells `token` out, if it is a control token or another that is never merged.

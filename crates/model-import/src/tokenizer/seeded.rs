@@ -21,6 +21,7 @@ impl Tokenizer {
             pieces,
             context: shape.context as u32,
             start: None,
+            starts_chats: true,
             stop: vec![END],
             turn_ends: Vec::new(),
             template: Template::trusted(TEMPLATE),

@@ -12,25 +12,44 @@ pub(super) enum ToolSupport {
     /// Its template does, and calls have this format.
     Template(CallFormat),
     /// Tools, calls and results are written into ordinary messages.
-    Text { has_system_role: bool },
+    Text {
+        has_system_role: bool,
+        /// The template's own format, if only its control tokens mark a call. It serves free outputs.
+        marked: Option<CallFormat>,
+    },
 }
 
 impl ToolSupport {
     pub fn learn(render: Render, as_text: &dyn Fn(&str) -> String) -> Result<Self, TextError> {
         const RULES: &str = "Probe rules";
-        if let Some(format) = CallFormat::learn(render, as_text)? {
+        let own = CallFormat::learn(render)?;
+        if let Some(format) = own.as_ref().and_then(|own| own.shown_by(as_text)) {
             return Ok(Self::Template(format));
         }
         let messages = vec![Message::new("system", RULES), Message::new("user", "First")];
         let prompt = unless_refused(render(&Conversation::new(messages)))?;
-        Ok(Self::Text { has_system_role: prompt.is_some_and(|prompt| prompt.contains(RULES)) })
+        Ok(Self::Text {
+            has_system_role: prompt.is_some_and(|prompt| prompt.contains(RULES)),
+            marked: own.and_then(|own| own.shown_by(&str::to_owned)),
+        })
+    }
+
+    pub fn needs_control_tokens(&self) -> bool {
+        matches!(self, Self::Text { marked: Some(_), .. })
     }
 
     /// `chat` as the template should be given it, and the format in which the model will call.
-    pub fn adapt(&self, mut chat: Conversation) -> (Conversation, CallFormat) {
+    pub fn adapt(
+        &self,
+        mut chat: Conversation,
+        is_constrained: bool,
+    ) -> (Conversation, CallFormat) {
         let has_system_role = match self {
             Self::Template(format) => return (chat, format.clone()),
-            Self::Text { has_system_role } => *has_system_role,
+            Self::Text { marked: Some(format), .. } if !is_constrained => {
+                return (chat, format.clone());
+            }
+            Self::Text { has_system_role, .. } => *has_system_role,
         };
         let format = CallFormat::fallback();
         chat.messages = as_plain_turns(chat.messages, &format);

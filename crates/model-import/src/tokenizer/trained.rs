@@ -98,6 +98,7 @@ impl Tokenizer {
             pieces: vocabulary.pieces(algorithm),
             context: context as u32,
             start: start.filter(|_| adds_start),
+            starts_chats: true,
             stop,
             turn_ends: Vec::new(),
             template: template

@@ -5,6 +5,7 @@ use tollgate_model_import::{
     CallFormat, Conversation, Date, Message, TextError, Tokenizer, ToolCall,
 };
 
+use crate::saved::Saved;
 use crate::specimen::{Q8_0, Specimen, array, text};
 
 fn with_template(template: &str) -> Specimen {
@@ -138,7 +139,7 @@ fn a_template_with_no_tools_is_given_them_as_text_in_turns_that_alternate() {
     );
     for (template, first) in [(turns, " [system]"), (&no_system, " [user]")] {
         let tokenizer = open(with_template(template));
-        let (chat, format) = tokenizer.adapt_tools(with_calls("x")).unwrap();
+        let (chat, format) = tokenizer.adapt_tools(with_calls("x"), false).unwrap();
         assert_eq!(format, CallFormat::fallback());
         let text = prompt(&tokenizer, &chat).unwrap();
         let call = "<tool_call>\n{\"name\": \"f\", \"arguments\": {\"x\": \"x\"}}\n</tool_call>";
@@ -157,7 +158,8 @@ const WITH_TOOLS: &str = "{{ tools | tojson(ensure_ascii=true) }}{{ mood }}\
 
 #[test]
 fn a_template_with_tools_keeps_its_own_format_less_its_control_tokens() {
-    let (chat, format) = open(with_template(WITH_TOOLS)).adapt_tools(with_calls("x")).unwrap();
+    let (chat, format) =
+        open(with_template(WITH_TOOLS)).adapt_tools(with_calls("x"), false).unwrap();
     assert_eq!(chat, with_calls("x"));
     assert_eq!(
         format.write(&chat.messages[1].tool_calls),
@@ -170,7 +172,8 @@ fn a_control_token_stays_text_in_tools_arguments_names_settings_and_a_prefill() 
     let tokenizer = open(with_template(WITH_TOOLS));
     let ends_of_turns = |text: &str| {
         let settings = [("mood".to_owned(), json!(text).into())].into();
-        let mut chat = Conversation { settings, prefill: text.to_owned(), ..with_calls(text) };
+        let mut chat = Conversation { settings, is_continued: true, ..with_calls(text) };
+        chat.messages.push(Message::new("assistant", text));
         chat.messages[0].name = Some(text.to_owned());
         assert_eq!(prompt(&tokenizer, &chat).unwrap().matches(text).count(), 8);
         tokenizer.encode_conversation(&chat).unwrap().iter().filter(|&&token| token == 2).count()
@@ -199,5 +202,16 @@ fn no_message_becomes_a_control_token_whatever_the_template_does_to_it() {
         assert!(refusal.to_string().contains("control token"), "{refusal}");
         assert!(!refusal.is_the_models_fault());
         assert_eq!(encode("1 < 2 > 0").unwrap().iter().filter(|&&it| it == 2).count(), 1);
+    }
+}
+
+#[test]
+fn a_folders_chat_has_a_start_token_only_if_its_template_writes_one() {
+    for (start, expected) in [("", &[7][..]), ("{{ bos_token }}", &[1, 7])] {
+        let settings = json!({"chat_template": format!("{start}{{{{ messages[0].content }}}}")});
+        let folder = Saved::llama().with("tokenizer_config.json", settings).on_disk();
+        let tokenizer = folder.tokenizer().unwrap();
+        assert_eq!(tokenizer.encode_conversation(&greeting()).unwrap(), expected);
+        assert_eq!(tokenizer.encode("hi").unwrap(), [1, 7]);
     }
 }

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use safetensors::Dtype;
 use serde_json::{Value, json};
-use tollgate_model_import::Message;
+use tollgate_model_import::{Catalog, Message};
 
 use crate::families::{BIASES, HEAD_NORMS, gemma3, of_family};
 use crate::saved::{Folder, Saved, TEMPLATE, assert_fails};
@@ -172,7 +172,7 @@ fn the_template_and_the_stop_tokens_are_found_wherever_they_are_saved() {
     assert_eq!(chat(Saved::llama().on_disk()), [1, 7, 18]);
     let list = json!({"chat_template": [{"name": "rag", "template": "i"}, {"name": "default", "template": "h"}]});
     let listed = Saved::llama().with("tokenizer_config.json", list);
-    assert_eq!(chat(listed.on_disk()), [1, 6]);
+    assert_eq!(chat(listed.on_disk()), [6]);
     let mut files = listed.files();
     files.insert("chat_template.jinja".into(), TEMPLATE.into());
     assert_eq!(chat(Folder::new(&files)), [1, 7, 18]);
@@ -265,4 +265,31 @@ proptest! {
             prop_assert_eq!(folder.tokenizer().unwrap().vocabulary() as usize, model.shape().vocabulary);
         }
     }
+}
+
+#[test]
+fn files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_one_still_opens() {
+    const SETTINGS: &str = "tokenizer_config.json";
+    const ORIGINAL: &str = "original_max_position_embeddings";
+    let check = |folder: &Folder| Catalog::from_env().check_meaning(&folder.name());
+    let declared =
+        |id: &str, text| json!({"added_tokens_decoder": {id: {"content": text, "special": true}}});
+    let yarn = json!({"rope_type": "yarn", "factor": 2, ORIGINAL: 32});
+    for (file, keys, named) in [
+        (SETTINGS, declared("4", "h"), "the token h"),
+        (SETTINGS, declared("2", "<end>"), "the token <end>"),
+        (SETTINGS, json!({"additional_special_tokens": ["i"]}), "the token i"),
+        (CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 16}), ORIGINAL),
+        (
+            CONFIG,
+            json!({"model_type": "mistral", "use_sliding_window": false}),
+            "use_sliding_window",
+        ),
+    ] {
+        let folder = Saved::llama().with(file, keys).on_disk();
+        assert_fails(check(&folder), named);
+        folder.model().and(folder.tokenizer()).unwrap();
+    }
+    let agreeing = Saved::llama().with(SETTINGS, declared("2", "</s>"));
+    check(&agreeing.with(CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 32})).on_disk()).unwrap();
 }

@@ -181,3 +181,57 @@ fn a_wrong_name_is_told_what_is_wrong() {
     assert_fails(root(&hub, "hf:maker/model@refs/pr/1"), "check the name and the revision");
     assert_eq!(hub.state().requests, ["/api/models/maker/model/revision/refs%2Fpr%2F1"]);
 }
+
+fn remembered(hub: &Hub, subject: &str) -> PathBuf {
+    hub.home.path().join(format!("hub/maker/model/{subject}/answer.json"))
+}
+
+#[test]
+fn no_flipped_bit_in_what_the_hub_once_said_changes_the_model() {
+    let ends = Saved::llama().with("generation_config.json", json!({"eos_token_id": [2, 5]}));
+    let hub = Hub::serving(FIRST, ends.files());
+    let digest = || hub.catalog(&[]).tokenizer(&name(NAME)).map(|it| it.digest());
+    let first = digest().unwrap();
+    hub.state().commits.push((SECOND.into(), Saved::llama().files()));
+    for subject in [
+        "revisions/main",
+        &format!("revisions/{FIRST}"),
+        &format!("fingerprints/{FIRST}/config.json"),
+    ] {
+        let path = remembered(&hub, subject);
+        let sound = fs::read(&path).unwrap();
+        for at in (0..sound.len()).step_by(7) {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            match digest() {
+                // Only this cannot be asked again.
+                refusal @ Err(_) if subject == "revisions/main" => assert_fails(refusal, FIRST),
+                found => assert_eq!(found.unwrap(), first, "{subject}, byte {at}"),
+            }
+        }
+        fs::write(&path, sound).unwrap();
+    }
+}
+
+#[test]
+fn a_cache_from_before_checksums_opens_with_no_hub_and_a_wrong_fingerprint_in_it_heals() {
+    let hub = hub();
+    assert_imports(&hub);
+    let rewrite = |subject: &str, edit: &dyn Fn(&mut serde_json::Value)| {
+        let path = remembered(&hub, subject);
+        let mut answer: serde_json::Value =
+            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        answer.as_object_mut().unwrap().remove("checksum");
+        edit(&mut answer);
+        fs::write(path, answer.to_string()).unwrap();
+    };
+    let fingerprint = format!("fingerprints/{FIRST}/config.json");
+    for subject in ["revisions/main", &format!("revisions/{FIRST}"), &fingerprint] {
+        rewrite(subject, &|_| {});
+    }
+    hub.catalog(&[("HF_HUB_OFFLINE", "1")]).model(&name(NAME)).unwrap();
+    rewrite(&fingerprint, &|answer| answer["hash"] = SECOND.into());
+    assert_imports(&hub);
+    assert!(fs::read_to_string(remembered(&hub, "revisions/main")).unwrap().contains("checksum"));
+}

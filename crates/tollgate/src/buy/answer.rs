@@ -174,7 +174,8 @@ impl Report {
             withheld: page.is_err(),
             prompt: transcript
                 .and_then(|transcript| text(transcript.task.prompt_in(&transcript.prompt))),
-            output: transcript.and_then(|transcript| text(&transcript.output)),
+            output: transcript
+                .and_then(|transcript| text(tokenizer.as_ref()?.without_end(&transcript.output))),
             games,
             pruned: view.is_pruned,
         })

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tollgate_model_import::ModelName;
+use tollgate_model_import::{Catalog, ModelName};
 
 use super::Office;
 use crate::output::Output;
@@ -32,6 +32,7 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let name = args.name.unwrap_or_else(|| args.model.title());
     let client = operator.client();
     let model = patiently(client, name_in_market(client, &args.model, Some(&name))).await?;
+    Catalog::from_env().check_meaning(&model)?;
     let manifest = manifest(&model, &name)?;
     let root = manifest.image.root;
     super::admit::make_public_if_asked(office).await?;

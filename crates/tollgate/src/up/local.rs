@@ -131,6 +131,7 @@ fn lay_out(
             "{} holds a cluster that `tollgate up` did not make; use a new --dir",
             dir.display()
         );
+        tollgate_model_import::Catalog::from_env().check_meaning(&plan.registered_model())?;
     }
     // A model that cannot be had must not leave half a cluster behind.
     let manifest = crate::party::manifest(&plan.registered_model(), &plan.model.title())?;

@@ -1,14 +1,17 @@
 //! The shapes of Anthropic's `/v1/messages`.
 
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::blocks::{Block, Change, Kind};
 use super::heading::{Ending, Event, Heading, Step};
 
-pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
+pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> String {
+    // No string can hold this, since its quotes would be escaped.
+    const NO_INPUT: &str = r#""input":null"#;
     let content = |(place, block): (usize, &Block)| match (&block.kind, input(block)) {
         (Kind::Reasoning, _) => thinking(&block.body),
-        (Kind::Call(name), Some(input)) => tool_use(heading, place, name, input),
+        (Kind::Call(name), Some(_)) => tool_use(heading, place, name, Value::Null),
         // An `input` must be an object, so arguments that are cut short or no JSON are given as text.
         _ => json!({"type": "text", "text": block.body}),
     };
@@ -17,7 +20,11 @@ pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
     message["stop_reason"] = stop_reason(blocks, ending).into();
     message["stop_sequence"] = json!(ending.stop_string);
     message["usage"]["output_tokens"] = ending.output_tokens().into();
-    ending.with_receipt(message)
+    // Arguments stay as the model wrote them, since parsing would round a long number.
+    let inputs = blocks.iter().filter_map(input).map(|input| format!(r#""input":{input}"#));
+    let message = ending.with_receipt(message).to_string();
+    let parts = message.split(NO_INPUT).zip(inputs.chain([String::new()]));
+    parts.map(|(before, input)| before.to_owned() + &input).collect()
 }
 
 pub fn events(step: &Step) -> Vec<Event> {
@@ -75,7 +82,7 @@ fn tool_use(heading: &Heading, place: usize, name: &str, input: Value) -> Value 
 }
 
 /// The arguments of a block that is a whole call.
-fn input(block: &Block) -> Option<Value> {
+fn input(block: &Block) -> Option<&RawValue> {
     block.tool().and_then(|_| serde_json::from_str(&block.body).ok())
 }
 

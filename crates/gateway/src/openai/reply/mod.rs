@@ -8,6 +8,7 @@ mod blocks;
 mod calls;
 mod chat;
 mod heading;
+mod marks;
 mod reasoning;
 mod responses;
 
@@ -18,6 +19,7 @@ use tollgate_protocol::AnswerId;
 use self::blocks::Blocks;
 use self::calls::CallParser;
 pub use self::heading::{Ending, Event, Heading};
+pub use self::marks::Marks;
 pub use self::reasoning::Section;
 use super::error::ApiError;
 use super::request::{Endpoint, Request};
@@ -56,7 +58,7 @@ impl Reply {
         let body = match heading.endpoint {
             Endpoint::Chat | Endpoint::Text => chat::whole(heading, &blocks.all, ending),
             Endpoint::Responses => responses::whole(heading, &blocks.all, ending),
-            Endpoint::Messages => anthropic::whole(heading, &blocks.all, ending),
+            Endpoint::Messages => return anthropic::whole(heading, &blocks.all, ending),
         };
         ending.with_logprobs(&body)
     }

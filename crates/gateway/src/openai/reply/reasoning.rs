@@ -5,6 +5,8 @@
 
 use tollgate_constraints::REASONING_TAGS;
 
+use crate::openai::request::{Endpoint, Request};
+
 const OPEN: &str = REASONING_TAGS[0];
 const CLOSE: &str = REASONING_TAGS[1];
 
@@ -18,11 +20,12 @@ pub enum Section {
 }
 
 impl Section {
-    /// Where a chat's output begins, under its order's `steering` and a prompt that may have opened the reasoning.
-    pub fn after_prompt(is_opened: bool, steering: &[u32]) -> Self {
-        if !tollgate_constraints::fits(steering, format!("{OPEN}\n{CLOSE}").bytes()) {
+    /// Where the output of `request` begins. One that is constrained from end to end is all answer.
+    pub fn first(request: &Request) -> Self {
+        let is_free = !request.is_constrained || request.has_free_text;
+        if request.endpoint == Endpoint::Text || !is_free {
             Self::Answer
-        } else if is_opened {
+        } else if request.starts_in_reasoning {
             Self::Reasoning
         } else {
             Self::Start
@@ -99,18 +102,27 @@ impl ReasoningParser {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_constraints::{Constraint, Preferences, Revision};
+    use serde_json::json;
+    use tollgate_model_import::CallFormat;
 
     use super::*;
 
     #[test]
     fn an_output_that_is_held_to_a_schema_is_all_answer_whatever_the_template_opened() {
-        let constraint = Some(Constraint::Schema(serde_json::json!({"type": "string"})));
-        let steering = Preferences { constraint, ..Preferences::default() }
-            .compile(0, 288, Revision::First)
-            .unwrap();
-        assert_eq!(Section::after_prompt(true, &steering), Section::Answer);
-        assert_eq!(Section::after_prompt(true, &[]), Section::Reasoning);
+        let tools = [json!({"type": "function", "function": {"name": "f", "strict": true}})];
+        for (mut body, expected) in [
+            (json!({"guided_json": {"type": "string"}}), Section::Answer),
+            (json!({"tools": tools, "tool_choice": "required"}), Section::Answer),
+            (json!({"tools": tools}), Section::Reasoning),
+            (json!({}), Section::Reasoning),
+        ] {
+            body["messages"] = json!([{"role": "user", "content": "hi"}]);
+            let mut request = Request::to_tokenize("m", body.to_string().as_bytes()).unwrap();
+            request.starts_in_reasoning = true;
+            request.use_format(CallFormat::fallback());
+            request.shed_schemas();
+            assert_eq!(Section::first(&request), expected, "{body}");
+        }
     }
 
     #[test]

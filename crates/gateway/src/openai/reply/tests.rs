@@ -167,3 +167,32 @@ fn reasoning_may_speak_of_a_call() {
         format!("<think>No <tool_call>, nor {}.</think>It is 4.", call(&format, "drop", "{}"));
     assert!(Asked::plainly(&format).allows(&text));
 }
+
+#[test]
+fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
+    fn zeros<T: borsh::BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+    }
+    let bought = crate::buyer::Bought {
+        server: zeros(),
+        output: vec![],
+        logprobs: vec![],
+        salt: zeros(),
+        receipt: zeros(),
+        signed: None,
+        audit: None,
+    };
+    let ending = Ending {
+        is_complete: true,
+        stop_string: None,
+        provider: "a".into(),
+        logprobs: None,
+        bought,
+    };
+    let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
+    let inputs = [r#"{"input":null}"#, r#"{"iccid": 89885032120040048555}"#];
+    let text = inputs.map(|input| call(&bare(), "drop_in", input)).concat();
+    let body = Reply::new(&request, zeros(), 0, Section::Start).whole(&text, &ending);
+    assert!(inputs.iter().all(|input| body.contains(&format!(r#""input":{input}"#))), "{body}");
+    assert_eq!(body.parse::<Value>().unwrap()["content"][1]["type"], "tool_use");
+}

@@ -51,6 +51,7 @@ fn add_message(messages: &mut Vec<Value>, mut message: Fields) -> Result<(), Api
         return Err(message.invalid("role", ROLES));
     }
     let mut texts = Vec::new();
+    let mut thoughts = Vec::new();
     let mut calls = Vec::new();
     if message.peek("content").is_some_and(Value::is_string) {
         texts.push(take_text(&mut message, "content")?);
@@ -71,13 +72,15 @@ fn add_message(messages: &mut Vec<Value>, mut message: Fields) -> Result<(), Api
                 let content = mark.to_owned() + &take_text(&mut block, "content")?;
                 messages.push(json!({"role": "tool", "tool_call_id": id, "content": content}));
             }
-            // Templates leave earlier reasoning out of the prompt.
-            ("thinking" | "redacted_thinking", _) => {}
+            ("thinking", _) => thoughts.extend(block.take::<String>("thinking", "a string")?),
+            // Only Anthropic can read it.
+            ("redacted_thinking", _) => {}
             _ => return Err(block.invalid("type", TYPES)),
         }
     }
     if !texts.is_empty() || messages.len() == before {
-        messages.push(json!({"role": role, "content": texts.join("\n"), "tool_calls": calls}));
+        messages.push(json!({"role": role, "content": texts.join("\n"),
+            "reasoning": thoughts.join("\n"), "tool_calls": calls}));
     }
     Ok(())
 }

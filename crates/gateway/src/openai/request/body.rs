@@ -2,6 +2,7 @@
 
 use axum::http::StatusCode;
 use serde_json::Value;
+use tollgate_model_import::Json;
 
 use crate::openai::error::ApiError;
 
@@ -62,6 +63,36 @@ impl Room {
         }
         Ok(())
     }
+}
+
+/// The same `json` with each integer that would be rounded [as a marked string](Json::INTEGER_MARK), if it has any.
+pub fn with_exact_integers(json: &[u8]) -> Option<Vec<u8>> {
+    let mut marked = Vec::new();
+    let mut is_in_string = false;
+    let mut rest = json;
+    while let Some(&first) = rest.first() {
+        is_in_string ^= first == b'"';
+        let length = match first {
+            b'\\' => rest.len().min(2),
+            _ if is_in_string => 1,
+            _ => rest.iter().take_while(|it| b"0123456789+-.eE".contains(it)).count().max(1),
+        };
+        let word;
+        (word, rest) = rest.split_at(length);
+        match str::from_utf8(word).ok().filter(|word| is_long_integer(word)) {
+            Some(digits) => marked.extend(format!("\"{}{digits}\"", Json::INTEGER_MARK).bytes()),
+            None => marked.extend(word),
+        }
+    }
+    (marked.len() > json.len()).then_some(marked)
+}
+
+fn is_long_integer(word: &str) -> bool {
+    let digits = word.strip_prefix('-').unwrap_or(word);
+    digits.starts_with(|first| ('1'..='9').contains(&first))
+        && digits.bytes().all(|it| it.is_ascii_digit())
+        && word.parse::<i64>().is_err()
+        && word.parse::<u64>().is_err()
 }
 
 /// JavaScript that cuts a string within an emoji writes half a surrogate pair. Each becomes U+FFFD.

@@ -64,7 +64,9 @@ pub fn objection(name: &str, value: &Value) -> Option<&'static str> {
         }
         "modalities" => (json!(["text"]), ONLY_TEXT),
         "audio" => (Value::Null, ONLY_TEXT),
-        "previous_response_id" | "conversation" | "prompt" | "container" => (Value::Null, NO_STATE),
+        "previous_response_id" | "conversation" | "prompt" | "container" | "thread" => {
+            (Value::Null, NO_STATE)
+        }
         "background" => (json!(false), NO_STATE),
         "truncate_prompt_tokens" | "transforms" | "context_management" => {
             (Value::Null, NOTHING_IS_CUT)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Map, Value, json};
 use tollgate_model_import::{Conversation, Date, Json, Message, ToolCall};
 
-use super::body::Room;
+use super::body::{Room, with_exact_integers};
 use super::fields::Fields;
 use super::tools::MAX_NAME_BYTES;
 use crate::openai::error::ApiError;
@@ -16,19 +16,24 @@ const CONTENT: &str = "a string, or a list of text parts; the model reads only t
 pub fn conversation(fields: &mut Fields) -> Result<Conversation, ApiError> {
     let mut room = Room::default();
     let messages = fields.list("messages")?.into_iter().map(|it| message(it, &mut room));
-    let mut messages = messages.collect::<Result<Vec<_>, _>>()?;
-    let mut prefill = String::new();
-    if fields.flag("continue_final_message")? {
+    let messages = messages.collect::<Result<Vec<_>, _>>()?;
+    let is_continued = fields.flag("continue_final_message")?;
+    if is_continued {
         fields.take::<bool>("add_generation_prompt", "true or false")?;
-        let last = messages.pop_if(|last| last.role == "assistant" && last.tool_calls.is_empty());
-        let wrong = || fields.invalid("messages", "a list that ends in the assistant's text");
-        prefill = last.ok_or_else(wrong)?.content;
+        if !messages.last().is_some_and(|it| it.role == "assistant" && it.tool_calls.is_empty()) {
+            return Err(fields.invalid("messages", "a list that ends in the assistant's text"));
+        }
     }
-    if messages.is_empty() {
+    if messages.len() == usize::from(is_continued) {
         return Err(fields.invalid("messages", "a list of at least one message"));
     }
     let date = date(fields)?;
-    Ok(Conversation { date, settings: settings(fields)?, prefill, ..Conversation::new(messages) })
+    Ok(Conversation {
+        date,
+        settings: settings(fields)?,
+        is_continued,
+        ..Conversation::new(messages)
+    })
 }
 
 /// Never the gateway's own date, or a retry after midnight would be another purchase.
@@ -61,8 +66,8 @@ fn settings(fields: &mut Fields) -> Result<BTreeMap<String, Json>, ApiError> {
     Ok(settings.into_iter().map(|(name, value)| (name, value.into())).collect())
 }
 
-/// Clients send a response's message back with all that they have added to it, such as `parsed`. No
-/// template reads such fields, so they are passed over.
+/// Clients send a response's message back with all that they have added to it, such as `parsed`. Of
+/// such fields templates read only the reasoning, so the others are passed over.
 fn message(mut fields: Fields, room: &mut Room) -> Result<Message, ApiError> {
     const ROLES: &str = "system, developer, user, assistant or tool";
     let role = match fields.require::<String>("role", ROLES)?.as_str() {
@@ -84,6 +89,9 @@ fn message(mut fields: Fields, room: &mut Room) -> Result<Message, ApiError> {
     } else if role == "assistant" {
         let calls = fields.list("tool_calls")?.into_iter().map(|it| call(it, room));
         message.tool_calls = calls.collect::<Result<_, _>>()?;
+        let reasoning =
+            ["reasoning", "reasoning_content"].into_iter().find_map(|it| fields.peek(it)?.as_str());
+        message.reasoning = reasoning.unwrap_or_default().to_owned();
     }
     fields.finish_only(&["audio", "function_call"]).map(|()| message)
 }
@@ -112,7 +120,8 @@ pub fn take_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
 
 /// The parsed arguments of all calls together are held to the limits of one body.
 fn parse_arguments(text: String, room: &mut Room) -> Value {
-    room.parse(text.as_bytes()).unwrap_or(text.into())
+    let exact = with_exact_integers(text.as_bytes());
+    room.parse(exact.as_deref().unwrap_or(text.as_bytes())).unwrap_or(text.into())
 }
 
 fn call(mut fields: Fields, room: &mut Room) -> Result<ToolCall, ApiError> {

@@ -13,12 +13,13 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use serde_json::Value;
-use tollgate_constraints::{Constraint, Preferences, Revision};
+use tollgate_constraints::{Calls, Constraint, Otherwise, Preferences, Revision};
 use tollgate_model_import::{CallFormat, Conversation};
 use tollgate_protocol::{Token, WantedLogprobs};
 
 use self::body::Room;
 use self::fields::Fields;
+pub use self::responses::with_turns_joined;
 pub use self::tools::Tools;
 use super::error::ApiError;
 use super::steering_cache::SteeringCache;
@@ -64,6 +65,8 @@ pub struct Request {
     pub call_format: Option<CallFormat>,
     /// Whether the prompt has opened the reasoning. It is known once the prompt has been tokenized.
     pub starts_in_reasoning: bool,
+    /// The prompt that earlier releases made of a chat, if that was another. It is known at the same time.
+    pub earlier_prompt: Option<Arc<[Token]>>,
     pub max_tokens: Option<u32>,
     /// Whether `max_tokens` was 0. Every order is for at least one token, which then is not shown.
     pub hides_output: bool,
@@ -75,6 +78,8 @@ pub struct Request {
     pub constraint_param: &'static str,
     /// Whether there was a constraint. It is known once [`shed_schemas`](Self::shed_schemas) has been called.
     pub is_constrained: bool,
+    /// Whether that holds only the calls of strict tools. It is known at the same time.
+    pub has_free_text: bool,
     pub stop: Vec<String>,
     /// Whether the output goes on past the model's own stop tokens.
     pub ignore_eos: bool,
@@ -120,12 +125,25 @@ enum RawPrompt {
 
 impl Request {
     pub fn parse(endpoint: Endpoint, body: &[u8]) -> Result<Self, ApiError> {
-        Self::of(endpoint, Room::default().parse(body)?)
+        Self::read(body, |body| Self::of(endpoint, body))
+    }
+
+    /// A chat keeps all the digits of its integers. Settings and schemas take them as numbers.
+    fn read(body: &[u8], of: impl Fn(Value) -> Result<Self, ApiError>) -> Result<Self, ApiError> {
+        let mut request = of(Room::default().parse(body)?)?;
+        if let Some(exact) = body::with_exact_integers(body) {
+            request.prompt = of(Room::default().parse(&exact)?)?.prompt;
+        }
+        Ok(request)
     }
 
     /// A chat or a text that is only to be tokenized. It need not name the `model`.
     pub fn to_tokenize(model: &str, body: &[u8]) -> Result<Self, ApiError> {
-        let mut fields = Fields::of("", Room::default().parse(body)?)?;
+        Self::read(body, |body| Self::of_any_kind(model, body))
+    }
+
+    fn of_any_kind(model: &str, body: Value) -> Result<Self, ApiError> {
+        let mut fields = Fields::of("", body)?;
         if fields.peek("model").is_none() {
             fields.put("model", model.into())?;
         }
@@ -173,6 +191,7 @@ impl Request {
             tools,
             call_format: None,
             starts_in_reasoning: false,
+            earlier_prompt: None,
             max_tokens: max_tokens.map(|limit| limit.max(1)),
             hides_output: max_tokens == Some(0),
             temperature_q16: fraction_q16(&mut fields, "temperature", 2.0)?,
@@ -181,6 +200,7 @@ impl Request {
             preferences: Preferences { constraint, ..steering::preferences(&mut fields)? },
             constraint_param: constraint_param.unwrap_or("tools"),
             is_constrained: false,
+            has_free_text: false,
             stop: stop(&mut fields)?,
             ignore_eos: fields.flag("ignore_eos")?,
             logprobs: rivals(&mut fields, endpoint)?
@@ -201,22 +221,25 @@ impl Request {
         if self.tools.is_some() && !matches!(constraint, None | Some(Constraint::Schema(_))) {
             return Err(fields.invalid(self.constraint_param, "left out if there are tools"));
         }
-        let has_prefill =
-            matches!(&self.prompt, Prompt::Messages(chat) if !chat.prefill.is_empty());
-        let is_constrained =
-            constraint.is_some() || self.tools.as_ref().is_some_and(Tools::are_held);
+        let has_prefill = matches!(&self.prompt, Prompt::Messages(chat)
+            if chat.is_continued && chat.messages.last().is_some_and(|it| !it.content.is_empty()));
         // Each would cut the text short of what the constraint allows, or add to it.
         for (name, is_set) in [
             ("stop", !self.stop.is_empty()),
             ("ignore_eos", self.ignore_eos),
             ("continue_final_message", has_prefill),
         ] {
-            if is_set && is_constrained {
+            if is_set && self.needs_automaton() {
                 let expected = "left out if the output is held to a schema, a pattern, or a forced or strict tool";
                 return Err(fields.invalid(name, expected));
             }
         }
         Ok(())
+    }
+
+    /// Whether any part of its output is to be held to a constraint.
+    pub fn needs_automaton(&self) -> bool {
+        self.preferences.constraint.is_some() || self.tools.as_ref().is_some_and(Tools::are_held)
     }
 
     /// Notes how the model writes calls, and holds the answer to that if its tools ask for it.
@@ -232,7 +255,12 @@ impl Request {
 
     /// Drops the schemas, which may take megabytes, once the steering has been made from them.
     pub fn shed_schemas(&mut self) {
-        self.is_constrained = self.preferences.constraint.take().is_some();
+        let constraint = self.preferences.constraint.take();
+        self.is_constrained = constraint.is_some();
+        self.has_free_text = matches!(
+            constraint,
+            Some(Constraint::Calls(Calls { otherwise: Otherwise::Text { .. }, .. }))
+        );
         let tools = self.tools.iter_mut().flat_map(|tools| &mut tools.callable);
         tools.for_each(|tool| tool.parameters = Value::Null);
     }

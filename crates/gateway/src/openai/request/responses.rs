@@ -1,6 +1,7 @@
 //! Rewrites a request to OpenAI's `/v1/responses` as the chat that means the same.
 
 use serde_json::{Value, json};
+use tollgate_model_import::{Conversation, Message};
 
 use super::fields::Fields;
 use super::messages::take_text;
@@ -25,8 +26,17 @@ pub fn rewrite(fields: &mut Fields) -> Result<Value, ApiError> {
     if fields.peek("input").is_some_and(Value::is_string) {
         messages.push(json!({"role": "user", "content": take_text(fields, "input")?}));
     }
+    let mut reasoning = None;
     for item in fields.list("input")? {
+        if item.peek("type").is_some_and(|kind| kind == "reasoning") {
+            reasoning = Some(reasoning_of(&item));
+            continue;
+        }
         add_item(&mut messages, item)?;
+        // A turn's reasoning is an item of its own, before its text and its calls.
+        if let (Some(reasoning), Some(turn)) = (reasoning.take(), messages.last_mut()) {
+            turn["reasoning"] = reasoning.into();
+        }
     }
     if messages.is_empty() {
         return Err(fields.invalid("input", "a string, or a list of at least one message"));
@@ -54,6 +64,29 @@ pub fn rewrite(fields: &mut Fields) -> Result<Value, ApiError> {
     }
     fields.rename("max_output_tokens", "max_tokens")?;
     Ok(Value::Object(repeated))
+}
+
+/// `chat` with the text that follows a call in that call's turn, where the model wrote it. None if it has no such text.
+pub fn with_turns_joined(chat: &Conversation) -> Option<Conversation> {
+    let goes_on =
+        |turn: &Message, next: &Message| !turn.tool_calls.is_empty() && next.role == turn.role;
+    let mut joined =
+        chat.messages.windows(2).any(|it| goes_on(&it[0], &it[1])).then(|| chat.clone())?;
+    joined.messages.dedup_by(|next, turn| {
+        let is_same_turn = goes_on(turn, next);
+        if is_same_turn {
+            turn.content += &next.content;
+            turn.reasoning += &next.reasoning;
+            turn.tool_calls.append(&mut next.tool_calls);
+        }
+        is_same_turn
+    });
+    Some(joined)
+}
+
+fn reasoning_of(item: &Fields) -> String {
+    let parts = item.peek("content").and_then(Value::as_array).into_iter().flatten();
+    Vec::from_iter(parts.filter_map(|part| part["text"].as_str())).join("\n")
 }
 
 fn add_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError> {
@@ -87,8 +120,6 @@ fn add_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError>
             let content = take_text(&mut item, "output")?;
             messages.push(json!({"role": "tool", "tool_call_id": id, "content": content}));
         }
-        // Templates leave earlier reasoning out of the prompt.
-        "reasoning" => {}
         _ => return Err(item.invalid("type", TYPES)),
     }
     Ok(())

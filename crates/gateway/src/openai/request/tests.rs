@@ -252,3 +252,40 @@ fn an_earlier_call_may_not_have_a_longer_name_than_any_tool() {
     let error = with_name(129).unwrap_err().body();
     assert_eq!(error["error"]["param"], "messages[0].tool_calls[0].function.name");
 }
+
+#[test]
+fn every_api_gives_the_template_earlier_reasoning_and_all_the_digits_of_a_call() {
+    let bodies = [
+        (
+            Endpoint::Chat,
+            r#""messages": [{"role": "assistant", "reasoning": "PLAN", "tool_calls":
+            [{"id": "c", "function": {"name": "f", "arguments": "{\"n\": 89885032120040048555}"}}]},
+            {"role": "tool", "tool_call_id": "c", "content": ""}]"#,
+        ),
+        (
+            Endpoint::Messages,
+            r#""messages": [{"role": "assistant", "content": [
+            {"type": "thinking", "thinking": "PLAN"},
+            {"type": "tool_use", "id": "c", "name": "f", "input": {"n": 89885032120040048555}}]},
+            {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "c"}]}]"#,
+        ),
+        (
+            Endpoint::Responses,
+            r#""input": [
+            {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "PLAN"}]},
+            {"type": "function_call", "call_id": "c", "name": "f", "arguments": "{\"n\": 89885032120040048555}"},
+            {"type": "function_call_output", "call_id": "c"}]"#,
+        ),
+    ];
+    let prompt = |endpoint, fields: &str| {
+        Request::parse(endpoint, format!(r#"{{"model": "m", {fields}}}"#).as_bytes())
+            .unwrap()
+            .prompt
+    };
+    let expected = prompt(bodies[0].0, bodies[0].1);
+    for (endpoint, fields) in bodies {
+        assert_eq!(prompt(endpoint, fields), expected);
+        assert_ne!(prompt(endpoint, &fields.replace("555", "556")), expected);
+        assert_ne!(prompt(endpoint, &fields.replace("PLAN", "PLOT")), expected);
+    }
+}

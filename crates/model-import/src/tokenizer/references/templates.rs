@@ -64,7 +64,7 @@ fn conversation(cases: &Cases, case: &Case) -> Conversation {
         |Call { id, function: Function { name, arguments } }| ToolCall { id, name, arguments };
     let message = |Turn { role, content, tool_calls, tool_call_id }| {
         let tool_calls = tool_calls.into_iter().map(call).collect();
-        Message { role, name: None, content, tool_calls, tool_call_id }
+        Message { tool_calls, tool_call_id, ..Message::new(role, content) }
     };
     Conversation {
         messages: case.messages.iter().cloned().map(message).collect(),
@@ -111,7 +111,7 @@ fn the_format_of_calls_is_learnt_from_real_templates() {
     let learn = |name: &str| {
         let source = fs::read_to_string(folder.join("templates").join(name)).unwrap();
         let template = ChatTemplate::new(&source, "<s>", "</s>").unwrap();
-        CallFormat::learn(&|chat| template.render(chat), &str::to_owned).unwrap()
+        CallFormat::learn(&|chat| template.render(chat)).unwrap()?.shown_by(&str::to_owned)
     };
     assert_eq!(learn("Qwen-Qwen2.5-7B-Instruct.jinja"), Some(CallFormat::fallback()));
     assert_eq!(learn("Qwen-Qwen3-0.6B.jinja"), Some(CallFormat::fallback()));

@@ -1,0 +1,198 @@
+//! Chats under a model's own template: the prompt that is bought, and how the answer's tokens are read.
+
+use axum::Router;
+use serde_json::{Value, json};
+use tollgate_protocol::Token;
+
+use crate::api::post_to;
+use crate::specimen::{F32, Specimen, array, count, text};
+use crate::square::Square;
+use crate::text::claiming;
+
+const CHAT: &str = "/v1/chat/completions";
+const THINK: Token = 0;
+const END: Token = 2;
+const H: Token = 4;
+const I: Token = 5;
+const THOUGHT: Token = 6;
+const CALL: Token = 7;
+const LONG: &str = "89885032120040048555";
+
+/// It opens the reasoning of a new answer if it is told to think.
+const TEMPLATE: &str = "{{ tools | tojson if tools }}{% for it in messages %}{{ it.role }}:\
+    {{ '(' + it.reasoning_content + ')' if it.reasoning_content }}{{ it.content }}\
+    {% for call in it.tool_calls %}[CALL]{{ call.function.name }}{{ call.function.arguments | tojson }}\
+    {% endfor %}</s>{% endfor %}assistant:{{ '<think>' if enable_thinking }}";
+
+const fn byte(byte: u8) -> Token {
+    8 + byte as Token
+}
+
+/// The tags of its reasoning and of its calls are control tokens.
+fn marked() -> Specimen {
+    let words = ["<think>", "<s>", "</s>", "▁", "h", "i", "</think>", "[CALL]"].map(text);
+    let bytes = (0..=255).map(|byte| text(&format!("<0x{byte:02X}>")));
+    let kinds = [3, 3, 3, 1, 1, 1, 3, 3].into_iter().chain([6; 256]);
+    (Specimen::new(F32).with("tokenizer.chat_template", text(TEMPLATE)))
+        .with("tokenizer.ggml.tokens", array(words.into_iter().chain(bytes)))
+        .with("tokenizer.ggml.token_type", array(kinds.map(|kind| (5, count(kind).1))))
+}
+
+async fn post(api: &Router, path: &str, key: Option<&str>, mut body: Value) -> Value {
+    body["model"] = "tiny".into();
+    post_to(api.clone(), path, key, body).await.parts.remove(0)
+}
+
+/// The message that a chat with the `extra` fields gets, if its server claims `output`.
+async fn message(specimen: Specimen, output: &'static [Token], mut extra: Value) -> Value {
+    let square = Square::open().await;
+    let api = claiming(&square, specimen, output).await;
+    let content = extra.as_object_mut().unwrap().remove("content").unwrap_or("hi".into());
+    extra["messages"] = json!([{"role": "user", "content": content}]);
+    extra["max_tokens"] = 9.into();
+    let reply = post(&api, CHAT, None, extra).await;
+    reply.pointer("/choices/0/message").unwrap_or_else(|| panic!("{reply}")).clone()
+}
+
+async fn prompt_of(chat: Value) -> String {
+    let square = Square::open().await;
+    let api = claiming(&square, marked(), &[END]).await;
+    let tokens = &post(&api, "/tokenize", None, chat).await["tokens"];
+    let text = post(&api, "/detokenize", None, json!({"tokens": tokens})).await;
+    text["prompt"].as_str().unwrap().replace(' ', "")
+}
+
+fn prefilled() -> Value {
+    json!({"continue_final_message": true, "reasoning": {"enabled": true},
+        "messages": [{"role": "user", "content": "hi"}, {"role": "assistant", "content": "So"}]})
+}
+
+fn after_a_call(reasoning: &str, arguments: &str) -> Value {
+    let call = json!({"id": "c", "function": {"name": "h", "arguments": arguments}});
+    json!({"messages": [{"role": "assistant", "reasoning_content": reasoning, "tool_calls": [call]}]})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tag_at_the_end_of_a_users_turn_opens_no_reasoning() {
+    let template = text("{{ messages[0].content }}</s>");
+    let specimen = Specimen::new(F32).with("tokenizer.chat_template", template);
+    let message = message(specimen, &[H, I, END], json!({"content": "hi <think>"})).await;
+    assert_eq!(message["content"], "hi");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_end_token_that_is_no_control_token_is_not_shown() {
+    let specimen = marked().with("tokenizer.ggml.eos_token_id", count(I));
+    assert_eq!(message(specimen, &[H, I], json!({})).await["content"], "h");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reasoning_is_found_between_control_tokens() {
+    for (output, extra) in [
+        (&[THINK, H, THOUGHT, I, END][..], json!({})),
+        (&[THINK, H, THOUGHT, I, END], json!({"stop": "hih"})),
+        (&[H, THOUGHT, I, END], json!({"reasoning": {"enabled": true}})),
+    ] {
+        let message = message(marked(), output, extra).await;
+        assert_eq!([&message["reasoning"], &message["content"]], ["h", "i"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_is_found_after_a_control_token() {
+    const OUTPUT: &[Token] = &[CALL, H, byte(b'{'), byte(b'}'), END];
+    let tools = json!({"tools": [{"type": "function", "function": {"name": "h"}}]});
+    let message = message(marked(), OUTPUT, tools).await;
+    assert_eq!(message["tool_calls"][0]["function"], json!({"name": "h", "arguments": "{}"}));
+    assert_eq!(message["content"], Value::Null);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn detokenize_spells_control_tokens_out() {
+    assert_eq!(prompt_of(json!({"prompt": "<s>hi</s>"})).await, "<s>hi</s>");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefilled_answer_is_laid_out_as_a_message_and_not_as_reasoning() {
+    assert_eq!(prompt_of(prefilled()).await, "<s>user:hi</s>assistant:So");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earlier_reasoning_and_long_integers_reach_the_template() {
+    let arguments = format!(r#"{{"a":[{LONG},-{LONG}{LONG}{LONG},"{LONG}",0.5]}}"#);
+    let chat = after_a_call("PLAN", &arguments);
+    let expected = format!("<s>assistant:(PLAN)[CALL]h{arguments}</s>assistant:");
+    assert_eq!(prompt_of(chat).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_the_answer_to_the_prompt_that_an_earlier_release_made_of_its_chat() {
+    let square = Square::open().await;
+    let api = claiming(&square, marked(), &[H, END]).await;
+    let call =
+        "<tool_call>\n{\"name\": \"h\", \"arguments\": [8.988503212004005e+19]}\n</tool_call>";
+    for (chat, earlier, is_its_own) in [
+        (prefilled(), "user:hi</s>assistant:<think>So", true),
+        (
+            after_a_call("PLAN", &format!("[{LONG}]")),
+            &format!("assistant:{call}</s>assistant:"),
+            true,
+        ),
+        (prefilled(), "user:ho</s>assistant:<think>So", false),
+    ] {
+        let key = blake3::hash(earlier.as_bytes()).to_string();
+        let counted = post(&api, "/tokenize", None, json!({"prompt": earlier})).await;
+        let room = counted["max_model_len"].as_u64().unwrap() - counted["count"].as_u64().unwrap();
+        let first = json!({"prompt": earlier, "max_tokens": room});
+        let first = post(&api, "/v1/completions", Some(&key), first).await;
+        assert!(first["id"].is_string(), "{first}");
+        let retried = post(&api, CHAT, Some(&key), chat).await;
+        assert_eq!(retried["id"] == first["id"], is_its_own, "{retried}");
+        assert_eq!(retried["error"]["code"] == "idempotency_key_reused", !is_its_own);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn anthropics_sdk_is_told_to_go_on_without_a_thread() {
+    let square = Square::open().await;
+    let api = claiming(&square, marked(), &[END]).await;
+    let body =
+        json!({"messages": [{"role": "user", "content": "hi"}], "thread": {"type": "create"}});
+    let refusal = post(&api, "/v1/messages", None, body).await;
+    assert_eq!(refusal["error"]["details"]["error_code"], "thread_unsupported_request");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_that_is_held_to_an_expression_is_all_content_even_if_it_could_spell_the_tags() {
+    let template = text("{{ messages[0].content }}</s><think>");
+    let specimen = Specimen::new(F32).with("tokenizer.chat_template", template);
+    let extra = json!({"structured_outputs": {"regex": r"[\x00-\x7f]{1,20}"}});
+    assert_eq!(message(specimen, &[H, I, END], extra).await["content"], "hi");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_items_of_one_response_are_one_turn_again_though_text_follows_a_call() {
+    let square = Square::open().await;
+    let api = claiming(&square, marked(), &[END]).await;
+    let call = json!({"type": "function_call", "call_id": "c", "name": "h", "arguments": "{}"});
+    let said = json!({"role": "assistant", "content": "hi"});
+    let mut lengths = Vec::new();
+    for input in [[&said, &call, &call], [&call, &said, &call]] {
+        let response = post(&api, "/v1/responses", None, json!({"input": input})).await;
+        lengths.push(response["usage"]["input_tokens"].as_u64().unwrap());
+    }
+    assert_eq!(lengths[0], lengths[1]);
+}
+
+/// OpenAI's Node SDK takes a change of id in a relayed stream for the end of a completion.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the chunks of one stream have several ids")]
+async fn all_chunks_of_a_stream_with_several_choices_have_one_id() {
+    let square = Square::open().await;
+    let api = claiming(&square, marked(), &[H, END]).await;
+    let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "n": 2,
+        "max_tokens": 9, "stream": true});
+    let chunks = post_to(api, CHAT, None, body).await.parts;
+    let ids = Vec::from_iter(chunks.iter().filter_map(|chunk| chunk.get("id")));
+    assert!(ids.iter().all(|&id| id == ids[0]), "the chunks of one stream have several ids");
+}
