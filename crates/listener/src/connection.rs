@@ -61,8 +61,9 @@ impl Connection {
     }
 
     fn note_write(&mut self, polled: Polled<usize>) -> Polled<usize> {
-        if let (Poll::Ready(Ok(written)), Some(trailing)) = (&polled, &mut self.trailing_bytes) {
-            *trailing += written;
+        if let Poll::Ready(Ok(written)) = polled {
+            self.usage.note_written(written);
+            self.trailing_bytes = self.trailing_bytes.map(|trailing| trailing + written);
         }
         self.note_reset(count_sent(polled))
     }
@@ -71,6 +72,7 @@ impl Connection {
     fn note_reset<T>(&self, polled: Polled<T>) -> Polled<T> {
         if matches!(&polled, Poll::Ready(Err(it)) if it.kind() == io::ErrorKind::ConnectionReset) {
             self.usage.take_on_loss();
+            self.usage.note_end(None);
         }
         polled
     }
@@ -78,6 +80,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        self.usage.note_end(unreceived::bytes_after_close(&self.stream));
         self.usage.close();
         if let Some(on_loss) = self.usage.take_on_loss() {
             unreceived::watch(&self.stream, self.trailing_bytes.unwrap_or(0), on_loss);

@@ -12,6 +12,7 @@ use std::os::fd::{AsFd, RawFd};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use rustix::net::{RecvFlags, recv};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -60,6 +61,12 @@ pub(crate) fn watch(socket: &impl AsFd, trailing_bytes: usize, on_loss: Callback
             }));
         }
     }
+}
+
+/// How many of the bytes written the peer had not acknowledged by its close. None unless that has come.
+pub(crate) fn bytes_after_close(socket: &impl AsFd) -> Option<usize> {
+    let peeked = recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    matches!(peeked, Ok((0, _))).then(|| unacknowledged_bytes(socket))
 }
 
 /// Waits for the fates of the connections that have been dropped, and a moment for what is done about them.

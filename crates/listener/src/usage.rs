@@ -1,8 +1,8 @@
 //! What one connection is charged.
 
 use std::os::fd::RawFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +33,9 @@ struct Ending {
     /// It is here only while it is open.
     socket: Mutex<Option<RawFd>>,
     on_loss: Mutex<Option<Callback>>,
+    written_bytes: AtomicUsize,
+    /// How many of those the peer had when it closed the connection. A reset does not show that.
+    received_bytes: OnceLock<Option<usize>>,
 }
 
 impl PartialEq for Usage {
@@ -83,6 +86,28 @@ impl Usage {
     /// written reached it. Another request on the connection shows that it had not.
     pub fn if_unreceived(&self, on_loss: impl FnOnce() + Send + 'static) {
         *self.ending.on_loss.lock() = Some(Box::new(on_loss));
+    }
+
+    /// How many bytes have been written to the connection.
+    pub fn written_bytes(&self) -> usize {
+        self.ending.written_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether the connection has been dropped, and its peer had closed it with no more than its first `bytes`.
+    pub fn was_closed_within(&self, bytes: usize) -> bool {
+        matches!(self.ending.received_bytes.get(), Some(&Some(received)) if received <= bytes)
+    }
+
+    pub(crate) fn note_written(&self, bytes: usize) {
+        self.ending.written_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    /// The peer has hung up without the last `unreceived` bytes, if that is known. Only the first call counts.
+    pub(crate) fn note_end(&self, unreceived: Option<usize>) {
+        _ = self
+            .ending
+            .received_bytes
+            .set(unreceived.map(|it| self.written_bytes().saturating_sub(it)));
     }
 
     pub(crate) fn take_on_loss(&self) -> Option<Callback> {

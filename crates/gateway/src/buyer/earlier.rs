@@ -27,7 +27,7 @@ impl Buyer {
             }
             _ => purchase.max_tokens,
         };
-        let asked = Task {
+        let mut asked = Task {
             max_tokens,
             prompt_len,
             steering_len,
@@ -35,6 +35,9 @@ impl Buyer {
             salt,
             ..purchase.task(self.client.cluster())
         };
+        if let Some(seed) = self.written_seed.filter(|_| salt == Salt::NONE) {
+            asked.sampling.seed = seed;
+        }
         let is_same_model = view.model == self.manifest.root()
             || salt == Salt::NONE
                 && (self.client.models().await.iter()).any(|it| {

@@ -55,6 +55,7 @@ pub struct Buyer {
     unclaimed: Arc<Unclaimed>,
     abandoned: Arc<Abandoned>,
     queue: Arc<Queue>,
+    written_seed: Option<u64>,
     order_book: Option<Arc<dyn OrderBook>>,
 }
 
@@ -203,6 +204,7 @@ impl Buyer {
             unclaimed,
             abandoned,
             queue,
+            written_seed: None,
             order_book: None,
         }
     }
@@ -217,9 +219,14 @@ impl Buyer {
         Self { tokenizer: Some(tokenizer), ..self }
     }
 
+    /// The same buyer, for a request that wrote this seed. Releases with no salts used even one that asks for a random seed.
+    pub(crate) fn with_written_seed(&self, written_seed: Option<u64>) -> Self {
+        Self { written_seed, ..self.clone() }
+    }
+
     /// The same buyer, but it signs no order that `book` has not recorded.
-    pub fn with_order_book(&self, book: Arc<dyn OrderBook>) -> Self {
-        Self { order_book: Some(book), ..self.clone() }
+    pub fn with_order_book(self, book: Arc<dyn OrderBook>) -> Self {
+        Self { order_book: Some(book), ..self }
     }
 
     /// A buyer of another model, with a queue of its own. The two keep their signed tokens together.
@@ -237,11 +244,23 @@ impl Buyer {
     ) -> io::Result<()> {
         self.abandoned.keep_in(folder.with_file_name("abandoned"));
         if self.unclaimed.keep_in(folder)? {
-            let users = users.into_iter().map(|user| (user.key(), user)).collect();
-            let unclaimed = Arc::downgrade(&self.unclaimed);
-            tokio::spawn(evidence::await_inherited_claims(self.client.clone(), users, unclaimed));
+            self.await_inherited_claims(users);
         }
         Ok(())
+    }
+
+    /// The same, for a `folder` that outlasts that one, and that any number of buyers may share.
+    pub(crate) fn keep_tokens_in(&self, folder: PathBuf, users: Vec<Identity>) -> io::Result<()> {
+        if self.unclaimed.keep_durably_in(folder)? {
+            self.await_inherited_claims(users);
+        }
+        Ok(())
+    }
+
+    fn await_inherited_claims(&self, users: impl IntoIterator<Item = Identity>) {
+        let users = users.into_iter().map(|user| (user.key(), user)).collect();
+        let unclaimed = Arc::downgrade(&self.unclaimed);
+        tokio::spawn(evidence::await_inherited_claims(self.client.clone(), users, unclaimed));
     }
 
     /// The model that it buys.

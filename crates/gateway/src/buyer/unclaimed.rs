@@ -5,6 +5,9 @@
 //! has been examined, or none can come. Files that another process wrote are *inherited*. That process may
 //! still be finishing its purchases, so they are listed and read again for every look.
 //!
+//! A gateway keeps these files in its data directory. For the peers that share only its cache, it puts a copy
+//! with no excerpts there.
+//!
 //! While a stream goes well, its file is only in the process's [log](crate::file_log).
 //!
 //! The version of a file's format is the first byte of its name, so that no crash can leave a file without one.
@@ -36,7 +39,10 @@ pub type Excerpts = watch::Sender<Vec<Signed<SignedTokens>>>;
 
 #[derive(Default)]
 pub(super) struct Unclaimed {
+    /// Beside those of peers.
     folder: OnceLock<Folder>,
+    /// One that outlasts that. If there is one, the excerpts go there.
+    durable: OnceLock<Folder>,
     /// How many [`Hold`]s each answer has, if any.
     holds: Mutex<BTreeMap<AnswerId, usize>>,
 }
@@ -81,6 +87,8 @@ pub(super) struct OrderFile {
     /// What is known to be in the file itself, and what has gone to the log.
     saved: Written,
     logged: Written,
+    /// The copy for peers, if they cannot see this one.
+    notice: Option<Box<Self>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -137,13 +145,14 @@ impl Name {
 }
 
 impl Unclaimed {
-    /// Only the first call counts, which this says.
+    /// Only the first call counts. Says whether it had no folder of either kind before.
     pub fn keep_in(&self, path: PathBuf) -> io::Result<bool> {
-        disk::make_folder(&path)?;
-        let log = FileLog::new(Logs::of(&path, "tokens"), LOG_SEGMENT_BYTES);
-        let folder =
-            Folder { path, log, writer: tollgate_wire::random(), problems: Arc::default() };
-        Ok(self.folder.set(folder).is_ok())
+        Ok(self.folder.set(Folder::make(path)?).is_ok() && self.durable.get().is_none())
+    }
+
+    /// The same, for the durable folder.
+    pub fn keep_durably_in(&self, path: PathBuf) -> io::Result<bool> {
+        Ok(self.durable.set(Folder::make(path)?).is_ok() && self.folder.get().is_none())
     }
 
     pub fn hold(self: &Arc<Self>, id: AnswerId) -> Hold {
@@ -158,16 +167,9 @@ impl Unclaimed {
     }
 
     pub fn file(&self, user: PartyKey, id: AnswerId) -> Option<OrderFile> {
-        let &Folder { ref path, ref log, writer, .. } = self.folder.get()?;
-        let name = Name { user, id, writer, attempt: tollgate_wire::random() };
-        let path = path.join(name.to_file_name());
-        Some(OrderFile {
-            path,
-            has_been_opened: false,
-            log: log.clone(),
-            saved: Written::default(),
-            logged: Written::default(),
-        })
+        let in_cache = self.folder.get().map(|folder| folder.file(user, id));
+        let Some(durable) = self.durable.get() else { return in_cache };
+        Some(OrderFile { notice: in_cache.map(Box::new), ..durable.file(user, id) })
     }
 
     /// The files for this answer in the folders of other gateways that share the cache.
@@ -183,18 +185,40 @@ impl Unclaimed {
     }
 
     pub async fn inherited(&self) -> Vec<Inherited> {
-        let Some(own) = self.folder.get().cloned() else { return vec![] };
-        let look = move || {
+        let folders = [self.durable.get().cloned(), self.folder.get().cloned()];
+        let list = |own: Folder| {
             if let Err(error) = own.log.logs().recover() {
                 own.problems.report(&own.path, error);
             }
             own.list(&own.path)
         };
-        spawn_blocking(look).await.unwrap_or_default()
+        let mut files = Vec::new();
+        for folder in folders.into_iter().flatten() {
+            files.extend(spawn_blocking(move || list(folder)).await.unwrap_or_default());
+        }
+        files
     }
 }
 
 impl Folder {
+    fn make(path: PathBuf) -> io::Result<Self> {
+        disk::make_folder(&path)?;
+        let log = FileLog::new(Logs::of(&path, "tokens"), LOG_SEGMENT_BYTES);
+        Ok(Self { path, log, writer: tollgate_wire::random(), problems: Arc::default() })
+    }
+
+    fn file(&self, user: PartyKey, id: AnswerId) -> OrderFile {
+        let name = Name { user, id, writer: self.writer, attempt: tollgate_wire::random() };
+        OrderFile {
+            path: self.path.join(name.to_file_name()),
+            has_been_opened: false,
+            log: self.log.clone(),
+            saved: Written::default(),
+            logged: Written::default(),
+            notice: None,
+        }
+    }
+
     /// The files in `folder` that other processes wrote.
     fn list(&self, folder: &Path) -> Vec<Inherited> {
         let inherited = |entry: fs::DirEntry| {
@@ -245,6 +269,13 @@ impl OrderFile {
 
     /// The same, but to the file itself, which other gateways see while this one lives.
     pub async fn save(&mut self, expiry: LogTime, excerpts: &Excerpts) {
+        self.write(expiry, excerpts).await;
+        if let Some(notice) = &mut self.notice {
+            notice.write(expiry, &Excerpts::default()).await;
+        }
+    }
+
+    async fn write(&mut self, expiry: LogTime, excerpts: &Excerpts) {
         while let Some((parts, saved)) = self.saved.update(expiry, excerpts) {
             let (path, had) = (self.path.clone(), u64::from(self.saved.bytes));
             let write = move |file: &fs::File| {
@@ -271,6 +302,7 @@ impl OrderFile {
     }
 
     pub fn remove(self) {
+        self.notice.into_iter().for_each(|notice| notice.remove());
         self.log.remove(&self.path);
         if self.has_been_opened {
             spawn_blocking(|| fs::remove_file(self.path));

@@ -30,7 +30,7 @@ use super::reply::{self, Ending, Marks, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, logprobs};
-use crate::buyer::{Bought, EarlyEnd, Failure, Purchase};
+use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase};
 use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
@@ -161,7 +161,7 @@ impl Completion {
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
             purchase: tokio::spawn(buy(
                 gateway.clone(),
-                model.clone(),
+                model.buyer.with_written_seed(request.written_seed),
                 purchase,
                 payer,
                 ticket.is_retry,
@@ -356,7 +356,7 @@ async fn route(
 
 async fn buy(
     gateway: Arc<Gateway>,
-    model: Arc<Model>,
+    buyer: Buyer,
     purchase: Purchase<Lottery>,
     payer: Payer,
     is_retry: bool,
@@ -366,7 +366,7 @@ async fn buy(
     let user = purchase.user.key();
     let prompt_tokens = purchase.prompt.len() as u32;
     let logged = LoggedPurchase::new(gateway.clone(), payer, &purchase);
-    let buyer = model.buyer.with_order_book(logged.clone());
+    let buyer = buyer.with_order_book(logged.clone());
     let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
         gateway.budgets.of(&gateway.client, user).doubt();

@@ -23,6 +23,8 @@ pub struct Dispatch {
     /// Dropped after the ticket, so that a retry which waits for it finds the purchase.
     turn: Option<Turn>,
     connection: Option<Usage>,
+    /// What had been written to that before this response.
+    earlier_bytes: usize,
     gateway: Arc<Gateway>,
     is_last_word: AtomicBool,
     /// Set if its response has other purchases too, since a connection keeps only one callback.
@@ -48,11 +50,17 @@ impl Dispatch {
         Arc::new(Self {
             ticket,
             turn,
+            earlier_bytes: connection.as_ref().map_or(0, Usage::written_bytes),
             connection,
             gateway,
             is_last_word: AtomicBool::new(false),
             shared: OnceLock::new(),
         })
+    }
+
+    /// Whether its client is known to have hung up before any of the response had arrived.
+    pub fn has_delivered_nothing(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| it.was_closed_within(self.earlier_bytes))
     }
 
     /// The response says how the purchase ended, so a client that gets it has nothing to retry.

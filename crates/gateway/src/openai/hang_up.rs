@@ -43,6 +43,7 @@ impl Drop for HangUp {
     /// request keeps its purchase until that is known. A retry passes over an answer that was cut short.
     fn drop(&mut self) {
         if let (Some(dispatch), Ok(runtime)) = (self.dispatch.take(), Handle::try_current())
+            && !dispatch.has_delivered_nothing()
             && self.is_abandoned.send(true).is_ok()
         {
             let purchase = self.is_abandoned.clone();

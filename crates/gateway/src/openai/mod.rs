@@ -149,9 +149,13 @@ impl Gateway {
         self.idempotency.remember_in(folder)
     }
 
-    /// Keeps what each API key has bought and spent in the directory `data`, and not in memory. It takes over
+    /// Keeps the log of purchases, and signed tokens, in the directory `data`. It takes over
     /// the logs that an earlier release kept in the `earlier` one. It must be called before anything is bought.
     pub async fn log_purchases_in(&self, data: PathBuf, earlier: Option<PathBuf>) {
+        let orders = data.join(format!("orders.{:.16}", self.client.cluster().to_string()));
+        if let Err(error) = self.buyer.keep_tokens_in(orders, self.api_keys.users()) {
+            tracing::warn!(%error, "signed tokens stay in the cache until a restart");
+        }
         self.purchase_log.keep_in(data, earlier).await;
     }
 

@@ -35,8 +35,8 @@ pub fn open_checked(
     };
     open().map_err(|error| match is_damage(&error) {
         true => error.context(
-            "it is damaged. Put a backup in its place, or move it away with its -wal file, which \
-             starts its keys' spending from nothing",
+            "it is damaged. Stop the gateway, move the file away with any -wal file beside it, and put a \
+             backup in its place. With no backup, its keys' spending starts from nothing",
         ),
         false => error,
     })

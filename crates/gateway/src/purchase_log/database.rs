@@ -150,8 +150,8 @@ impl Worker {
             }
             if !writes.is_empty() {
                 match self.store.commit(writes) {
-                    Ok(reports) => {
-                        if self.health.lock().fault.take().is_some() {
+                    Ok((reports, has_written)) => {
+                        if has_written && self.health.lock().fault.take().is_some() {
                             tracing::info!("the log of purchases can be used again");
                         }
                         reports.into_iter().for_each(|report| report());
@@ -203,8 +203,8 @@ impl Store {
         }
     }
 
-    /// Makes all of the `writes`, or none.
-    fn commit(&mut self, writes: Vec<Work>) -> anyhow::Result<Vec<Report>> {
+    /// Makes all of the `writes`, or none. Also says whether they changed anything, and so tried the disk.
+    fn commit(&mut self, writes: Vec<Work>) -> anyhow::Result<(Vec<Report>, bool)> {
         if let Self::Open(location, file) = self
             && !location.holds(file)?
         {
@@ -213,8 +213,10 @@ impl Store {
         }
         // Another gateway may be writing, which this waits for.
         let db = Transaction::new_unchecked(self.connection()?, TransactionBehavior::Immediate)?;
+        let changes_before = db.total_changes();
         let reports = writes.into_iter().map(|work| work(&db)).collect::<Result<_, _>>()?;
+        let has_written = db.total_changes() > changes_before;
         db.commit()?;
-        Ok(reports)
+        Ok((reports, has_written))
     }
 }

@@ -285,6 +285,44 @@ async fn a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_writ
     }
 }
 
+/// The client hangs up on the gateway's own thread, just as the first server sends two tokens and quits.
+/// The second server is asked only if the purchase has not been abandoned.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_whose_first_chunk_crossed_its_clients_close_runs_to_its_end_for_the_retry() {
+    let square = Square::open().await;
+    let client = Arc::new(Mutex::new(None));
+    for name in ["a", "b"] {
+        let client = client.clone();
+        let server = square.rogue(name, move |deal| {
+            let is_first = client.lock().unwrap().take().is_some();
+            async move {
+                if is_first {
+                    return vec![deal.says(&deal.truth[..2])];
+                }
+                let receipt = deal.claim(&deal.truth).await.unwrap();
+                vec![deal.says(&deal.truth), Delivery::Receipt(receipt)]
+            }
+        });
+        server.await;
+    }
+    let (report, mut ended) = mpsc::unbounded_channel();
+    let observer = Box::new(move |result: &Result<_, _>| _ = report.send(result.is_ok()));
+    let gateway = observed_gateway(&square, &[("sk", &square.party(PLENTY).await)], observer).await;
+    eventually("both servers answer", async || gateway.servers() == 2).await;
+    let served = serve_with_buffer(gateway, 1 << 20).await;
+    let body = json!({"model": "tiny", "prompt": "Hello", "max_tokens": OUTPUT_LEN, "echo": true,
+        "ignore_eos": true, "stream": true});
+    let body = body.to_string();
+    write!(
+        client.lock().unwrap().insert(TcpStream::connect(served.address).unwrap()),
+        "POST /v1/completions HTTP/1.1\r\nauthorization: Bearer sk\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
+    .unwrap();
+    assert!(ended.recv().await.unwrap(), "it was abandoned, though its client got no byte");
+}
+
 /// The client hangs up on the gateway's own thread, between the end of the purchase and the last write.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

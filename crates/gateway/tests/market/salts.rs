@@ -200,3 +200,23 @@ async fn a_retry_with_a_strict_tool_gets_the_salted_answer_that_an_earlier_autom
         assert_eq!(square.funds(&user).await.balance, balance);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_the_answer_of_a_release_that_took_minus_one_for_a_seed() {
+    let square = Square::open().await;
+    let server = square.plain_server("plain").await;
+    let user = square.party(PLENTY).await;
+    let api = crate::hostile::gateway(&square, &[("sk", &user)]).await.router();
+    for seed in [-1, i64::from(u32::MAX)] {
+        let key = seed.to_string();
+        let order = square.order(&user, &server, |order| {
+            order.nonce = tollgate_gateway::openai::earlier_keyed_nonce(&user, key.as_bytes());
+            order.task.sampling.seed = seed.cast_unsigned();
+        });
+        let id = order.order.id(square.client.cluster()).to_string();
+        square.seller(&server).sell(order, PROMPT.to_vec()).count().await;
+        let request = serde_json::json!({"seed": seed});
+        let (_, body) = crate::hostile::post(api.clone(), "sk", Some(&key), request).await;
+        assert_eq!(body["id"], id, "{body}");
+    }
+}

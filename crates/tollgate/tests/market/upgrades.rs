@@ -105,6 +105,14 @@ fn goes_on(fixture: &Fixture, release: &str) {
     let mut up = tollgate(&dir, "up --port 0 --cheater-play prompt");
     up.env("TOLLGATE_CACHE", fixture.path("cache")).stdout(Stdio::null());
     let mut local = Local::start(&dir, &mut up);
+    if release == "630d404a" {
+        // Its gateway logged these under two addresses.
+        for (name, old) in fixture.answers() {
+            let list = || local.api("answers?limit=100", None)["data"].take();
+            let is_old = |listed: &Value| listed["id"] == old["id"];
+            eventually(name, || list().as_array()?.iter().any(is_old).then_some(()));
+        }
+    }
 
     let keyed = &fixture.facts["keyed"];
     let again = complete(&local, &keyed["request"].to_string(), keyed["key"].as_str());

@@ -141,6 +141,26 @@ pub fn free_in(
     Ok(free)
 }
 
+/// The purchases for a request that other requests have, at the gateways with these `folders`. It blocks.
+pub fn held_in(
+    folders: &[PathBuf],
+    user: PartyKey,
+    fingerprint: Fingerprint,
+) -> io::Result<Vec<PurchaseKey>> {
+    let mut held = vec![];
+    for folder in folders {
+        // The log comes first, since a purchase moves from there to a file.
+        let logged = disk::if_readable(files::logs(folder).files())?.unwrap_or_default();
+        let logged =
+            logged.iter().filter(|(_, is_alive)| *is_alive).filter_map(|it| files::key(&it.0));
+        held.extend(logged.filter(|key| key.fingerprint == fingerprint));
+        for (path, key) in files::matching(folder, user, fingerprint)? {
+            held.extend(disk::if_readable(File::open(path))?.filter(is_held).map(|_| key));
+        }
+    }
+    Ok(held)
+}
+
 /// How a request's attempt to take up a purchase ends.
 #[derive(Debug, PartialEq)]
 pub enum Outcome {

@@ -274,7 +274,11 @@ impl Drop for Arrival<'_> {
     fn drop(&mut self) {
         let Some(waiter) = self.waiter else { return };
         let store = &self.idempotency.store;
-        store.with_table(|table| table.end_wait(waiter, false));
+        store.with_table(|table| {
+            let is_no_retry =
+                self.key.is_some() || self.keyless.is_some_and(|it| !table.may_be_retry(&it));
+            table.end_wait(waiter, is_no_retry);
+        });
     }
 }
 

@@ -1,5 +1,6 @@
 //! The table, and the files that let it outlast a restart and reach the gateways that share a cache.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -27,6 +28,11 @@ const TIDIED_EVERY_S: u64 = 10;
 const DATED_EVERY_S: u64 = 60;
 /// Small, since the next gateway reads the whole log while it waits for a purchase that is in it.
 const LOG_SEGMENT_BYTES: usize = 256 << 10;
+
+/// How long a request waits for a peer to find out that the client of a like request has left.
+const PEER_PATIENCE: Duration = Duration::from_secs(1);
+/// The first pause in that wait. Each is twice the last.
+const PEER_POLL: Duration = Duration::from_millis(4);
 
 /// What all the tries at one purchase share at this gateway.
 #[derive(Debug, Default)]
@@ -175,19 +181,40 @@ impl Store {
     }
 
     /// Tells the table of the purchases for `request` that are free in peer gateways' folders.
+    ///
+    /// A retry can overtake its client's close, which only the peer that has that connection can see. So before
+    /// it would buy anew, it waits a moment for the purchases that like requests had when it came.
     pub async fn look_at_peers(self: &Arc<Self>, request: &Try) -> Result<(), ApiError> {
+        let deadline = Instant::now() + PEER_PATIENCE;
+        let mut awaited = self.look_once(request).await?;
+        let mut pause = PEER_POLL;
+        while !awaited.is_empty()
+            && Instant::now() < deadline
+            && !self.with_table(|table| table.has_own(request))
+        {
+            sleep(pause).await;
+            pause *= 2;
+            let held = self.look_once(request).await?;
+            awaited.retain(|key| held.contains(key));
+        }
+        Ok(())
+    }
+
+    /// Gives the purchases that are held.
+    async fn look_once(self: &Arc<Self>, request: &Try) -> Result<BTreeSet<PurchaseKey>, ApiError> {
         let Some(disk) = self.disk.get() else {
             self.with_table(|table| table.expire(false));
-            return Ok(());
+            return Ok(BTreeSet::new());
         };
         let (folder, user, fingerprint) =
             (disk.folder.clone(), request.user(), request.fingerprint());
         let look = move || {
             let peers = locks::peer_folders(&folder)?;
-            io::Result::Ok((!peers.is_empty(), locks::free_in(&peers, user, fingerprint)?))
+            let held = locks::held_in(&peers, user, fingerprint)?;
+            io::Result::Ok((!peers.is_empty(), held, locks::free_in(&peers, user, fingerprint)?))
         };
         let seen = spawn_blocking(look).await.map_err(|_| ApiError::stopping())?;
-        let (has_peers, free) = seen.map_err(|_| ApiError::out_of_files())?;
+        let (has_peers, held, free) = seen.map_err(|_| ApiError::out_of_files())?;
         let has_candidates = self.with_table(|table| {
             for (key, path, age) in free {
                 let handle = Handle { file: FileLock::elsewhere().into(), ..Handle::default() };
@@ -201,7 +228,7 @@ impl Store {
         if has_candidates {
             self.read_calls().await;
         }
-        Ok(())
+        Ok(held.into_iter().collect())
     }
 
     /// The purchases that a retry with this fingerprint could get, each with its file if it is unfinished.

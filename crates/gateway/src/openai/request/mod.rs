@@ -73,6 +73,8 @@ pub struct Request {
     pub temperature_q16: u32,
     pub top_p_q16: u32,
     pub seed: Option<u64>,
+    /// The same, even if it asks for a random one.
+    pub written_seed: Option<u64>,
     pub preferences: Preferences,
     /// The field to blame if the constraint cannot be compiled.
     pub constraint_param: &'static str,
@@ -181,6 +183,7 @@ impl Request {
         let echo = endpoint == Endpoint::Text && fields.flag("echo")?;
         let max_tokens = max_tokens(&mut fields)?;
         let (constraint_param, constraint) = steering::constraint(&mut fields)?.unzip();
+        let (seed, written_seed) = seed(&mut fields)?;
         let request = Self {
             endpoint,
             model,
@@ -196,7 +199,8 @@ impl Request {
             hides_output: max_tokens == Some(0),
             temperature_q16: fraction_q16(&mut fields, "temperature", 2.0)?,
             top_p_q16: fraction_q16(&mut fields, "top_p", 1.0)?,
-            seed: seed(&mut fields)?,
+            seed,
+            written_seed,
             preferences: Preferences { constraint, ..steering::preferences(&mut fields)? },
             constraint_param: constraint_param.unwrap_or("tools"),
             is_constrained: false,
@@ -388,15 +392,18 @@ fn rivals(fields: &mut Fields, endpoint: Endpoint) -> Result<Option<u32>, ApiErr
     }
 }
 
-fn seed(fields: &mut Fields) -> Result<Option<u64>, ApiError> {
+/// vLLM and llama.cpp read -1 as a wish for a random seed. llama.cpp also writes it without a sign.
+fn is_random(seed: &Value) -> bool {
+    *seed == -1 || *seed == u32::MAX
+}
+
+/// The seed to use, and the one that was written.
+fn seed(fields: &mut Fields) -> Result<(Option<u64>, Option<u64>), ApiError> {
     const EXPECTED: &str = "a whole number of at most 64 bits";
-    let Some(seed) = fields.take::<Value>("seed", EXPECTED)? else { return Ok(None) };
-    // vLLM and llama.cpp read -1 as a wish for a random seed. llama.cpp also writes it without a sign.
-    if seed == -1 || seed == u32::MAX {
-        return Ok(None);
-    }
+    let Some(seed) = fields.take::<Value>("seed", EXPECTED)? else { return Ok((None, None)) };
     let bits = seed.as_u64().or(seed.as_i64().map(i64::cast_unsigned));
-    bits.map(Some).ok_or_else(|| fields.invalid("seed", EXPECTED))
+    let bits = bits.ok_or_else(|| fields.invalid("seed", EXPECTED))?;
+    Ok(((!is_random(&seed)).then_some(bits), Some(bits)))
 }
 
 fn stop(fields: &mut Fields) -> Result<Vec<String>, ApiError> {

@@ -20,7 +20,7 @@ fn a_value_that_other_servers_read_as_none_is_none() {
     let meaning = |extra: &Value| {
         let request = chat(extra).unwrap();
         let steering = request.steering(&SteeringCache::new(), 288, Revision::First).unwrap();
-        (Request { preferences: Preferences::default(), ..request }, steering)
+        (Request { preferences: Preferences::default(), written_seed: None, ..request }, steering)
     };
     let empty = json!([null, "", [], {}]);
     for (name, values) in [

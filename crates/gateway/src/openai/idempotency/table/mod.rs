@@ -127,7 +127,7 @@ impl<F: Clone + Default> Table<F> {
     }
 
     /// A request that ends unmatched may have been a retry of any of its user's purchases, so the
-    /// time of all those starts again.
+    /// time of all those starts again. One that cannot have been a retry counts as matched.
     pub fn end_wait(&mut self, waiter: Waiter, was_matched: bool) {
         self.purchases.end_wait(waiter, was_matched, self.now_s);
     }
@@ -169,6 +169,16 @@ impl<F: Clone + Default> Table<F> {
             true => Vec::new(),
             false => self.purchases.unfinished_of(request.fingerprint),
         }
+    }
+
+    /// Whether a like request has left a purchase unfinished, which this one may have come for.
+    pub fn may_be_retry(&self, request: &Try) -> bool {
+        !request.is_first && !self.purchases.unfinished_of(request.fingerprint).is_empty()
+    }
+
+    /// Whether the request's call has a purchase, so that it needs no other.
+    pub fn has_own(&self, request: &Try) -> bool {
+        self.nonce_of_call(request).is_some()
     }
 
     /// Starts the time of a request's candidates again, since it may fail before it takes one.

@@ -112,6 +112,20 @@ async fn a_purchase_waits_for_as_long_as_its_users_requests_are_refused_unread()
     assert_ne!(choose(&gateway, &ann, b"hi").nonce, anns);
 }
 
+/// One has another body, and the other has a key. Each fails before it is matched, as with a 400.
+#[tokio::test(start_paused = true)]
+async fn a_refused_request_that_cannot_be_its_retry_keeps_no_purchase_waiting() {
+    let ann = Identity::from_secret([1; 32]);
+    let gateway = Idempotency::new([0; 32]);
+    tokio::spawn(gateway.keep_time());
+    let abandoned = choose(&gateway, &ann, b"hi").nonce;
+    sleep(Duration::from_secs(200)).await;
+    gateway.arrive(&ann, KEY_NAME, &HeaderMap::new()).note_body(b"bad").await;
+    drop(gateway.arrive(&ann, KEY_NAME, &header("idempotency-key", "key")));
+    sleep(Duration::from_secs(140)).await;
+    assert_ne!(choose(&gateway, &ann, b"hi").nonce, abandoned);
+}
+
 /// Ann's retry came in time, and has waited for the disk. Bob's request comes too late.
 #[tokio::test(start_paused = true)]
 async fn a_purchase_waits_for_a_request_that_came_in_time_however_long_that_is_held_up() {

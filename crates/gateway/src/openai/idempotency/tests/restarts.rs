@@ -428,3 +428,19 @@ async fn purchases_make_no_files_and_only_the_unfinished_one_outlasts_a_power_cu
     assert_eq!(request(&next, &ann, b"new").await.nonce, cut_short.nonce);
     assert!(!request(&next, &ann, b"old").await.is_retry);
 }
+
+/// A paused clock moves only once the retry has looked at the disk.
+#[tokio::test(start_paused = true)]
+async fn a_retry_at_a_peer_waits_for_a_gateway_that_has_yet_to_see_its_client_leave() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let [first, second] = [1, 2].map(|seed| beside(cache.path(), seed));
+    // It is in the first gateway's log, and then in a file of the second's.
+    let mut held = ordered(&first, &ann, b"hi").await;
+    for peer in [&second, &first] {
+        let leave = sleep(Duration::from_millis(50)).map(|()| held.leave());
+        let (retry, ()) = tokio::join!(ordered(peer, &ann, b"hi"), leave);
+        assert_eq!(retry.nonce, held.nonce, "it has paid again");
+        held = retry;
+    }
+    assert!(!request(&second, &ann, b"hi").await.is_retry, "two requests have one answer");
+}
