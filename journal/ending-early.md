@@ -1,5 +1,7 @@
 # Ending a run early
 
+The waits and second orders below have since given way to [a permit that comes with the order](bug-B8-stall-at-a-stop-string.md).
+
 ## The problem
 
 The judge knows stop tokens and a length limit, and nothing of text or of readers. A stop string of several tokens was found

@@ -23,13 +23,13 @@ mod progress;
 mod reader;
 mod refusal;
 mod sample;
+mod stops;
 mod tokenizer;
 
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-pub use tollgate_model::spec::spellings::MAX_SPELLING;
 use tollgate_model::{Model, Revision, Shape};
 
 use crate::error::CACHE_VARIABLE;
@@ -40,6 +40,7 @@ use crate::hub::snapshot::Snapshot;
 use crate::legacy::Legacy;
 pub use crate::name::ModelName;
 pub use crate::refusal::Refusal;
+pub use crate::stops::{StopScanner, Stops};
 pub use crate::tokenizer::{
     CallFormat, Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall,
     isolate_templates,

@@ -7,8 +7,8 @@ use tollgate_vm::{Depths, Image, tokens_root};
 
 use crate::steps::Steps;
 use crate::{
-    AnswerId, AnswerNo, BadPayload, ClusterId, Credits, Lengths, LogTime, Manifest, Order,
-    OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload,
+    AnswerId, AnswerNo, BadPayload, ClusterId, Credits, EndPermit, Lengths, LogTime, Manifest,
+    Order, OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload,
     PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, Token,
 };
 
@@ -71,9 +71,9 @@ impl Claim {
         facts.id()
     }
 
-    /// Whether the run ended at a limit to which the user had shortened its order.
+    /// Whether the run ended at a limit to which its order was shortened.
     pub fn is_cut_short(&self) -> bool {
-        self.order.body.form == OrderForm::Shortened
+        matches!(self.order.body.form, OrderForm::Shortened | OrderForm::Ended { .. })
             && self.output_len == self.order.body.max_tokens
     }
 
@@ -115,6 +115,24 @@ impl Filing {
             output: output.to_vec(),
         };
         Self::of(cluster, order.header(cluster), payload.into())
+    }
+
+    /// The same for a run that was ended under `permit`, once it had made `output`.
+    pub fn ended_early(
+        cluster: ClusterId,
+        permit: &Signed<EndPermit>,
+        manifest: &Manifest,
+        prompt: &[Token],
+        output: &[Token],
+        cache_root: Root,
+    ) -> Self {
+        let Signed { body: ref permit, signer, signature } = *permit;
+        let length = output.len() as u32;
+        let body = permit.order.shortened_to(length).unwrap_or_else(|| permit.order.clone());
+        let order = Signed { body, signer, signature };
+        let mut filing = Self::new(cluster, &order, manifest, prompt, output, cache_root);
+        filing.claim.order.body = permit.header(cluster, signer, length);
+        filing
     }
 
     /// The same from a payload that may be damaged, and the header of its order.

@@ -99,6 +99,13 @@ pub enum OrderForm {
     Shortened,
     /// The user signed this in place of the header.
     Earlier(Box<EarlierOrder>),
+    /// The server has lowered the length limit, within the range of an [`EndPermit`](crate::EndPermit).
+    Ended {
+        /// The lowest limit that the user allows.
+        least: u32,
+        /// The limit of the order that the user placed.
+        most: u32,
+    },
 }
 
 impl EarlierOrder {
@@ -115,15 +122,20 @@ impl EarlierOrder {
 impl Signable for OrderHeader {
     const PURPOSE: &'static str = "tollgate 2 order";
 
-    /// An earlier order's signature serves only for the one header that follows from it.
+    /// An earlier order's signature serves only for the one header that follows from it. A permit's serves for
+    /// every length limit in its range.
     fn digest(&self, cluster: ClusterId, signer: PartyKey) -> [u8; 32] {
         match &self.form {
             OrderForm::Earlier(order) if order.header(cluster, signer) == *self => {
                 order.digest(cluster, signer)
             }
-            OrderForm::Full | OrderForm::Shortened | OrderForm::Earlier(_) => {
-                digest(Self::PURPOSE, cluster, signer, self)
+            &OrderForm::Ended { least, most } if (least..=most).contains(&self.max_tokens) => {
+                digest(Self::PURPOSE, cluster, signer, &Self { max_tokens: most, ..self.clone() })
             }
+            OrderForm::Full
+            | OrderForm::Shortened
+            | OrderForm::Earlier(_)
+            | OrderForm::Ended { .. } => digest(Self::PURPOSE, cluster, signer, self),
         }
     }
 }
@@ -161,14 +173,29 @@ pub struct PlacedOrder {
     pub signature: [u8; 64],
     /// What the user would like besides the answer.
     pub logprobs: Option<WantedLogprobs>,
-    /// Text after which the user will shorten the order. An honest server waits for that once its
-    /// output holds one of these. They are in no signature and no claim.
-    pub stop_strings: Vec<Vec<u8>>,
+    /// The text at which the run is to end.
+    pub stops: Option<OrderedStops>,
     /// Whether the user expects that the nonce is unspent and the balance suffices. The server may then
     /// begin before it has asked the judge, and so may decline after it has sent tokens.
     pub is_fresh: bool,
     /// Whether somebody is waiting to read the first token, which is then worth a signature of its own.
     pub is_streamed: bool,
+}
+
+/// An order's stop strings. They are in no signature and no claim.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OrderedStops {
+    /// An honest server ends the run at the token that completes the first of them.
+    pub strings: Vec<String>,
+    /// The user's signature on the [permit](crate::EndPermit::for_stop_strings) for that.
+    pub permit: [u8; 64],
+}
+
+impl OrderedStops {
+    /// The most strings that a server looks for.
+    pub const MAX_STRINGS: usize = 16;
+    /// The most bytes in one.
+    pub const MAX_BYTES: usize = 1024;
 }
 
 const PLACING: &str = "tollgate 1 placing";
@@ -188,7 +215,7 @@ impl Identity {
             order,
             signature,
             logprobs: None,
-            stop_strings: Vec::new(),
+            stops: None,
             is_fresh: false,
             is_streamed: false,
         }
@@ -335,6 +362,32 @@ mod tests {
         assert_eq!(user.sign(CLUSTER, short.clone()).id(CLUSTER), full.id(CLUSTER));
         assert_eq!(Signed { body: short, ..full }.verify(CLUSTER), Err(Refusal::BadSignature));
         assert_eq!([0, 100, 101].map(|limit| order().shortened_to(limit)), [None, None, None]);
+    }
+
+    #[test]
+    fn a_permit_serves_for_each_length_in_its_range_and_for_nothing_else() {
+        let user = Identity::from_secret([7; 32]);
+        let placed = user.sign(CLUSTER, order().shortened_to(60).unwrap());
+        let permit = crate::EndPermit { order: placed.body.clone(), least: 5 };
+        let Signed { body, signer, signature } = user.sign(CLUSTER, permit);
+        let at = |length| Signed { body: body.header(CLUSTER, signer, length), signer, signature };
+        assert!((0..200).filter(|&length| at(length).verify(CLUSTER).is_ok()).eq(5..=60));
+        assert_eq!(at(7).body.id, placed.id(CLUSTER));
+
+        let alterations: [fn(&mut OrderHeader); 5] = [
+            |it| it.form = OrderForm::Ended { least: 1, most: 60 },
+            |it| it.form = OrderForm::Ended { least: 5, most: 100 },
+            |it| it.form = OrderForm::Shortened,
+            |it| it.tariff.output_token.0 += 1,
+            |it| it.server.0[0] ^= 1,
+        ];
+        for alter in alterations {
+            let mut altered = at(7);
+            alter(&mut altered.body);
+            assert_eq!(altered.verify(CLUSTER), Err(Refusal::BadSignature));
+        }
+        let with_no_permit = Signed { signature: placed.signature, ..at(7) };
+        assert_eq!(with_no_permit.verify(CLUSTER), Err(Refusal::BadSignature));
     }
 
     #[test]

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use crate::{CertifiedReceipt, Credits, Logprob, Refusal, Signed, SignedTokens, Tariff};
+use crate::{CertifiedReceipt, Credits, Logprob, Order, Refusal, Signed, SignedTokens, Tariff};
 
 /// A server shares its time among its buyers, so a run may take this many times its work at the floor
 /// speed. An order must not expire sooner.
 pub const CROWDING: u64 = 4;
 
 /// One message of a sale: excerpts in order from the first token on, then any log-probabilities, and then
-/// one of the others.
+/// a receipt or a decline.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Delivery {
+    /// Comes first, if the order has joined a sale that was under way: the order that the sale began with.
+    /// Its terms hold, so an [`EndPermit`](crate::EndPermit) must name it.
+    Joined(Box<Signed<Order>>),
     /// The next tokens.
     Excerpt(Signed<SignedTokens>),
     /// For each of the next tokens, its own and then its rivals'.

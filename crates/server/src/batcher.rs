@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use tollgate_model::fixed::ACTIVATION_BITS;
-use tollgate_model::spec::spellings::Spellings;
 use tollgate_model::{Engine, Replay, Run, Score};
 use tollgate_protocol::{FloorSpeed, Lengths, Logprob, Side, WantedLogprobs};
 
@@ -33,7 +32,7 @@ const RUNS_AFTER_FAILURE: usize = 4;
 /// small model is more than a token does.
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
-/// How often a lane whose runs are all paused, or waiting for their users, looks at them again.
+/// How often a lane whose runs are all paused, or waiting for room, looks at them again.
 const PAUSE: Duration = Duration::from_millis(2);
 
 /// Runs orders on a model. Its threads end when it is dropped and their runs are done.
@@ -133,7 +132,7 @@ struct Slot<'a> {
     share: Share<'a>,
     reported: usize,
     reported_at: Instant,
-    /// Whether it is waiting for its user to shorten the order.
+    /// Whether it is waiting for its sale to cover more tokens.
     is_waiting: bool,
 }
 
@@ -204,7 +203,7 @@ fn work(
 
         let now = Instant::now();
         for slot in &mut slots {
-            slot.heed_user(engine.model().weights().spellings(), now);
+            slot.heed_user();
             slot.report(now);
         }
         let is_over = |slot: &mut Slot| slot.run.is_finished() || slot.job.progress.is_closed();
@@ -213,15 +212,15 @@ fn work(
 }
 
 impl Slot<'_> {
-    fn heed_user(&mut self, spellings: Spellings<'_>, now: Instant) {
+    fn heed_user(&mut self) {
         if self.run.is_finished() {
             return;
         }
-        let next = self.job.early_end.next(spellings, self.run.output(), now.into());
+        let next = self.job.early_end.next(self.run.output());
         self.is_waiting = next == Next::Wait;
-        if let Next::End(order) = next {
+        if let Next::End(permit) = next {
             self.run.end_here();
-            let _ = self.job.progress.send(Progress::Shortened(order));
+            let _ = self.job.progress.send(Progress::Shortened(permit));
         }
     }
 

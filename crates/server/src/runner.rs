@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicBool;
 
 use tokio::sync::mpsc;
 use tollgate_player::Trace;
-use tollgate_protocol::{AnswerId, Logprob, Order, PartyKey, Root, Signed, Token, WantedLogprobs};
+use tollgate_protocol::{
+    AnswerId, EndPermit, Logprob, Order, PartyKey, Root, Signed, Token, WantedLogprobs,
+};
 
 use crate::early_end::EarlyEnd;
 
@@ -48,8 +50,8 @@ pub enum Progress {
     Tokens(Vec<Token>),
     /// All the log-probabilities that were wanted.
     Logprobs(Vec<Vec<Logprob>>),
-    /// The run will finish as a run of this shorter order, which is the one to claim.
-    Shortened(Box<Signed<Order>>),
+    /// The run will finish before its length limit, and is to be claimed under this permit.
+    Shortened(Box<Signed<EndPermit>>),
     /// The run is over, and all its tokens have been reported.
     Finished(Finished),
 }

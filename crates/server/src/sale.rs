@@ -9,13 +9,13 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Decline, Delivery, Filing, Fund,
-    LogTime, Order, Receipt, Refusal, Side, Signed, SignedTokens, Token, Transcript,
+    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Decline, Delivery, EndPermit,
+    Filing, Fund, LogTime, Order, Receipt, Refusal, Side, Signed, SignedTokens, Token, Transcript,
     WantedLogprobs,
 };
 
 use crate::advance::Sponsor;
-use crate::early_end::{EarlyEnd, ShorterOrder};
+use crate::early_end::{EarlyEnd, LaterPermit, StopRule};
 use crate::filing::file;
 use crate::funding::Funding;
 use crate::holdings::{BUSY, Deal, Room};
@@ -47,11 +47,11 @@ pub struct Sale {
     pub order: Signed<Order>,
     pub prompt: Arc<[Token]>,
     pub logprobs: Option<WantedLogprobs>,
-    pub stop_strings: Vec<Vec<u8>>,
+    pub stop_rule: Option<Arc<StopRule>>,
     pub is_fresh: bool,
     pub is_streamed: bool,
     pub sponsor: Option<Sponsor>,
-    pub shorter: ShorterOrder,
+    pub later_permit: LaterPermit,
     pub sender: watch::Sender<Vec<Delivery>>,
 }
 
@@ -95,8 +95,8 @@ impl Sale {
             let mut running = self.provider().queue.admit(|| self.try_start(covered)).await?;
             Ok((self.run(&mut running, &funding).await?, running))
         };
-        let ((order, finished), mut running) = funding.check_beside(pin!(run)).await?;
-        self.claim(order, finished, &mut running, &funding).await
+        let ((permit, finished), mut running) = funding.check_beside(pin!(run)).await?;
+        self.claim(permit, finished, &mut running, &funding).await
     }
 
     fn check_time(&self) -> Result<(), Decline> {
@@ -118,7 +118,8 @@ impl Sale {
         let (progress, reports) = mpsc::unbounded_channel();
         let is_paused = Arc::<AtomicBool>::default();
         let covered = Arc::new(AtomicU32::new(self.run_limit(room.covered.min(funded))));
-        let early_end = EarlyEnd::new(self.shorter.clone(), &self.stop_strings);
+        let early_end =
+            EarlyEnd::new(self.later_permit.clone(), self.stop_rule.clone(), &config.stop_finder);
         let job = Job {
             id: self.id,
             user: self.order.signer,
@@ -139,16 +140,21 @@ impl Sale {
 
     async fn claim(
         &self,
-        order: Signed<Order>,
+        permit: Option<Box<Signed<EndPermit>>>,
         Finished { output, cache_root, cache_children, trace }: Finished,
         running: &mut Running<'_>,
         funding: &Funding<'_>,
     ) -> Result<CertifiedReceipt, Decline> {
         let config = &self.shared.config;
         let cluster = config.client.cluster();
-        let filing =
-            Filing::new(cluster, &order, &config.manifest, &self.prompt, &output, cache_root)
-                .with_pass_lock(&cache_children);
+        let (manifest, prompt) = (&config.manifest, &self.prompt);
+        let filing = match permit {
+            Some(permit) => {
+                Filing::ended_early(cluster, &permit, manifest, prompt, &output, cache_root)
+            }
+            None => Filing::new(cluster, &self.order, manifest, prompt, &output, cache_root),
+        };
+        let filing = filing.with_pass_lock(&cache_children);
         let made = output.len() as u32;
         let tokens = self.deal().tokens(made);
 
@@ -185,14 +191,14 @@ impl Sale {
 
     /// Streams the run's tokens. Those that have come by the time that one can be signed share the
     /// signature. A run is stopped if its order expires, or if it cannot [grow](Self::grow). Also gives the
-    /// order that the run has fulfilled, which may be a shortened one.
+    /// permit under which the run has ended early, if it has.
     async fn run<'a>(
         &'a self,
         running: &mut Running<'a>,
         funding: &Funding<'_>,
-    ) -> Result<(Signed<Order>, Finished), Decline> {
+    ) -> Result<(Option<Box<Signed<EndPermit>>>, Finished), Decline> {
         let (mut streamed, mut ready) = (0, vec![]);
-        let mut fulfilled = self.order.clone();
+        let mut permit = None;
         let is_paused = running.is_paused.clone();
         let mut pausing = pin!(self.pause_for_defence(&is_paused));
         loop {
@@ -209,7 +215,7 @@ impl Sale {
                 match report {
                     Progress::Tokens(more) => tokens.extend(more),
                     Progress::Logprobs(more) => logprobs.extend(more),
-                    Progress::Shortened(order) => fulfilled = *order,
+                    Progress::Shortened(under) => permit = Some(under),
                     Progress::Finished(run) => finished = Some(run),
                 }
             }
@@ -218,7 +224,8 @@ impl Sale {
                 return Err(Refusal::Expired.into());
             }
             let mut rest = &tokens[..];
-            let may_go_on = finished.is_none() && fulfilled.body.task.max_tokens > 1;
+            let may_go_on =
+                finished.is_none() && permit.is_none() && self.order.body.task.max_tokens > 1;
             if streamed == 0
                 && self.is_streamed
                 && funding.is_withholding()
@@ -239,7 +246,7 @@ impl Sale {
             }
             if let Some(finished) = finished {
                 running.stall = None;
-                return Ok((fulfilled, finished));
+                return Ok((permit, finished));
             }
             let grown = tokio::select! {
                 biased;

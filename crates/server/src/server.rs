@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tollgate_player_runtime::Speeds;
-use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Tariff, Token};
+use tollgate_protocol::{Decline, Delivery, EndPermit, PlacedOrder, Signed, Tariff, Token};
 use tollgate_vm::MAX_STEERING;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
@@ -19,7 +19,7 @@ use crate::advance::{Advances, Sponsor};
 use crate::capacity::{FULL_FOR, Full};
 use crate::claimant::Claimant;
 use crate::config::{Config, OpenError};
-use crate::early_end::ShorterOrder;
+use crate::early_end::{LaterPermit, StopRule};
 use crate::exposure::Exposures;
 use crate::filing::{LeftOver, file_left_over, refile};
 use crate::holdings::BUSY;
@@ -89,6 +89,7 @@ impl Server {
             memory: Semaphore::new(positions as usize),
             steering_memory: Semaphore::new(spare as usize),
             sales: watch::Sender::default(),
+            is_draining: false.into(),
             config,
         });
         tokio::spawn(keep_house(Arc::downgrade(&shared)));
@@ -144,35 +145,47 @@ impl Server {
         self.0.providers.values().for_each(OpenProvider::stop_renewing);
     }
 
+    /// Starts no more sales. Buyers can still join those under way, and end them early.
+    pub fn start_draining(&self) {
+        self.0.is_draining.store(true, Relaxed);
+    }
+
     /// Waits until no order is under way.
     pub async fn drained(&self) {
         let _ = self.0.sales.subscribe().wait_for(BTreeMap::is_empty).await;
     }
 
+    /// Also gives what to tell a buyer who has joined a sale.
     fn join_or_start(
         &self,
         placed: PlacedOrder,
         prompt: Vec<Token>,
         sponsor: Option<Sponsor>,
         funded: oneshot::Sender<()>,
-    ) -> Result<Sent, Decline> {
+    ) -> Result<(Option<Delivery>, Sent), Decline> {
         let shared = &self.0;
         shared.check(&placed, &prompt)?;
-        let PlacedOrder { order, logprobs, stop_strings, is_fresh, is_streamed, .. } = placed;
+        let stop_rule = StopRule::of(&placed, shared.config.client.cluster())?;
+        let PlacedOrder { order, logprobs, is_fresh, is_streamed, .. } = placed;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
             if let Some(open) = sales.get(&key) {
                 // Only one of two orders with the same nonce could be claimed.
-                found = if open.id == id { Ok(open.deliveries.clone()) } else { Err(BUSY) };
-            } else if sales.len() < shared.config.limits.sales {
+                if open.serves(id, stop_rule.as_deref()) {
+                    let joined = Delivery::Joined(open.order.clone().into());
+                    found = Ok((Some(joined), open.deliveries.clone()));
+                }
+            } else if sales.len() < shared.config.limits.sales && !shared.is_draining.load(Relaxed)
+            {
                 let (sender, deliveries) = watch::channel(vec![]);
-                let shorter = ShorterOrder::default();
+                let later_permit = LaterPermit::default();
                 let open = OpenSale {
                     id,
-                    order: order.body.clone(),
+                    order: order.clone(),
                     deliveries: deliveries.clone(),
-                    shorter: shorter.clone(),
+                    stop_rule: stop_rule.clone(),
+                    later_permit: later_permit.clone(),
                 };
                 sales.insert(key, open);
                 let sale = Sale {
@@ -181,15 +194,15 @@ impl Server {
                     order,
                     prompt: prompt.into(),
                     logprobs,
-                    stop_strings,
+                    stop_rule,
                     is_fresh,
                     is_streamed,
                     sponsor,
-                    shorter,
+                    later_permit,
                     sender,
                 };
                 tokio::spawn(sale.make(funded));
-                found = Ok(deliveries);
+                found = Ok((None, deliveries));
             }
             false
         });
@@ -202,9 +215,9 @@ impl Seller for Server {
         self.take(order, prompt, None).deliveries
     }
 
-    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
-        self.take_shorter(order);
-        ready(()).boxed()
+    fn shorten(&self, permit: Signed<EndPermit>) -> BoxFuture<'static, bool> {
+        self.take_shorter(permit);
+        ready(true).boxed()
     }
 }
 
@@ -217,22 +230,27 @@ impl OrderTaker for Server {
         };
         let (funded, is_funded) = oneshot::channel();
         let deliveries = match self.join_or_start(order, prompt, sponsor, funded) {
-            Ok(deliveries) => stream::unfold((deliveries, 0), next).boxed(),
+            Ok((joined, sent)) => {
+                stream::iter(joined).chain(stream::unfold((sent, 0), next)).boxed()
+            }
             Err(decline) => stream::iter([Delivery::Declined(decline)]).boxed(),
         };
         TakenOrder { is_funded: is_funded.map(|sent| sent.is_ok()).boxed(), deliveries }
     }
 
     /// Only its user knows an open sale's nonce, so a stranger cannot make this check a signature.
-    fn take_shorter(&self, order: Signed<Order>) {
+    /// A permit on other terms than the sale's could leave the run unpaid.
+    fn take_shorter(&self, permit: Signed<EndPermit>) {
+        let order = &permit.body.order;
         let sales = self.0.sales.borrow();
-        let open = sales.get(&SaleKey::of(&order)).filter(|it| it.is_shortened_by(&order.body));
-        let shorter = open.map(|open| open.shorter.clone());
+        let open =
+            sales.get(&SaleKey::new(permit.signer, order)).filter(|it| it.order.body == *order);
+        let later = open.map(|open| open.later_permit.clone());
         drop(sales);
-        if let Some(shorter) = shorter
-            && order.verify(self.0.config.client.cluster()).is_ok()
+        if let Some(later) = later
+            && permit.verify(self.0.config.client.cluster()).is_ok()
         {
-            shorter.offer(order);
+            later.offer(permit);
         }
     }
 }

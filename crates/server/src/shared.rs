@@ -1,7 +1,8 @@
 //! What a server's sales have in common, and the table of those under way.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -11,7 +12,7 @@ use tollgate_protocol::{
 
 use crate::advance::Advances;
 use crate::config::Config;
-use crate::early_end::ShorterOrder;
+use crate::early_end::{LaterPermit, StopRule};
 use crate::exposure::Exposures;
 use crate::provider::OpenProvider;
 
@@ -24,18 +25,17 @@ pub type Sent = watch::Receiver<Vec<Delivery>>;
 /// What other calls need of a sale under way.
 pub struct OpenSale {
     pub id: AnswerId,
-    pub order: Order,
+    pub order: Signed<Order>,
     pub deliveries: Sent,
-    pub shorter: ShorterOrder,
+    pub stop_rule: Option<Arc<StopRule>>,
+    pub later_permit: LaterPermit,
 }
 
 impl OpenSale {
-    /// Whether `order` is this sale's with a lower limit. It may expire later, since a user who has sent
-    /// the order again signs that copy anew. Any other change could leave the run unpaid.
-    pub fn is_shortened_by(&self, order: &Order) -> bool {
-        let expected = self.order.shortened_to(order.task.max_tokens);
-        let expires_at = order.expires_at.max(self.order.expires_at);
-        expected.is_some_and(|expected| *order == Order { expires_at, ..expected })
+    /// Whether it makes the answer that an order with this `id` and `stop_rule` asks for.
+    pub fn serves(&self, id: AnswerId, stop_rule: Option<&StopRule>) -> bool {
+        self.id == id
+            && self.stop_rule.as_ref().map(|it| &it.strings) == stop_rule.map(|it| &it.strings)
     }
 }
 
@@ -49,7 +49,11 @@ pub struct SaleKey {
 
 impl SaleKey {
     pub fn of(order: &Signed<Order>) -> Self {
-        Self { user: order.signer, nonce: order.body.nonce, provider: order.body.server }
+        Self::new(order.signer, &order.body)
+    }
+
+    pub fn new(user: PartyKey, order: &Order) -> Self {
+        Self { user, nonce: order.nonce, provider: order.server }
     }
 }
 
@@ -70,6 +74,7 @@ pub(crate) struct Shared {
     pub steering_memory: Semaphore,
     /// The orders under way, so that a repeat can join in.
     pub sales: watch::Sender<BTreeMap<SaleKey, OpenSale>>,
+    pub is_draining: AtomicBool,
 }
 
 impl Shared {

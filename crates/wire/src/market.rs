@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
-use tollgate_protocol::{Delivery, Order, PartyKey, PlacedOrder, Signed, Token};
+use tollgate_protocol::{Delivery, EndPermit, PartyKey, PlacedOrder, Signed, Token};
 
 pub use self::connections::{Connections, Dialler};
 pub use self::orders::{MAX_CHECKS, OrderTaker, TakenOrder, serve};
@@ -23,11 +23,11 @@ pub trait Seller: Send + Sync {
     /// hangs up, which does not mean that it will not claim.
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery>;
 
-    /// Asks for a sale under way to end at the length limit of `order`. Only the sale's deliveries
-    /// show whether it does: a server is free to ignore this.
-    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
-        drop(order);
-        ready(()).boxed()
+    /// Asks for a sale under way to end as soon as `permit` allows, and says whether the server has heard.
+    /// Only the sale's deliveries show whether it ends: a server is free to ignore this.
+    fn shorten(&self, permit: Signed<EndPermit>) -> BoxFuture<'static, bool> {
+        drop(permit);
+        ready(true).boxed()
     }
 }
 

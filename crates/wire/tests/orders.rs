@@ -17,8 +17,8 @@ use tokio_rustls::rustls::HandshakeKind;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_listener::Listener;
 use tollgate_protocol::{
-    BusyCause, ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey,
-    PlacedOrder, Salt, Sampling, Tariff, Task, Token,
+    BusyCause, ClusterId, Credits, Decline, Delivery, EndPermit, Identity, LogTime, Order,
+    OrderedStops, PartyKey, PlacedOrder, Salt, Sampling, Signed, Tariff, Task, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{
@@ -45,7 +45,7 @@ impl OrderTaker for Doubter {
         TakenOrder { is_funded: pending().boxed(), deliveries: stream::empty().boxed() }
     }
 
-    fn take_shorter(&self, _: tollgate_protocol::Signed<Order>) {}
+    fn take_shorter(&self, _: Signed<EndPermit>) {}
 }
 
 fn seller(number: u8) -> Identity {
@@ -157,7 +157,7 @@ impl OrderTaker for Dawdler {
         TakenOrder { is_funded: ready(true).boxed(), deliveries: end.into_stream().boxed() }
     }
 
-    fn take_shorter(&self, _: tollgate_protocol::Signed<Order>) {}
+    fn take_shorter(&self, _: Signed<EndPermit>) {}
 }
 
 #[tokio::test]
@@ -240,4 +240,33 @@ async fn a_later_connection_resumes_the_session() {
         stream.read_u8().await.unwrap();
         assert_eq!(stream.get_ref().1.handshake_kind(), Some(kind));
     }
+}
+
+/// Joins every order that has come with these stop strings to a sale, which then fails.
+struct Joiner(OrderedStops);
+
+impl OrderTaker for Joiner {
+    fn take(&self, placed: PlacedOrder, _: Vec<Token>, _: Option<PartyKey>) -> TakenOrder {
+        assert_eq!(placed.stops.as_ref(), Some(&self.0));
+        let sent = [Delivery::Joined(placed.order.into()), Delivery::Declined(Decline::NotOffered)];
+        TakenOrder { is_funded: ready(true).boxed(), deliveries: stream::iter(sent).boxed() }
+    }
+
+    fn take_shorter(&self, _: Signed<EndPermit>) {}
+}
+
+#[tokio::test]
+async fn stop_strings_reach_the_server_and_a_sale_goes_on_after_its_buyer_has_joined_it() {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", socket.local_addr().unwrap());
+    let stops = OrderedStops { strings: vec!["é\n".into(), "b".into()], permit: [7; 64] };
+    let server = Arc::new(Joiner(stops.clone()));
+    tokio::spawn(serve(Listener::for_many(socket, 64 << 20), tls(), server, pending()));
+    let placed = PlacedOrder { stops: Some(stops), ..order(&new_identity()) };
+    let remote = Connections::new(Reach::anywhere()).at(seller(1).key(), &endpoint);
+    let sent: Vec<_> = remote.sell(placed.clone(), vec![1]).collect().await;
+    assert_eq!(
+        sent,
+        [Delivery::Joined(placed.order.into()), Delivery::Declined(Decline::NotOffered)]
+    );
 }

@@ -8,11 +8,12 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline, Delivery,
-    Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal, Side, Task, Token,
+    EndPermit, Fund, Lengths, LogTime, Logprob, Order, OrderedStops, OutputKey, PartyKey,
+    PlacedOrder, Refusal, Side, Signed, Task, Token,
 };
 
 use super::cost::Cost;
-use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening};
+use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening, deliver};
 use super::evidence::{Evidence, Lookout};
 use super::outcome::{PAUSE, least_pause, rank, retry_after, service};
 use super::queue::Place;
@@ -46,6 +47,12 @@ pub struct Buying<'a, R> {
     /// Whether the last server that was tried went on long after it was asked to stop.
     has_run_on: bool,
     is_noted_as_abandoned: bool,
+    /// Whether an earlier try may have had the answer end early, for reasons of its own.
+    is_retry: bool,
+    /// The servers that have begun a sale for this try, so that no earlier one can have ended it.
+    began_anew: Vec<PartyKey>,
+    /// The orders whose links have broken. Their runs may go on.
+    left_running: Vec<(Listing, Order)>,
     /// The length limit of its orders. It is under the task's only if the user cannot afford that.
     limit: u32,
     /// The limit that it has signed in mid-run, because its user's other purchases have taken the rest of the balance.
@@ -89,6 +96,9 @@ impl<'a, R: Route> Buying<'a, R> {
             is_in_doubt: false,
             has_run_on: false,
             is_noted_as_abandoned: false,
+            is_retry: false,
+            began_anew: vec![],
+            left_running: vec![],
             limit: purchase.max_tokens,
             funded: None,
             place: None,
@@ -101,6 +111,7 @@ impl<'a, R: Route> Buying<'a, R> {
         is_retry: bool,
         is_awaited: &(dyn Fn() -> bool + Sync),
     ) -> Result<Bought, Failure> {
+        self.is_retry = is_retry;
         if is_retry && let Some(bought) = self.ask_judge().await? {
             return Ok(bought);
         }
@@ -113,6 +124,11 @@ impl<'a, R: Route> Buying<'a, R> {
             never = lookout.run() => match never {},
             result = self.go_round(is_awaited) => result,
         };
+        if result.is_err() && self.purchase.early_end.is_abandoned() {
+            for (listing, order) in std::mem::take(&mut self.left_running) {
+                self.permit_end(&listing, order, self.streamed.len() as u32).await;
+            }
+        }
         let result = match result {
             Err(failure) => self.or_unsalted(failure, is_retry).await,
             bought => bought,
@@ -269,12 +285,13 @@ impl<'a, R: Route> Buying<'a, R> {
         let has_streamed = self.evidence.count() > excerpts_before;
         let service = match service(&result, has_streamed) {
             Service::Sold if self.has_run_on => Service::Failed,
+            _ if result == Err(Failure::CutShort { server: listing.server }) => Service::Failed,
             service => service,
         };
         self.purchase.servers.ended(listing.server, service, started.elapsed());
 
         let failure = match result {
-            Ok(_) | Err(Failure::JudgeAway) => return result,
+            Ok(_) | Err(Failure::JudgeAway | Failure::CutShort { .. }) => return result,
             Err(Failure::Declined(_)) if service == Service::Declined => return result,
             Err(failure) => failure,
         };
@@ -294,7 +311,7 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match attempt {
             Attempt::Confirmed(signed, output, logprobs) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                let wanted = self.wanted(&output).await?;
+                let wanted = self.wanted(server, &output).await?;
                 self.stream(wanted);
                 return Ok(Bought {
                     server,
@@ -307,6 +324,10 @@ impl<'a, R: Route> Buying<'a, R> {
                 });
             }
             Attempt::Declined(Decline::Refused(Refusal::Superseded { by })) => {
+                // The server is rated only once it is known whose claim that is, and whether it is whole.
+                if by == self.evidence.id && self.purchase.early_end.stop_strings.is_some() {
+                    self.check_length().await?;
+                }
                 self.spent_on(by).await?
             }
             Attempt::Declined(
@@ -318,14 +339,35 @@ impl<'a, R: Route> Buying<'a, R> {
         })
     }
 
-    /// The part of a claimed `output` that is for the user, if it is an answer to this request.
-    async fn wanted<'o>(&self, output: &'o [Token]) -> Result<&'o [Token], Failure> {
+    /// Fails if the judge has a claim that is no answer to this request.
+    async fn check_length(&self) -> Result<(), Failure> {
+        match self.patiently(self.evidence.examine()).await?? {
+            Some((view, output)) => self.wanted(view.server, &output).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// The part of the `output` claimed by `server` that is for the user, if it is an answer to this request.
+    async fn wanted<'o>(
+        &self,
+        server: PartyKey,
+        output: &'o [Token],
+    ) -> Result<&'o [Token], Failure> {
         let early_end = &self.purchase.early_end;
         let mut wanted = early_end.wanted(&self.task, output);
+        let has_stops = early_end.stop_strings.is_some();
+        if wanted.is_none()
+            && has_stops
+            && output.len() < self.lowest_limit() as usize
+            && (!self.is_retry || self.began_anew.contains(&server))
+        {
+            self.buyer.abandoned.note(self.evidence.id, self.lowest_limit()).await;
+            return Err(Failure::CutShort { server });
+        }
         // An earlier try may have run out of credits, whatever the balance is now.
         if wanted.is_none()
             && early_end.fits_balance
-            && (early_end.is_abandoned.is_none()
+            && ((early_end.is_abandoned.is_none() && !has_stops)
                 || output.len() >= self.buyer.abandoned.cut_below(self.evidence.id).await as usize)
         {
             wanted = Some(output);
@@ -367,16 +409,15 @@ impl<'a, R: Route> Buying<'a, R> {
         Ok(Cost { manifest: &self.buyer.manifest, lengths, tariff: listing.tariff, terms })
     }
 
-    /// Holds credits for the tokens that may follow the first `made`. Gives a lower limit, once, if they run out.
-    async fn fund_ahead(&mut self, cost: &Cost<'_>, made: usize) -> Option<u32> {
-        let held = self.purchase.early_end.credits.as_ref().filter(|_| self.funded.is_none())?;
+    /// Holds credits for the tokens that may follow the first `made`. Sets a lower limit, once, if they run out.
+    async fn fund_ahead(&mut self, cost: &Cost<'_>, made: usize) {
+        let (Some(held), None) = (&self.purchase.early_end.credits, self.funded) else { return };
         let made = made.max(self.streamed.len()) as u32;
         let ahead = self.limit.min(made + FUNDED_AHEAD_TOKENS);
         let credits = held.grow_to(cost.of(ahead)).await;
         if credits < cost.of(ahead) {
             self.funded = cost.longest_within(credits, made..ahead).or(Some(made));
         }
-        self.funded
     }
 
     /// As much of the user's balance as this purchase may take.
@@ -394,7 +435,7 @@ impl<'a, R: Route> Buying<'a, R> {
         if OutputKey::of(self.task.salt).root(&output) != view.receipt.output_root {
             return Ok(None);
         }
-        let wanted = self.wanted(&output).await?;
+        let wanted = self.wanted(view.server, &output).await?;
         self.stream(wanted);
         let signing = self.buyer.client.certify(&view.receipt, view.server);
         let signed = Some(self.patiently(signing).await?.ok_or(Failure::JudgeAway)?);
@@ -425,7 +466,7 @@ impl<'a, R: Route> Buying<'a, R> {
         if self.hold.is_some() || !self.streamed.is_empty() {
             self.save(self.hold.is_some()).await;
         }
-        let Purchase { user, early_end, .. } = self.purchase;
+        let early_end = &self.purchase.early_end;
         let placed = self.place_order(order.clone());
         let seller = sellers.at(listing.server, &listing.endpoint);
         let mut sent_at = Some(Instant::now());
@@ -433,19 +474,19 @@ impl<'a, R: Route> Buying<'a, R> {
         let mut shortening = Shortening::new(early_end, &order.task);
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         let mut waiting = None;
+        let mut joined: Option<Order> = None;
         loop {
             let was_abandoned = early_end.is_abandoned();
             let output = &received.output;
-            let last_funded = match &cost {
-                Some(cost) if !output.is_empty() => self.fund_ahead(cost, output.len()).await,
-                _ => None,
-            };
-            let limit =
-                shortening.poll_limit(output, self.streamed.len(), self.funded, Instant::now());
-            if let Some(shorter) = limit.or(last_funded).and_then(|limit| order.shortened_to(limit))
+            if let Some(cost) = cost.as_ref().filter(|_| !output.is_empty()) {
+                self.fund_ahead(cost, output.len()).await;
+            }
+            // A sale that it has joined may have a higher limit than its own order.
+            let funded = Some(self.lowest_limit()).filter(|&it| it < self.task.max_tokens);
+            if let Some(least) =
+                shortening.poll_limit(output, self.streamed.len(), funded, Instant::now())
             {
-                self.note_if_abandoned().await;
-                tokio::spawn(seller.shorten(user.sign(client.cluster(), shorter)));
+                self.permit_end(listing, joined.as_ref().unwrap_or(&order).clone(), least).await;
             }
             self.has_run_on = shortening.has_run_on(&received.output);
             // At every token it must keep the pace at which the order's lifetime would just do.
@@ -460,8 +501,22 @@ impl<'a, R: Route> Buying<'a, R> {
             };
             self.place.take_if(|_| matches!(delivery, Some(Delivery::Excerpt(_))));
             match delivery {
+                Some(Delivery::Joined(first))
+                    if joined.is_none()
+                        && received.output.is_empty()
+                        && self.has_signed(&first, listing) =>
+                {
+                    joined = Some(first.body);
+                    shortening.ask_again();
+                }
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
-                    sent_at.take().inspect(|at| self.purchase.servers.began(at.elapsed()));
+                    if let Some(at) = sent_at.take() {
+                        self.purchase.servers.began(at.elapsed());
+                        shortening.ask_again();
+                    }
+                    if joined.is_none() && !self.began_anew.contains(&listing.server) {
+                        self.began_anew.push(listing.server);
+                    }
                     let first = self.evidence.count();
                     self.evidence.add(excerpt);
                     if self.purchase.stream.is_some() && self.file.is_some() {
@@ -473,15 +528,7 @@ impl<'a, R: Route> Buying<'a, R> {
                         continue;
                     }
                     let stop = shortening.stop_in(&received.output).unwrap_or(usize::MAX);
-                    // If this server fails, the next one's answer ends at that limit.
-                    let stop = stop.min(self.lowest_limit() as usize);
-                    for place in first..self.evidence.count() {
-                        let end = {
-                            let excerpt = &self.evidence.excerpts.borrow()[place].body;
-                            excerpt.start as usize + excerpt.tokens.len()
-                        };
-                        self.stream(&received.output[..end.min(stop)]);
-                    }
+                    self.stream_excerpts(first, &received.output, stop);
                 }
                 Some(Delivery::Receipt(receipt))
                     if received.is_confirmed_by(&receipt) && client.is_certified(&receipt) =>
@@ -498,9 +545,46 @@ impl<'a, R: Route> Buying<'a, R> {
                     return Ok(Attempt::Broken);
                 }
                 Some(Delivery::Declined(decline)) => return Ok(Attempt::Declined(decline)),
-                _ => return Ok(Attempt::Broken),
+                _ => {
+                    self.left_running.push((listing.clone(), joined.unwrap_or(order)));
+                    return Ok(Attempt::Broken);
+                }
             }
         }
+    }
+
+    /// Streams the excerpts from the `first` on, with which `output` ends, up to a length of `stop`.
+    fn stream_excerpts(&mut self, first: usize, output: &[Token], stop: usize) {
+        // If this server fails, the next one's answer ends at that limit.
+        let stop = stop.min(self.lowest_limit() as usize);
+        for place in first..self.evidence.count() {
+            let end = {
+                let excerpt = &self.evidence.excerpts.borrow()[place].body;
+                excerpt.start as usize + excerpt.tokens.len()
+            };
+            self.stream(&output[..end.min(stop)]);
+        }
+    }
+
+    /// Whether the user has signed `order` for this answer at this server. A permit for it then costs no more
+    /// than the server could claim already.
+    fn has_signed(&self, order: &Signed<Order>, listing: &Listing) -> bool {
+        let cluster = self.buyer.client.cluster();
+        order.signer == self.purchase.user.key()
+            && order.body.server == listing.server
+            && order.id(cluster) == self.evidence.id
+            && order.verify(cluster).is_ok()
+    }
+
+    async fn permit_end(&mut self, listing: &Listing, order: Order, least: u32) {
+        self.note_if_abandoned().await;
+        let Buyer { client, sellers, .. } = self.buyer;
+        let permit = self.purchase.user.sign(client.cluster(), EndPermit { order, least });
+        tokio::spawn(deliver(
+            client.clone(),
+            sellers.at(listing.server, &listing.endpoint),
+            permit,
+        ));
     }
 
     async fn note_if_abandoned(&mut self) {
@@ -556,12 +640,17 @@ impl<'a, R: Route> Buying<'a, R> {
 
     fn place_order(&self, order: Order) -> PlacedOrder {
         let Purchase { user, early_end, logprobs, stream, .. } = self.purchase;
+        let cluster = self.buyer.client.cluster();
+        let stops = early_end.stop_strings.as_ref().map(|stops| OrderedStops {
+            strings: stops.strings(),
+            permit: user.sign(cluster, EndPermit::for_stop_strings(order.clone())).signature,
+        });
         PlacedOrder {
             logprobs: *logprobs,
-            stop_strings: early_end.stop_strings.iter().flat_map(|it| it.bytes()).collect(),
+            stops,
             is_fresh: !self.is_in_doubt && early_end.share.is_none() && order.shortened_by == 0,
             is_streamed: stream.is_some(),
-            ..user.place(self.buyer.client.cluster(), order)
+            ..user.place(cluster, order)
         }
     }
 

@@ -1,8 +1,8 @@
 //! Ending a purchase before its length limit: at a stop string, when its reader has gone, or at its user's last credit.
 //!
-//! The judge knows nothing of text or of readers. So the buyer signs the order again, shortened to the
-//! tokens that it has been sent, and an honest server claims that one. If more tokens were on their way,
-//! it signs for those too. Nothing can force a server to stop, so one that runs on counts as having failed.
+//! The judge knows nothing of text or of readers. So the buyer signs a permit for the server to end the run early:
+//! with the order if that has stop strings, and otherwise when the need arises. Nothing can force a server to stop
+//! at the right token, so one that runs on or stops short counts as having failed.
 
 use std::fmt::Debug;
 use std::future::pending;
@@ -12,14 +12,18 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use tollgate_protocol::{Credits, Task, Token};
+use tollgate_client::Client;
+pub use tollgate_model_import::StopScanner;
+use tollgate_protocol::{Credits, EndPermit, Signed, Task, Token};
+use tollgate_wire::Backoff;
+use tollgate_wire::market::Seller;
 
 /// How many unwanted tokens a server may send before it has run on.
 const EXCUSED_TOKENS: usize = 64;
-/// A server cannot foresee a hang-up, or a stop string that it cannot see. Tokens that come this soon after one are all excused.
+/// A server cannot foresee a hang-up. Tokens that come this soon after one are all excused.
 const NOTICE: Duration = Duration::from_secs(2);
 
-/// How far ahead of its output a purchase with a default limit holds credits. A shorter order has that long to arrive.
+/// How far ahead of its output a purchase with a default limit holds credits. A permit to end has that long to arrive.
 pub const FUNDED_AHEAD_TOKENS: u32 = 128;
 
 /// The part of its user's balance that is set aside for a purchase.
@@ -28,21 +32,13 @@ pub trait HeldCredits: Debug + Send + Sync {
     fn grow_to(&self, total: Credits) -> BoxFuture<'_, Credits>;
 }
 
-/// Takes an output's tokens one by one, and says whether each completes a stop string.
-pub type StopScanner = Box<dyn FnMut(Token) -> bool + Send>;
-
 /// The strings at which an answer's text ends.
 pub trait StopStrings: Debug + Send + Sync {
-    /// Their bytes, for the server to wait at.
-    fn bytes(&self) -> Vec<Vec<u8>>;
+    /// What the server is to look for.
+    fn strings(&self) -> Vec<String>;
 
     /// A new scanner. It decides where the text ends, whatever the server finds.
     fn scanner(&self) -> StopScanner;
-
-    /// Whether a server, which has only the bytes of short tokens, can find one in an `output` that ends with one.
-    fn is_visible_in(&self, _output: &[Token]) -> bool {
-        true
-    }
 }
 
 /// Why a purchase may end early. By default it never does.
@@ -91,7 +87,7 @@ fn is_whole(task: &Task, output: &[Token]) -> bool {
         || output.last().is_some_and(|it| task.stop.contains(it))
 }
 
-/// Follows one server's output, and says when to shorten its order.
+/// Follows one server's output, and says when to send it a permit to end.
 pub(super) struct Shortening<'a> {
     early_end: &'a EarlyEnd,
     task: &'a Task,
@@ -99,10 +95,10 @@ pub(super) struct Shortening<'a> {
     scanned: usize,
     /// The length of the output at its first stop string.
     stop: Option<usize>,
-    /// Whether the server could find that string by itself.
-    is_stop_visible: bool,
-    /// The last limit that was asked for, and when the first was.
-    asked: Option<(usize, Instant)>,
+    /// The lowest length that the server has been asked to end at.
+    asked: u32,
+    /// When the reader left, or the output passed the last credit.
+    unwanted_since: Option<Instant>,
     /// The length beyond which tokens are held against the server.
     wanted_len: usize,
 }
@@ -116,8 +112,8 @@ impl<'a> Shortening<'a> {
             scanner,
             scanned: 0,
             stop: None,
-            is_stop_visible: false,
-            asked: None,
+            asked: task.max_tokens,
+            unwanted_since: None,
             wanted_len: 0,
         }
     }
@@ -127,14 +123,12 @@ impl<'a> Shortening<'a> {
         if let (Some(scanner), None) = (&mut self.scanner, self.stop) {
             let from = std::mem::replace(&mut self.scanned, output.len());
             self.stop = output[from..].iter().position(|&it| scanner(it)).map(|at| from + at + 1);
-            let found = self.stop.zip(self.early_end.stop_strings.as_ref());
-            self.is_stop_visible = found.is_some_and(|(end, it)| it.is_visible_in(&output[..end]));
         }
         self.stop
     }
 
-    /// A new limit to sign, if the `output` so far calls for one. The user has had `streamed` tokens, which
-    /// may be more if an earlier server sent them. Its credits may have `funded` no more than so many.
+    /// The least length of a new permit, if the `output` so far calls for one. The user has had `streamed` tokens,
+    /// which may be more if an earlier server sent them. Its credits may have `funded` no more than so many.
     pub fn poll_limit(
         &mut self,
         output: &[Token],
@@ -142,30 +136,38 @@ impl<'a> Shortening<'a> {
         funded: Option<u32>,
         now: Instant,
     ) -> Option<u32> {
-        let first_asked_at = self.asked.map_or(now, |(_, at)| at);
         let stop = self.stop_in(output);
-        let limit = match stop {
-            Some(_) => output.len(),
-            None if self.early_end.is_abandoned() => output.len().max(streamed),
-            None if funded.is_some_and(|funded| output.len() > funded as usize) => output.len(),
-            None => 0,
-        };
-        let wanted_len = match stop {
-            Some(stop) if self.is_stop_visible => stop,
-            _ if now < first_asked_at + NOTICE => output.len(),
-            _ => self.wanted_len,
-        };
-        self.wanted_len = wanted_len;
-        let is_new = limit > self.asked.map_or(0, |(limit, _)| limit);
-        if !is_new || is_whole(self.task, output) {
+        let hang_up = self.early_end.is_abandoned().then_some(streamed.max(1));
+        let last_credit = funded.map(|funded| funded as usize);
+        let is_unwanted = hang_up.is_some() || last_credit.is_some_and(|it| output.len() > it);
+        let is_overdue = is_unwanted && now >= *self.unwanted_since.get_or_insert(now) + NOTICE;
+        self.wanted_len = stop.unwrap_or(if is_overdue { self.wanted_len } else { output.len() });
+
+        // A server with another release's tokenizer may have missed a stop string.
+        let missed_stop = stop.filter(|&stop| output.len() > stop);
+        let least = [missed_stop, hang_up, last_credit].into_iter().flatten().min()? as u32;
+        if least >= self.asked || is_whole(self.task, output) {
             return None;
         }
-        self.asked = Some((limit, first_asked_at));
-        Some(limit as u32)
+        self.asked = least;
+        Some(least)
+    }
+
+    /// The permits so far may have overtaken the order, or have named another than the sale began with.
+    pub fn ask_again(&mut self) {
+        self.asked = u32::MAX;
     }
 
     /// Whether the server has sent far more than it knew to be wanted.
     pub fn has_run_on(&self, output: &[Token]) -> bool {
         output.len() > self.wanted_len + EXCUSED_TOKENS
+    }
+}
+
+/// Sends `permit` until its server has heard it, or its order has expired. The run outlasts a broken link.
+pub(super) async fn deliver(client: Client, seller: Arc<dyn Seller>, permit: Signed<EndPermit>) {
+    let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+    while !seller.shorten(permit.clone()).await && client.now() < permit.body.order.expires_at {
+        tokio::time::sleep(backoff.next_wait()).await;
     }
 }

@@ -253,6 +253,7 @@ impl Completion {
                 | Err(Failure::Contradicted
                     | Failure::Overturned
                     | Failure::Spent { .. }
+                    | Failure::CutShort { .. }
                     | Failure::Challenged { .. }
                     | Failure::Unaudited { .. })
         ) {

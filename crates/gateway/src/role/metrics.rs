@@ -59,6 +59,7 @@ pub fn count_purchases(probes: &Probes) -> Observer {
                 Failure::Contradicted
                 | Failure::Overturned
                 | Failure::Diverged
+                | Failure::CutShort { .. }
                 | Failure::Challenged { .. },
             ) => "cheated",
         };

@@ -1,5 +1,6 @@
 //! The bill ends where the text does: at a stop string, and when a stream is abandoned.
 
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -7,24 +8,31 @@ use axum::Router;
 use axum::body::{Body, BodyDataStream};
 use axum::http::Request;
 use futures::StreamExt;
+use futures::future::{BoxFuture, ready};
+use futures::stream::BoxStream;
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::sync::{mpsc, watch};
 use tollgate_gateway::buyer::{
-    EarlyEnd, Listing, Purchase, Route, Service, StopScanner, StopStrings,
+    Bought, EarlyEnd, Failure, Listing, Purchase, Route, Service, StopScanner, StopStrings,
 };
 use tollgate_gateway::openai::Gateway;
 use tollgate_model::{Replay, seeded_spelling};
 use tollgate_protocol::{
-    AnswerRef, Credits, Delivery, Lengths, LogTime, Order, PartyKey, Status, Task, Token,
+    AnswerRef, Credits, Delivery, EndPermit, Lengths, LogTime, Order, PartyKey, PlacedOrder,
+    Refusal, Signed, Status, Tariff, Task, Token,
 };
-use tollgate_server::{Finished, Job, Next, Progress};
+use tollgate_server::{Finished, Job, Next, Progress, Server};
+use tollgate_wire::market::Seller;
+use tollgate_wire::{new_identity, random};
 use tower::ServiceExt;
 
 use crate::api::{gateway, post, post_to};
+use crate::rogue::Deal;
 use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase, run};
 
 const LONG: u32 = 200;
+const PATIENCE: Duration = Duration::from_secs(60);
 
 fn price(output: usize) -> Credits {
     TARIFF.price(Lengths::plain(PROMPT.len() as u32, output as u32))
@@ -114,15 +122,17 @@ impl<'a> Stepped<'a> {
             .unwrap();
     }
 
-    /// Time stands still for it, so no wait runs out.
-    fn next(&mut self, now: Instant) -> Next {
-        let spellings = self.square.model.weights().spellings();
-        self.job.early_end.next(spellings, &self.truth[..self.made], now)
+    fn next(&mut self) -> Next {
+        self.job.early_end.next(&self.truth[..self.made])
     }
 
-    async fn until_not(&mut self, next: Next, now: Instant) -> Next {
-        eventually("the order is shortened", async || self.next(now) != next).await;
-        self.next(now)
+    /// Waits for a permit, sends the tokens from `unsent` on, and ends.
+    async fn end_when_permitted(&mut self, unsent: usize) {
+        eventually("a permit to end", async || matches!(self.next(), Next::End(_))).await;
+        let Next::End(permit) = self.next() else { panic!("it goes on") };
+        self.send(unsent);
+        self.job.progress.send(Progress::Shortened(permit)).ok().unwrap();
+        self.finish(&Task { max_tokens: self.made as u32, ..self.job.order.task.clone() });
     }
 
     fn finish(&self, task: &Task) {
@@ -171,13 +181,7 @@ async fn a_client_that_hangs_up_pays_for_the_tokens_made_by_then_and_never_gets_
     run.made = 5;
     drop(events);
 
-    let now = Instant::now();
-    assert_eq!(run.until_not(Next::Run, now).await, Next::Wait);
-    run.send(3);
-    let Next::End(order) = run.until_not(Next::Wait, now).await else { panic!("it runs on") };
-    let task = order.body.task.clone();
-    run.job.progress.send(Progress::Shortened(order)).ok().unwrap();
-    run.finish(&task);
+    run.end_when_permitted(3).await;
     let id = run.job.id;
     eventually("the claim", async || square.status(id).await == Some(Status::Pending)).await;
     assert_eq!(square.funds(&user).await.balance, PLENTY - price(5));
@@ -208,7 +212,7 @@ async fn a_choice_of_a_stream_that_never_began_is_finished_for_its_retry() {
     };
     assert_eq!(failed.status, 503);
     square.client.overview().await;
-    assert_eq!(run.next(Instant::now()), Next::Run, "the order was shortened");
+    assert_eq!(run.next(), Next::Run, "the order was shortened");
     run.made = run.truth.len();
     run.send(3);
     run.finish(&run.job.order.task);
@@ -238,12 +242,12 @@ async fn a_stream_with_an_idempotency_key_is_finished_for_its_retry() {
     let parts = retry.await.unwrap().parts;
     let last = parts.iter().find(|it| it["receipt"].is_object()).unwrap();
     assert_eq!(last["receipt"]["tokens"], json!(run.truth));
-    assert_eq!(run.next(Instant::now()), Next::Run, "the order was shortened");
+    assert_eq!(run.next(), Next::Run, "the order was shortened");
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_server_takes_no_shorter_order_that_would_leave_its_run_unpaid() {
+async fn a_server_takes_no_permit_that_would_leave_its_run_unpaid() {
     let square = Square::open().await;
     let (user, mut runs) = (square.party(PLENTY).await, None);
     let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
@@ -253,43 +257,157 @@ async fn a_server_takes_no_shorter_order_that_would_leave_its_run_unpaid() {
     let mut run = Stepped::new(&square, runs.unwrap().next().await);
     run.made = 3;
 
-    let short = placed.order.body.shortened_to(3).unwrap();
-    let free = tollgate_protocol::Tariff { output_token: Credits::ZERO, ..TARIFF };
-    let other_task = Task { stop: vec![1], ..short.task.clone() };
+    let permit = |order| EndPermit { order, least: 3 };
+    let full = placed.order.body.clone();
+    let free = Tariff { output_token: Credits::ZERO, ..TARIFF };
+    let other_task = Task { stop: vec![1], ..full.task.clone() };
     for order in [
-        Order { expires_at: LogTime(1), ..short.clone() },
-        Order { tariff: free, ..short.clone() },
-        Order { audit: true, ..short.clone() },
-        Order { task: other_task, ..short.clone() },
-        Order { shortened_by: 0, ..short.clone() },
+        Order { expires_at: LogTime(1), ..full.clone() },
+        Order { tariff: free, ..full.clone() },
+        Order { audit: true, ..full.clone() },
+        Order { task: other_task, ..full.clone() },
+        Order { shortened_by: 1, ..full.clone() },
     ] {
-        seller.shorten(user.sign(cluster, order)).await;
+        seller.shorten(user.sign(cluster, permit(order))).await;
     }
-    seller.shorten(tollgate_protocol::Signed { body: short.clone(), ..placed.order }).await;
-    assert_eq!(run.next(Instant::now()), Next::Run);
+    let sound = user.sign(cluster, permit(full));
+    seller.shorten(Signed { signature: placed.order.signature, ..sound.clone() }).await;
+    assert_eq!(run.next(), Next::Run);
 
-    let short = user.sign(cluster, short);
-    seller.shorten(short.clone()).await;
-    assert_eq!(run.next(Instant::now()), Next::End(short.into()));
+    seller.shorten(sound.clone()).await;
+    assert_eq!(run.next(), Next::End(sound.into()));
 }
 
-/// Fires at the first token.
+/// A purchase whose stop string ends at its fifth token.
+async fn purchase_with_a_stop(square: &Square, server: &Listing) -> Purchase {
+    let early_end = EarlyEnd { stop_strings: Some(Arc::new(After(5))), ..EarlyEnd::default() };
+    Purchase { early_end, ..purchase(&square.party(PLENTY).await, &[server]) }
+}
+
+/// A link to a server that loses so many calls of `shorten`.
+struct Lossy(Arc<dyn Seller>, AtomicI64);
+
+impl Seller for Lossy {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        self.0.sell(order, prompt)
+    }
+
+    fn shorten(&self, permit: Signed<EndPermit>) -> BoxFuture<'static, bool> {
+        if self.1.fetch_sub(1, Relaxed) > 0 {
+            Box::pin(ready(false))
+        } else {
+            self.0.shorten(permit)
+        }
+    }
+}
+
+fn losing(square: &Square, server: &Listing, calls: i64) -> Listing {
+    let link = square.list("lossy", &new_identity(), Lossy(square.seller(server), calls.into()));
+    Listing { server: server.server, ..link }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_bill_ends_at_a_stop_string_though_the_server_never_hears_from_the_buyer_again() {
+    let square = Square::open().await;
+    let server =
+        square.server("server", |it| it.stop_finder = Box::new(|_| After(5).scanner())).await;
+    let purchase = purchase_with_a_stop(&square, &losing(&square, &server, i64::MAX)).await;
+    let bought = square.buyer.buy(Purchase { retry_for: PATIENCE, ..purchase }).await.unwrap();
+    assert_eq!((&bought.output[..], bought.receipt.price), (&square.truth()[..5], price(5)));
+}
+
+/// Makes `purchase`, and hangs up after its first tokens.
+async fn hang_up(square: &Square, mut purchase: Purchase) -> Result<Bought, Failure> {
+    let (stream, mut tokens) = mpsc::unbounded_channel();
+    let (abandon, is_abandoned) = watch::channel(false);
+    purchase.stream = Some(stream);
+    purchase.early_end.is_abandoned = Some(is_abandoned);
+    purchase.retry_for = PATIENCE;
+    let leave = async { abandon.send_replace(tokens.recv().await.is_some()) };
+    tokio::join!(square.buyer.buy(purchase), leave).0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hang_up_is_repeated_until_the_server_has_heard_it() {
+    let square = Square::open().await;
+    let (user, mut runs) = (square.party(PLENTY).await, None);
+    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let running = async {
+        let mut run = Stepped::new(&square, runs.unwrap().next().await);
+        run.made = 3;
+        run.send(0);
+        run.end_when_permitted(3).await;
+    };
+    let buying = hang_up(&square, purchase(&user, &[&losing(&square, &server, 2)]));
+    assert_eq!(tokio::join!(buying, running).0.unwrap().receipt.price, price(3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_at_a_new_price_can_end_the_sale_that_it_joins_and_pays_the_old_one() {
+    let square = Square::open().await;
+    let provider = square.provider("server").await;
+    let mut config = square.config(&provider);
+    let mut runs = Runs::hold(&mut config);
+    let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+    let listing = square.list("server", &provider.identity, server.clone());
+    let (user, nonce) = (square.party(PLENTY).await, random());
+    let salt = user.salt(square.client.cluster(), nonce);
+    let first = square.order(&user, &listing, |it| (it.nonce, it.task.salt) = (nonce, salt));
+    drop(server.sell(first, PROMPT.to_vec()));
+    let mut run = Stepped::new(&square, runs.next().await);
+    run.made = 3;
+    run.send(0);
+
+    let dearer = Listing { tariff: Tariff { output_token: Credits(9), ..TARIFF }, ..listing };
+    server.reprice(dearer.tariff);
+    eventually("the new price", async || square.buyer.probe(&dearer).await).await;
+    let retry = hang_up(&square, Purchase { nonce, ..purchase(&user, &[&dearer]) });
+    assert_eq!(tokio::join!(retry, run.end_when_permitted(3)).0.unwrap().receipt.price, price(3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_its_server_ends_before_any_stop_string_is_refused_and_the_server_has_failed()
+ {
+    let square = Square::open().await;
+    for hides_receipt in [false, true] {
+        let name = format!("hasty-{hides_receipt}");
+        let script = move |deal: Deal| async move {
+            let start = &deal.truth[..3];
+            let receipt = deal.claim_as_stopped(start).await.unwrap();
+            let spent = Delivery::Declined(Refusal::Superseded { by: receipt.body.id }.into());
+            vec![deal.says(start), if hides_receipt { spent } else { Delivery::Receipt(receipt) }]
+        };
+        let server = square.rogue(&name, script).await;
+        for (fits_balance, is_retry) in [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let mut purchase = purchase_with_a_stop(&square, &server).await;
+            purchase.early_end.fits_balance = fits_balance;
+            let ratings = Arc::default();
+            let first = rated(purchase.clone(), &ratings);
+            let result = match is_retry {
+                true => square.buyer.buy_again(first).await,
+                false => square.buyer.buy(first).await,
+            };
+            assert_eq!(result, Err(Failure::CutShort { server: server.server }));
+            assert_eq!(*ratings.lock().unwrap(), [Service::Failed]);
+            let again = square.buyer.buy_again(purchase).await;
+            assert!(matches!(again, Err(Failure::Spent { .. })), "{again:?}");
+        }
+    }
+}
+
+/// Fires after so many tokens.
 #[derive(Debug)]
-struct AtOnce {
-    is_visible: bool,
-}
+struct After(usize);
 
-impl StopStrings for AtOnce {
-    fn bytes(&self) -> Vec<Vec<u8>> {
-        (0..16).map(|byte| vec![byte]).collect()
+impl StopStrings for After {
+    fn strings(&self) -> Vec<String> {
+        vec!["stop".into()]
     }
 
     fn scanner(&self) -> StopScanner {
-        Box::new(|_| true)
-    }
-
-    fn is_visible_in(&self, _: &[Token]) -> bool {
-        self.is_visible
+        let mut earlier = 1..self.0;
+        Box::new(move |_| earlier.next().is_none())
     }
 }
 
@@ -316,29 +434,30 @@ async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
         vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
     });
     let (server, user, ratings) = (server.await, square.party(PLENTY).await, Arc::default());
-    for (max_tokens, is_visible) in [(OUTPUT_LEN, true), (LONG, true), (LONG, false)] {
-        let Purchase { user, nonce, prompt, steering, sampling, stop, .. } = purchase(&user, &[]);
-        let purchase = Purchase {
-            early_end: EarlyEnd {
-                stop_strings: Some(Arc::new(AtOnce { is_visible })),
-                ..EarlyEnd::default()
-            },
-            servers: Rated(server.clone(), Arc::clone(&ratings)),
-            retry_for: Duration::ZERO,
-            logprobs: None,
-            stream: None,
-            audit: None,
-            user,
-            nonce,
-            prompt,
-            steering,
-            sampling,
-            stop,
-            max_tokens,
-        };
-        square.buyer.buy(purchase).await.unwrap();
+    for max_tokens in [OUTPUT_LEN, LONG] {
+        let early_end = EarlyEnd { stop_strings: Some(Arc::new(After(1))), ..EarlyEnd::default() };
+        let purchase = Purchase { early_end, max_tokens, ..purchase(&user, &[&server]) };
+        square.buyer.buy(rated(purchase, &ratings)).await.unwrap();
     }
-    assert_eq!(*ratings.lock().unwrap(), [Service::Sold, Service::Failed, Service::Sold]);
+    assert_eq!(*ratings.lock().unwrap(), [Service::Sold, Service::Failed]);
+}
+
+fn rated(purchase: Purchase, ratings: &Arc<Mutex<Vec<Service>>>) -> Purchase<Rated> {
+    Purchase {
+        servers: Rated(purchase.servers[0].clone(), ratings.clone()),
+        early_end: purchase.early_end,
+        retry_for: Duration::ZERO,
+        logprobs: None,
+        stream: None,
+        audit: None,
+        user: purchase.user,
+        nonce: purchase.nonce,
+        prompt: purchase.prompt,
+        steering: purchase.steering,
+        sampling: purchase.sampling,
+        stop: purchase.stop,
+        max_tokens: purchase.max_tokens,
+    }
 }
 
 /// Each call has its own server, so only the gateway knows that the two share a balance.
@@ -364,12 +483,7 @@ async fn a_chat_with_no_limit_takes_credits_as_it_grows_and_ends_at_the_last_fre
     run.send(0);
     run.made = affordable;
     // It has leapt past what the server holds for it, and so waits until that has caught up.
-    let ends_here = async || matches!(run.next(Instant::now()), Next::End(_));
-    eventually("the order is shortened to the last affordable token", ends_here).await;
-    let Next::End(order) = run.next(Instant::now()) else { panic!("it goes on") };
-    run.send(affordable - 1);
-    run.job.progress.send(Progress::Shortened(order.clone())).ok().unwrap();
-    run.finish(&order.body.task);
+    run.end_when_permitted(affordable - 1).await;
     let body = reply.await.unwrap().parts.remove(0);
     assert_eq!(body["usage"]["completion_tokens"], affordable, "{body}");
     assert_eq!(body["choices"][0]["finish_reason"], "length");
@@ -407,7 +521,7 @@ async fn a_stream_whose_run_passes_its_last_credit_and_fails_is_finished_by_the_
     run.made = affordable - 1;
     run.send(0);
     run.made = affordable;
-    let ends_here = async || matches!(run.next(Instant::now()), Next::End(_));
+    let ends_here = async || matches!(run.next(), Next::End(_));
     eventually("the order is shortened to the last affordable token", ends_here).await;
     run.made = affordable + 1;
     run.send(affordable - 1);
@@ -518,11 +632,7 @@ async fn a_chat_with_no_limit_that_its_reader_cut_short_is_not_given_out_by_a_pe
     run.made = 30;
     run.send(0);
     drop(events.await.unwrap());
-    let Next::End(order) = run.until_not(Next::Run, Instant::now()).await else {
-        panic!("it runs on")
-    };
-    run.job.progress.send(Progress::Shortened(order.clone())).ok().unwrap();
-    run.finish(&order.body.task);
+    run.end_when_permitted(30).await;
 
     let serve_again = async {
         let job = tokio::select! { job = second.next() => job, job = third.next() => job };

@@ -203,8 +203,7 @@ async fn a_fresh_order_gets_its_first_tokens_with_no_replica_up_but_only_so_many
     (0..5).for_each(|replica| victim.square.judge.stop(replica));
     let mut sale = victim.fresh_order(&user, |it| it.task.max_tokens = 600);
     let mut job = victim.runs.next().await;
-    let (spellings, now) = (victim.square.model.weights().spellings(), tokio::time::Instant::now());
-    let next = [511, 512].map(|made| job.early_end.next(spellings, &vec![0; made], now));
+    let next = [511, 512].map(|made| job.early_end.next(&vec![0; made]));
     assert_eq!(next, [Next::Run, Next::Wait]);
     victim.runs.release(job);
     assert!(matches!(sale.next().await, Some(Delivery::Excerpt(_))));

@@ -8,8 +8,8 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    CertifiedReceipt, Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder,
-    Refusal, Signed, SignedTokens, Token,
+    CertifiedReceipt, Decline, Delivery, EndPermit, Filing, LogTime, Manifest, Offer, Order,
+    PlacedOrder, Refusal, Signed, SignedTokens, Task, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -23,6 +23,7 @@ pub struct Deal {
     /// What an honest server would answer.
     pub truth: Vec<Token>,
     pub wants_logprobs: bool,
+    stop_permit: Option<Signed<EndPermit>>,
     model: Arc<Model>,
     manifest: Manifest,
 }
@@ -69,11 +70,9 @@ where
     F: Fn(Deal) -> Sent + Send + Sync,
     Sent: Future<Output = Vec<Delivery>> + Send + 'static,
 {
-    fn sell(
-        &self,
-        PlacedOrder { order, logprobs, .. }: PlacedOrder,
-        prompt: Vec<Token>,
-    ) -> BoxStream<'static, Delivery> {
+    fn sell(&self, placed: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let stop_permit = placed.stop_permit();
+        let PlacedOrder { order, logprobs, .. } = placed;
         if order.body.expires_at == LogTime(0) {
             // It answers probes as an honest server would.
             return stream::iter([Delivery::Declined(Decline::Expiring { needed_ms: 1 })]).boxed();
@@ -84,6 +83,7 @@ where
             order,
             prompt,
             truth,
+            stop_permit,
             wants_logprobs: logprobs.is_some(),
             model: self.model.clone(),
             manifest: self.manifest.clone(),
@@ -115,6 +115,18 @@ impl Deal {
         let (engine, run) = run(&self.model, &self.order.body.task, &self.prompt);
         let (cluster, cache_root) = (self.party.client().cluster(), engine.commit(&run).cache_root);
         Filing::new(cluster, &self.order, &self.manifest, &self.prompt, output, cache_root)
+    }
+
+    /// Claims `output`, the start of the truth, as if it ended in a stop string.
+    pub async fn claim_as_stopped(&self, output: &[Token]) -> Result<CertifiedReceipt, Refusal> {
+        let task = Task { max_tokens: output.len() as u32, ..self.order.body.task.clone() };
+        let (engine, run) = run(&self.model, &task, &self.prompt);
+        let cache_root = engine.commit(&run).cache_root;
+        let cluster = self.party.client().cluster();
+        let permit = self.stop_permit.as_ref().unwrap();
+        let filing =
+            Filing::ended_early(cluster, permit, &self.manifest, &self.prompt, output, cache_root);
+        self.party.claim(&filing).await
     }
 
     pub async fn claim(&self, output: &[Token]) -> Result<CertifiedReceipt, Refusal> {

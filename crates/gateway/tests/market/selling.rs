@@ -135,7 +135,8 @@ async fn a_repeated_order_is_run_once_and_paid_once() {
     let only_run = runs.next().await;
     runs.release(only_run);
     let sent = join_all(streams).await;
-    assert_eq!(sent[0], sent[1]);
+    assert_eq!(sent[1][0], Delivery::Joined(order.order.clone().into()));
+    assert_eq!(sent[0], sent[1][1..]);
 
     let Some(Delivery::Receipt(receipt)) = sent[0].last() else { panic!("{sent:?}") };
     assert_eq!(receipt.body.output_root, tokens_root(&square.truth()));

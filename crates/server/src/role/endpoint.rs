@@ -12,7 +12,9 @@ use futures::{FutureExt, StreamExt, stream};
 use http::Uri;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::{ClusterId, Delivery, Offer, Order, PartyKey, PlacedOrder, Signed, Token};
+use tollgate_protocol::{
+    ClusterId, Delivery, EndPermit, Offer, PartyKey, PlacedOrder, Signed, Token,
+};
 use tollgate_wire::market::{Connections, Dialler, OrderTaker, Reach, Sellers, TakenOrder};
 
 use crate::holdings::BUSY;
@@ -126,9 +128,9 @@ impl OrderTaker for Reception {
         TakenOrder { is_funded: ready(false).boxed(), deliveries }
     }
 
-    fn take_shorter(&self, order: Signed<Order>) {
+    fn take_shorter(&self, permit: Signed<EndPermit>) {
         if let Some(server) = self.server.get() {
-            server.take_shorter(order);
+            server.take_shorter(permit);
         }
     }
 }

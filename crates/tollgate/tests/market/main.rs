@@ -6,6 +6,7 @@ mod books;
 mod by_hand;
 mod cluster_files;
 mod decoys;
+mod draining;
 mod evidence;
 mod explorer;
 mod failover;

@@ -19,12 +19,14 @@ const BUSY_CAUSES: [(BusyCause, proto::BusyCause); 5] = [
 const TOO_LARGE_MS: u32 = 60_000;
 
 fn signed<T: BorshDeserialize>(bytes: &[u8]) -> Converted<T> {
-    borsh::from_slice(bytes).map_err(|_| BadMessage("an excerpt or a receipt does not decode"))
+    borsh::from_slice(bytes)
+        .map_err(|_| BadMessage("an order, an excerpt or a receipt does not decode"))
 }
 
 impl Convert<proto::Delivery> for Delivery {
     fn to_proto(&self) -> proto::Delivery {
         let kind = match self {
+            Self::Joined(order) => delivery::Kind::Joined(encode(order).into()),
             Self::Excerpt(excerpt) => delivery::Kind::Excerpt(encode(excerpt).into()),
             Self::Receipt(receipt) => delivery::Kind::Receipt(encode(receipt).into()),
             Self::Logprobs(lists) => delivery::Kind::Logprobs(encode(lists).into()),
@@ -35,6 +37,7 @@ impl Convert<proto::Delivery> for Delivery {
 
     fn from_proto(delivery: proto::Delivery) -> Converted<Self> {
         match delivery.kind.ok_or(UNKNOWN_CASE)? {
+            delivery::Kind::Joined(bytes) => signed(&bytes).map(Self::Joined),
             delivery::Kind::Excerpt(bytes) => signed(&bytes).map(Self::Excerpt),
             delivery::Kind::Receipt(bytes) => signed(&bytes).map(Self::Receipt),
             delivery::Kind::Logprobs(bytes) => (borsh::from_slice(&bytes).map(Self::Logprobs))

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsConnector, rustls};
-use tollgate_protocol::{Delivery, Order, PartyKey, PlacedOrder, Signed, Token, encode};
+use tollgate_protocol::{Delivery, EndPermit, PartyKey, PlacedOrder, Signed, Token, encode};
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Response, Streaming};
 
@@ -158,10 +158,20 @@ impl Seller for Remote {
         let placing = order.signature.to_vec().into();
         let logprobs = (order.logprobs)
             .map(|it| proto::WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
-        let stop_strings = order.stop_strings.into_iter().map(Into::into).collect();
+        let stop_permit = order.stops.iter().flat_map(|it| it.permit).collect();
+        let stop_strings =
+            order.stops.into_iter().flat_map(|it| it.strings).map(Into::into).collect();
         let order = encode(&order.order).into();
-        let request =
-            SellRequest { order, prompt, placing, logprobs, stop_strings, is_fresh, is_streamed };
+        let request = SellRequest {
+            order,
+            prompt,
+            placing,
+            logprobs,
+            stop_strings,
+            stop_permit,
+            is_fresh,
+            is_streamed,
+        };
         let call = async move {
             let response = client?.sell(request).await;
             response.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()
@@ -172,11 +182,11 @@ impl Seller for Remote {
         call.map(deliveries).flatten_stream().boxed()
     }
 
-    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
+    fn shorten(&self, permit: Signed<EndPermit>) -> BoxFuture<'static, bool> {
         let client = self.0.clone();
-        let request = ShortenRequest { order: encode(&order).into() };
-        let call = async move { timeout(TIMEOUT, client?.shorten(request)).await.ok() };
-        call.map(drop).boxed()
+        let request = ShortenRequest { permit: encode(&permit).into() };
+        let call = async move { timeout(TIMEOUT, client?.shorten(request)).await.ok()?.ok() };
+        call.map(|reply| reply.is_some()).boxed()
     }
 }
 
@@ -185,7 +195,7 @@ type Messages = Option<Streaming<proto::Delivery>>;
 async fn next(messages: Messages) -> Option<(Delivery, Messages)> {
     let mut messages = messages?;
     let delivery = Delivery::from_proto(messages.message().await.ok()??).ok()?;
-    if let Delivery::Excerpt(_) | Delivery::Logprobs(_) = delivery {
+    if !matches!(delivery, Delivery::Receipt(_) | Delivery::Declined(_)) {
         return Some((delivery, Some(messages)));
     }
     // A stream dropped before its end is reset, and HTTP/2 takes thousands of resets for an attack.

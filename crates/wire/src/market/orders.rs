@@ -26,7 +26,8 @@ use tollgate_listener::{
     Displaced, FairSemaphore, Listener, Owner, Place, RequestBudget, Reservation, Usage, http2,
 };
 use tollgate_protocol::{
-    BusyCause, Decline, Delivery, Order, PartyKey, PlacedOrder, Signed, Token, WantedLogprobs,
+    BusyCause, Decline, Delivery, EndPermit, Order, OrderedStops, PartyKey, PlacedOrder, Signed,
+    Token, WantedLogprobs,
 };
 use tonic::body::Body;
 use tonic::{Code, Status};
@@ -59,7 +60,7 @@ pub trait OrderTaker: Send + Sync {
     -> TakenOrder;
 
     /// Hears that a user wants a sale under way to end early. The signature has not been checked.
-    fn take_shorter(&self, order: Signed<Order>);
+    fn take_shorter(&self, permit: Signed<EndPermit>);
 }
 
 /// An order that a server has started on.
@@ -166,7 +167,9 @@ impl Edge {
         let call = Arc::new(Usage::of(request.extensions()).charge(CALL_BYTES));
         let body = SHORTENINGS.charge(request, call).into_body();
         let request: ShortenRequest = only(messages(body, MAX_REQUEST_BYTES)).await?;
-        self.server.take_shorter(decode_order(&request.order)?);
+        let permit = borsh::from_slice(&request.permit)
+            .map_err(|_| Status::invalid_argument("`permit` is not a signed permit in Borsh"))?;
+        self.server.take_shorter(permit);
         Ok(respond(stream::iter([Nothing {}])))
     }
 }
@@ -189,21 +192,42 @@ async fn read_order(
     let messages = announced_messages(frames, MAX_REQUEST_BYTES, make_room);
     let request = only(messages.map(read)).await?;
 
-    let SellRequest { order, mut prompt, placing, logprobs, stop_strings, is_fresh, is_streamed } =
-        request;
+    let SellRequest {
+        order,
+        mut prompt,
+        placing,
+        logprobs,
+        stop_strings,
+        stop_permit,
+        is_fresh,
+        is_streamed,
+    } = request;
     prompt.shrink_to_fit();
     let stop_bytes: usize = stop_strings.iter().map(|it| size_of_val(it) + it.len()).sum();
     hold(CALL_BYTES + order.len() + size_of_val(&prompt[..]) + stop_bytes)?;
     let logprobs =
         logprobs.map(|it| WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
-    let order = decode_order(&order)?;
-    let stop_strings = stop_strings.iter().map(|it| it.to_vec()).collect();
+    let order = borsh::from_slice(&order)
+        .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))?;
+    let stops = decode_stops(&stop_strings, &stop_permit)?;
     let signature = placing[..].try_into();
     let signature = signature.map_err(|_| Status::invalid_argument("`placing` is not 64 bytes"))?;
-    Ok((PlacedOrder { order, signature, logprobs, stop_strings, is_fresh, is_streamed }, prompt))
+    Ok((PlacedOrder { order, signature, logprobs, stops, is_fresh, is_streamed }, prompt))
 }
 
-fn decode_order(bytes: &[u8]) -> Result<Signed<Order>, Status> {
-    borsh::from_slice(bytes)
-        .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))
+fn decode_stops(
+    strings: &[impl AsRef<[u8]>],
+    permit: &[u8],
+) -> Result<Option<OrderedStops>, Status> {
+    if strings.is_empty() {
+        return Ok(None);
+    }
+    let permit =
+        permit.try_into().map_err(|_| Status::invalid_argument("`stop_permit` is not 64 bytes"))?;
+    // One too many is enough for the server to decline them.
+    let strings = strings.iter().take(OrderedStops::MAX_STRINGS + 1);
+    let strings = strings.map(|it| str::from_utf8(it.as_ref()).map(str::to_owned));
+    let strings = Result::from_iter(strings)
+        .map_err(|_| Status::invalid_argument("a stop string is not UTF-8"))?;
+    Ok(Some(OrderedStops { strings, permit }))
 }

@@ -279,6 +279,7 @@ pub fn server_parts(
         player_runtime,
         outbox: Arc::new(FileOutbox::open(outbox.into()).unwrap()),
         limits: Limits::for_model(&manifest),
+        stop_finder: Box::new(|_| unreachable!("no order has a stop string")),
         on_filing: Box::new(|_| {}),
         manifest,
     };

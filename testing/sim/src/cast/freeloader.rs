@@ -9,7 +9,7 @@ use futures::StreamExt;
 use tokio::time::timeout;
 use tollgate_client::Client;
 use tollgate_gateway::buyer::Purchase;
-use tollgate_protocol::{Delivery, Equivocation, Order, Transaction};
+use tollgate_protocol::{Delivery, EndPermit, Equivocation, Order, Transaction};
 use tollgate_wire::market::Sellers;
 
 use super::{Actor, sleep_ms};
@@ -52,7 +52,8 @@ impl Actor {
                         sent += tokens.body.tokens.len() as u32;
                         signed.push(tokens);
                         if sent > 1 {
-                            tokio::spawn(seller.shorten(user.sign(cluster, short.clone())));
+                            let permit = EndPermit { order: full.clone(), least: 1 };
+                            tokio::spawn(seller.shorten(user.sign(cluster, permit)));
                         }
                     }
                     Delivery::Receipt(receipt) => {
@@ -72,7 +73,7 @@ impl Actor {
                         let framing = Transaction::Contradict(evidence);
                         return drop(client.party(user.clone()).transact(framing).await);
                     }
-                    Delivery::Logprobs(_) | Delivery::Declined(_) => {}
+                    Delivery::Joined(_) | Delivery::Logprobs(_) | Delivery::Declined(_) => {}
                 }
             }
             sleep_ms(1000).await;

@@ -13,6 +13,7 @@ use super::thief::WithThief;
 use super::{Actor, sleep_ms};
 use crate::checks::require;
 use crate::scenario::Shortening;
+use crate::world::Node;
 
 impl Actor {
     pub(super) async fn buy(self) {
@@ -70,6 +71,14 @@ impl Actor {
                 let text = text_of(&errand.purchase, &bought.output);
                 let is_cut = text.is_some() && !is_complete(&errand.purchase, &bought.output);
                 history.story.count_many("purchases ended at a stop string", is_cut.into());
+                let is_honest = world.scenario.identities(Node::SERVER)[0].key() == bought.server;
+                let is_overbilled = is_honest && text.is_some_and(|text| text != bought.output);
+                require!(
+                    history.story,
+                    Delivery,
+                    !is_overbilled,
+                    "{bought:?} runs past a stop string"
+                );
                 let is_whole = ids[..if is_streamed { 1 } else { ids.len() }]
                     .contains(&bought.receipt.id)
                     && (is_passed || !is_audited)
@@ -116,8 +125,8 @@ fn is_complete(purchase: &Purchase, output: &[Token]) -> bool {
 
 /// `output` up to its first stop string. None if it has none and ends too soon.
 fn text_of<'a>(purchase: &Purchase, output: &'a [Token]) -> Option<&'a [Token]> {
-    let stops = Vec::from_iter(purchase.early_end.stop_strings.iter().flat_map(|it| it.bytes()));
-    match output.iter().position(|&token| stops.contains(&vec![token as u8])) {
+    let stops = Vec::from_iter(purchase.early_end.stop_strings.iter().flat_map(|it| it.strings()));
+    match output.iter().position(|&token| stops.contains(&char::from(token as u8).into())) {
         Some(last) => Some(&output[..=last]),
         None => is_complete(purchase, output).then_some(output),
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tokio::time::Instant;
 use tollgate_adversary::{Assignment, Forger, Forgery};
 use tollgate_model::Engine;
 use tollgate_player::Trace;
@@ -12,7 +11,7 @@ use tollgate_server::{Config, Finished, Job, Limits, Next, Progress, Provider, R
 
 use super::{Actor, sleep_ms};
 use crate::checks::Promise;
-use crate::scenario::{MODEL, STAKE};
+use crate::scenario::{MODEL, STAKE, find_stops};
 use crate::world::{Drive, Node, World};
 
 impl Actor {
@@ -43,6 +42,7 @@ impl Actor {
             limits: Limits { speeds, queued, ..Limits::for_model(&manifest) },
             endpoint: node.to_string(),
             outbox: Drive::new(world, *node),
+            stop_finder: Box::new(find_stops),
             on_filing: Box::new(|_| {}),
             client,
             manifest,
@@ -80,18 +80,17 @@ impl Runner for Dripper {
             let mut run = truth(&order.task);
             let mut made = 0;
             while made < run.output.len() {
-                let spellings = MODEL.weights().spellings();
-                match early_end.next(spellings, &run.output[..made], Instant::now()) {
+                match early_end.next(&run.output[..made]) {
                     Next::Run => {
                         sleep_ms(token_ms).await;
                         let _ = progress.send(Progress::Tokens(vec![run.output[made]]));
                         made += 1;
                     }
                     Next::Wait => sleep_ms(10).await,
-                    Next::End(shorter) => {
-                        order = shorter.body.clone();
+                    Next::End(permit) => {
+                        order.task.max_tokens = made as u32;
                         run = truth(&order.task);
-                        let _ = progress.send(Progress::Shortened(shorter));
+                        let _ = progress.send(Progress::Shortened(permit));
                     }
                 }
             }

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, ready};
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
 use tollgate_protocol::{
-    AnswerNo, CertifiedReceipt, Credits, Delivery, Order, PartyKey, PlacedOrder, Receipt,
-    ReceiptRoot, RootSignature, Signed, SignedTokens, Token,
+    AnswerNo, CertifiedReceipt, Credits, Delivery, PartyKey, PlacedOrder, Receipt, ReceiptRoot,
+    RootSignature, SignedTokens, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{Seller, Sellers};
@@ -60,9 +59,5 @@ impl Seller for Thief {
         let tokens = key.sign(cluster, SignedTokens { id, start: 0, tokens });
         world.history.lock().story.count("forged receipts");
         stream::iter([Delivery::Excerpt(tokens), Delivery::Receipt(receipt)]).boxed()
-    }
-
-    fn shorten(&self, _: Signed<Order>) -> BoxFuture<'static, ()> {
-        ready(()).boxed()
     }
 }

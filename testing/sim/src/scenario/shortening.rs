@@ -23,14 +23,19 @@ pub enum Shortening {
 struct StopBytes(Vec<u8>);
 
 impl StopStrings for StopBytes {
-    fn bytes(&self) -> Vec<Vec<u8>> {
-        self.0.iter().map(|&byte| vec![byte]).collect()
+    fn strings(&self) -> Vec<String> {
+        self.0.iter().map(|&byte| char::from(byte).into()).collect()
     }
 
     fn scanner(&self) -> StopScanner {
-        let bytes = self.0.clone();
-        Box::new(move |token| bytes.contains(&(token as u8)))
+        find_stops(&self.strings())
     }
+}
+
+/// Stands in for a tokenizer's search.
+pub fn find_stops(strings: &[String]) -> StopScanner {
+    let letters = strings.concat();
+    Box::new(move |token| letters.contains(char::from(token as u8)))
 }
 
 impl Scenario {

@@ -13,7 +13,7 @@ use prost::Message;
 use tollgate_judge::host::{Caller, Link, Network};
 use tollgate_judge::{Replica, Request, Response};
 use tollgate_protocol::{
-    Delivery, Identity, Order, PartyKey, PlacedOrder, Query, Reply, Signed, Token, Topics,
+    Delivery, EndPermit, Identity, PartyKey, PlacedOrder, Query, Reply, Signed, Token, Topics,
 };
 use tollgate_server::Server;
 use tollgate_wire::market::{OrderTaker, Seller, Sellers};
@@ -297,8 +297,8 @@ impl Seller for Line {
         self.ask(move |server: &Server| server.take(order, prompt, sponsor).deliveries)
     }
 
-    fn shorten(&self, order: Signed<Order>) -> BoxFuture<'static, ()> {
-        let replies = self.ask(|server: &Server| server.shorten(order).into_stream().boxed());
-        only(replies).map(drop).boxed()
+    fn shorten(&self, permit: Signed<EndPermit>) -> BoxFuture<'static, bool> {
+        let replies = self.ask(|server: &Server| server.shorten(permit).into_stream().boxed());
+        only(replies).map(|reply| reply.is_ok()).boxed()
     }
 }
