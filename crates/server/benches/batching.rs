@@ -88,6 +88,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
             order: order.clone(),
             prompt: prompt.clone(),
             progress,
+            deadline: None,
             is_paused: Arc::default(),
             early_end: Default::default(),
         };

@@ -2,7 +2,8 @@
 //!
 //! A lane is one engine and the runs that it advances together, a position of each at a time. A new
 //! run joins at the next batch. Its prompt is read a piece with each batch, so the other streams keep
-//! flowing. A run that no lane can start on promptly is refused, and its order waits in the queue.
+//! flowing. A run that no lane can start on promptly, or [finish in time](crate::pace), is refused, and its order
+//! waits in the queue.
 
 use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,12 +11,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tollgate_model::fixed::ACTIVATION_BITS;
 use tollgate_model::{Engine, Replay, Run, Score};
 use tollgate_protocol::{FloorSpeed, Lengths, Logprob, Side, WantedLogprobs};
 
 use crate::early_end::Next;
+use crate::pace::{Pace, needed_speed};
 use crate::runner::{Finished, Job, Progress, Runner};
 
 /// The most runs in a lane. Beyond it a batch gains nothing, and every stream slows.
@@ -54,6 +56,7 @@ struct Lane {
 struct Load {
     runs: AtomicU64,
     backlog_us: AtomicU64,
+    pace: Mutex<Pace>,
 }
 
 impl Batcher {
@@ -75,7 +78,7 @@ impl Batcher {
             let work = move || {
                 let work = || {
                     let engine = defence.clone().with_threads(threads.get() / lanes);
-                    work(&engine, &defence, &inbox, &load, &pause);
+                    work(&engine, &defence, &inbox, &load, &pause, floor);
                 };
                 // The lane's runs are dropped, and their sales decline. The defence must go on.
                 while catch_unwind(AssertUnwindSafe(work)).is_err() {
@@ -105,8 +108,11 @@ impl Runner for Batcher {
         let load_of = |lane: &Lane| {
             (lane.load.runs.load(Ordering::Relaxed), lane.load.backlog_us.load(Ordering::Relaxed))
         };
-        let has_room = |&(_, (runs, backlog_us)): &(_, _)| {
-            runs < LANE_RUNS && backlog_us < self.most_backlog_us
+        let need = need_of(&job, work_left(self.floor, &job, 0), Instant::now());
+        let has_room = |&(lane, (runs, backlog_us)): &(&Lane, _)| {
+            runs < LANE_RUNS
+                && backlog_us < self.most_backlog_us
+                && lane.load.pace.lock().admits(runs, need)
         };
         let loads = self.lanes.iter().map(|lane| (lane, load_of(lane)));
         let Some((lane, _)) = loads.filter(has_room).min_by_key(|&(_, load)| load) else {
@@ -114,6 +120,7 @@ impl Runner for Batcher {
         };
         let prompt = Lengths::plain(job.order.task.prompt_len, 1);
         let reading_us = self.floor.work(Side::Server, prompt, 0).0;
+        lane.load.pace.lock().handle_start(need);
         lane.load.runs.fetch_add(1, Ordering::Relaxed);
         lane.load.backlog_us.fetch_add(reading_us, Ordering::Relaxed);
         lane.jobs.send((job, reading_us)).is_ok()
@@ -125,11 +132,27 @@ impl Runner for Batcher {
     }
 }
 
+/// What `job` may still take at the floor speed, once so many `positions` are done.
+fn work_left(floor: FloorSpeed, job: &Job, positions: usize) -> Duration {
+    let task = &job.order.task;
+    let work_us =
+        |prompt, output| floor.work(Side::Challenger, Lengths::plain(prompt, output), 0).0;
+    let read = task.prompt_len.min(positions as u32);
+    let done_us = if read == 0 { 0 } else { work_us(read, positions as u32 - read + 1) };
+    Duration::from_micros(work_us(task.prompt_len, task.max_tokens).saturating_sub(done_us))
+}
+
+fn need_of(job: &Job, work_left: Duration, now: Instant) -> f64 {
+    job.deadline.map_or(0.0, |at| needed_speed(work_left, at.saturating_duration_since(now)))
+}
+
 /// A run in a lane.
 struct Slot<'a> {
     run: Run,
     job: Job,
     share: Share<'a>,
+    /// Its position when the lane last measured its pace.
+    measured: usize,
     reported: usize,
     reported_at: Instant,
     /// Whether it is waiting for its sale to cover more tokens.
@@ -169,7 +192,9 @@ fn work(
     inbox: &mpsc::Receiver<(Job, u64)>,
     load: &Load,
     pause: &RwLock<()>,
+    floor: FloorSpeed,
 ) {
+    let mut spell = Spell::default();
     let mut slots: Vec<Slot> = vec![];
     loop {
         let first = if slots.is_empty() { inbox.recv().ok() } else { None };
@@ -182,7 +207,15 @@ fn work(
                 run.keep_scores(rivals.min(WantedLogprobs::MAX_RIVALS) as usize, with_prompt);
             }
             let reported_at = Instant::now();
-            slots.push(Slot { run, job, share, reported: 0, reported_at, is_waiting: false });
+            slots.push(Slot {
+                run,
+                job,
+                share,
+                measured: 0,
+                reported: 0,
+                reported_at,
+                is_waiting: false,
+            });
         }
         if slots.is_empty() {
             return;
@@ -198,7 +231,10 @@ fn work(
             // Prompts get a batch's worth of room on top of the decoding, so neither starves the other.
             let positions = runs.len() + engine.batch_positions() - 1;
             let _running = pause.read();
+            let start = Instant::now();
             engine.advance(&mut runs, positions);
+            spell.busy += start.elapsed();
+            spell.most_positions += positions;
         }
 
         let now = Instant::now();
@@ -206,9 +242,41 @@ fn work(
             slot.heed_user();
             slot.report(now);
         }
+        if spell.busy >= REPORT_INTERVAL || slots.iter().any(|slot| slot.run.is_finished()) {
+            measure(&mut slots, floor, std::mem::take(&mut spell), load);
+        }
         let is_over = |slot: &mut Slot| slot.run.is_finished() || slot.job.progress.is_closed();
         slots.extract_if(.., is_over).for_each(|slot| slot.leave(engine, defence));
     }
+}
+
+/// A lane's batches since it last measured its pace.
+#[derive(Default)]
+struct Spell {
+    busy: Duration,
+    most_positions: usize,
+}
+
+/// Tells the lane's pace how far its runs have come in a spell.
+fn measure(
+    slots: &mut [Slot],
+    floor: FloorSpeed,
+    Spell { busy, most_positions }: Spell,
+    load: &Load,
+) {
+    let now = Instant::now();
+    let mut work = Duration::ZERO;
+    let mut most_needed = 0.0_f64;
+    for slot in slots {
+        let left = work_left(floor, &slot.job, slot.run.position());
+        let position = slot.run.position();
+        // A prefix from the cache makes a run leap, which is no work of the lane's.
+        let from = std::mem::replace(&mut slot.measured, position)
+            .max(position.saturating_sub(most_positions));
+        work += work_left(floor, &slot.job, from).saturating_sub(left);
+        most_needed = most_needed.max(need_of(&slot.job, left, now));
+    }
+    load.pace.lock().handle_progress(work, busy, most_needed);
 }
 
 impl Slot<'_> {

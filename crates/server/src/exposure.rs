@@ -35,6 +35,8 @@ pub struct Risk {
 pub struct Exposures {
     cap_tokens: u64,
     users: BTreeMap<PartyKey, Exposure>,
+    /// The trust that is held by runs which began on an advance. Their users' balances may not be known yet.
+    advanced_tokens: BTreeMap<PartyKey, u64>,
 }
 
 #[derive(Debug)]
@@ -56,7 +58,7 @@ impl Exposure {
 
 impl Exposures {
     pub fn new(cap_tokens: u64) -> Self {
-        Self { cap_tokens, users: BTreeMap::new() }
+        Self { cap_tokens, users: BTreeMap::new(), advanced_tokens: BTreeMap::new() }
     }
 
     /// A mark for the reading, if the user's balance must be read before `risk` can be judged.
@@ -86,13 +88,32 @@ impl Exposures {
         exposure.read_at = now;
     }
 
-    /// Whether the user has lately had an order go unpaid, or is known to lack the balance or the trust for `risk`.
-    pub fn is_doubtful(&self, risk: Risk, now: Instant) -> bool {
-        self.users.get(&risk.user).is_some_and(|it| {
-            now < it.forgiven_at.max(it.repeats_forgiven_at)
-                || !it.covers(risk.price)
-                || it.unclaimed_tokens + risk.tokens > self.cap_tokens
-        })
+    /// Holds the trust for `risk` before the user's balance is read, and says whether it has. It does not if the
+    /// user has lately had an order go unpaid, or is known to lack the balance or the trust.
+    pub fn advance(&mut self, risk: Risk, now: Instant) -> bool {
+        let exposure = self.users.get(&risk.user);
+        let is_doubtful = exposure.is_some_and(|it| {
+            now < it.forgiven_at.max(it.repeats_forgiven_at) || !it.covers(risk.price)
+        });
+        let advanced = self.advanced_to(risk.user) + risk.tokens;
+        if is_doubtful || exposure.map_or(0, |it| it.unclaimed_tokens) + advanced > self.cap_tokens
+        {
+            return false;
+        }
+        self.advanced_tokens.insert(risk.user, advanced);
+        true
+    }
+
+    /// A sale that had so many `tokens` [advanced](Self::advance) is over.
+    pub fn end_advance(&mut self, user: PartyKey, tokens: u64) {
+        match self.advanced_to(user) - tokens {
+            0 => self.advanced_tokens.remove(&user),
+            rest => self.advanced_tokens.insert(user, rest),
+        };
+    }
+
+    fn advanced_to(&self, user: PartyKey) -> u64 {
+        self.advanced_tokens.get(&user).copied().unwrap_or(0)
     }
 
     /// A claim for which nothing was reserved has taken `price`.
@@ -113,6 +134,7 @@ impl Exposures {
     /// Takes the risk on, or says why not.
     pub fn reserve(&mut self, risk: Risk, now: Instant) -> Result<(), Decline> {
         self.check_unpaid(risk, now)?;
+        let advanced = self.advanced_to(risk.user);
         let soon = Decline::Capped { retry_after_ms: SOON_MS };
         let exposure = self.users.get_mut(&risk.user).ok_or(soon.clone())?;
         if now >= exposure.forgiven_at {
@@ -130,8 +152,9 @@ impl Exposures {
         let trusted = exposure.unpaid_tokens
             + exposure.repeated_tokens
             + exposure.unclaimed_tokens
+            + advanced
             + risk.tokens;
-        if trusted > self.cap_tokens || !exposure.covers(risk.price) {
+        if (risk.tokens > 0 && trusted > self.cap_tokens) || !exposure.covers(risk.price) {
             return Err(soon);
         }
         exposure.balance.reserve(risk.price);
@@ -173,8 +196,9 @@ impl Exposures {
 
     /// Forgets the users of whom there is nothing to remember.
     pub fn sweep(&mut self, now: Instant) {
-        self.users.retain(|_, exposure| {
+        self.users.retain(|user, exposure| {
             exposure.unclaimed_tokens > 0
+                || self.advanced_tokens.contains_key(user)
                 || now < exposure.forgiven_at
                 || now < exposure.read_at + 2 * BELIEVED_FOR
         });

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Credits, Decline, Delivery, PurchaseView, Refusal};
 
 use crate::advance::{Advance, Sponsor};
-use crate::holdings::{Credit, Deal, JUDGE_PATIENCE, NO_JUDGE, ROOM_AHEAD, ask};
+use crate::holdings::{AdvancedTrust, Credit, Deal, JUDGE_PATIENCE, NO_JUDGE, ROOM_AHEAD, ask};
 
 /// How many unpaid tokens an order with a spent nonce counts as. It takes a place among the queries to
 /// the judge, which its user must not be able to fill for nothing.
@@ -24,6 +24,8 @@ pub(crate) struct Funding<'a> {
     deal: Deal<'a>,
     /// None until the judge has been read.
     credit: tokio::sync::Mutex<Option<Credit<'a>>>,
+    /// Dropped after `credit`, whose user it keeps from being forgotten.
+    trust: Option<AdvancedTrust<'a>>,
     /// Until the order is known to be good: who is to be told of that, and any advance.
     unconfirmed: Mutex<Option<(oneshot::Sender<()>, Option<Advance<'a>>)>>,
     sent: &'a watch::Sender<Vec<Delivery>>,
@@ -41,18 +43,20 @@ impl<'a> Funding<'a> {
         funded: oneshot::Sender<()>,
         sent: &'a watch::Sender<Vec<Delivery>>,
     ) -> Result<Self, Decline> {
-        let may_advance = is_fresh
-            && !deal.order.body.audit
-            && !deal.is_doubtful()
-            && !deal.shared.advances.was_sold(deal.id);
+        let may_advance =
+            is_fresh && !deal.order.body.audit && !deal.shared.advances.was_sold(deal.id);
         let tokens = deal.tokens(advanced_output(deal));
-        let advance =
-            sponsor.filter(|_| may_advance).and_then(|it| deal.shared.advances.take(it, tokens));
+        let sponsor = sponsor.filter(|_| may_advance);
+        let advanced = sponsor.and_then(|it| {
+            Some((AdvancedTrust::take(deal)?, deal.shared.advances.take(it, tokens)?))
+        });
+        let (trust, advance) = advanced.unzip();
         let must_wait = advance.is_none();
         let is_lent = !must_wait && sponsor != Some(deal.order.signer);
         let funding = Self {
             deal,
             credit: None.into(),
+            trust,
             unconfirmed: Some((funded, advance)).into(),
             sent,
             withheld: is_lent.then(Vec::new).into(),
@@ -159,7 +163,7 @@ impl<'a> Funding<'a> {
     }
 
     async fn check(&self) -> Result<(), Decline> {
-        let (mut credit, purchase) = Credit::open(self.deal).await?;
+        let (mut credit, purchase) = Credit::open(self.deal, self.trust.as_ref()).await?;
         self.check_nonce(purchase, &mut credit).await?;
         if self.deal.order.body.audit {
             self.check_staffing().await?;

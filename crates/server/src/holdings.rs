@@ -1,7 +1,8 @@
 //! What a sale sets aside, so that its claim is sure to be taken.
 //!
-//! A chat's length limit is the whole context by default, and most chats end long before. So a sale holds
-//! only what its output so far calls for, and a stretch more. A run makes no token that is not covered.
+//! A stated length limit is held whole from the start, and so is the user's trust for any limit. A chat's limit is
+//! the whole context by default, and most chats end long before. So such a sale holds only the room and the credits
+//! that its output so far calls for, and a stretch more. A run makes no token that is not covered.
 
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ const AT_CAP: Decline = Decline::busy(BusyCause::Speed, 5000);
 
 /// How long an order waits for each thing that it asks the judge.
 pub const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
-/// How far ahead of its output a run holds the server's memory, stake, cap and trust. With less, a crowd
+/// How far ahead of its output a run holds the server's memory, stake and cap. With less, a crowd
 /// would all get in, and most would be stopped halfway.
 pub const ROOM_AHEAD: u32 = 512;
 /// The same for a user's balance, if that is small.
@@ -47,14 +48,16 @@ pub(crate) struct Deal<'a> {
 pub(crate) struct Credit<'a> {
     deal: Deal<'a>,
     risk: Risk,
-    /// How many tokens of output the balance is held for, and how many are trusted.
+    /// How many tokens of output the balance is held for.
     funded: u32,
-    trusted: u32,
     /// What the claim has taken.
     pub paid: Credits,
     /// What was run for nothing, and counts against the user.
     pub unpaid_tokens: u64,
 }
+
+/// The trust that a sale holds in place of its [`Credit`], if its run begins before the judge has been read.
+pub(crate) struct AdvancedTrust<'a>(Deal<'a>);
 
 /// A sale's part of the server's memory, stake and cap. The memory is held until the receipt, because
 /// traces pile up while the judge is away.
@@ -81,14 +84,6 @@ impl<'a> Deal<'a> {
     pub fn tokens(self, output: u32) -> u64 {
         let lengths = self.lengths(output);
         u64::from(lengths.prompt + lengths.steering_tokens() + output)
-    }
-
-    /// Whether what the server knows of the user speaks against running the order before a read.
-    pub fn is_doubtful(self) -> bool {
-        let limit = self.order.body.task.max_tokens;
-        let price = self.charge(limit).times(AMPLE_BALANCE);
-        let ample = Risk { user: self.order.signer, price, tokens: self.tokens(limit) };
-        self.shared.exposures.lock().is_doubtful(ample, Instant::now())
     }
 
     pub async fn read_purchase(self, places: &Semaphore) -> Result<PurchaseView, Decline> {
@@ -134,9 +129,33 @@ impl<'a> Deal<'a> {
     }
 }
 
+impl<'a> AdvancedTrust<'a> {
+    /// None if what the server knows of the user speaks against running the order before a read.
+    pub fn take(deal: Deal<'a>) -> Option<Self> {
+        let limit = deal.order.body.task.max_tokens;
+        let price = deal.charge(limit).times(AMPLE_BALANCE);
+        let ample = Risk { user: deal.order.signer, price, tokens: deal.tokens(limit) };
+        let is_held = deal.shared.exposures.lock().advance(ample, Instant::now());
+        is_held.then(|| Self(deal))
+    }
+}
+
+impl Drop for AdvancedTrust<'_> {
+    fn drop(&mut self) {
+        let Deal { shared, order, .. } = self.0;
+        shared
+            .exposures
+            .lock()
+            .end_advance(order.signer, self.0.tokens(order.body.task.max_tokens));
+    }
+}
+
 impl<'a> Credit<'a> {
     /// Asks the judge only if in doubt, and then returns its reply too.
-    pub async fn open(deal: Deal<'a>) -> Result<(Self, Option<PurchaseView>), Decline> {
+    pub async fn open(
+        deal: Deal<'a>,
+        trust: Option<&AdvancedTrust<'a>>,
+    ) -> Result<(Self, Option<PurchaseView>), Decline> {
         let Shared { exposures, stranger_queries, .. } = deal.shared;
         let (user, limit) = (deal.order.signer, deal.order.body.task.max_tokens);
         let most = Risk { user, price: deal.charge(limit), tokens: deal.tokens(limit) };
@@ -157,30 +176,29 @@ impl<'a> Credit<'a> {
         let ample = Risk { price: most.price.times(AMPLE_BALANCE), ..most };
         let is_ample = exposures.poll_shortage(ample).is_none();
         let funded = if is_ample { limit } else { limit.min(BALANCE_AHEAD) };
-        let trusted = limit.min(ROOM_AHEAD);
-        let risk = Risk { user, price: deal.charge(funded), tokens: deal.tokens(trusted) };
+        let tokens = if trust.is_some() { 0 } else { most.tokens };
+        let risk = Risk { user, price: deal.charge(funded), tokens };
         exposures.reserve(risk, Instant::now())?;
-        Ok((Self { deal, risk, funded, trusted, paid: Credits::ZERO, unpaid_tokens: 0 }, purchase))
+        Ok((Self { deal, risk, funded, paid: Credits::ZERO, unpaid_tokens: 0 }, purchase))
     }
 
     /// How many tokens of output it is for.
     pub fn covered(&self) -> u32 {
-        self.funded.min(self.trusted)
+        self.funded
     }
 
     /// Stays ahead of a run that has `made` so many tokens.
     pub async fn grow(&mut self, made: u32) -> Result<(), Decline> {
         let deal = self.deal;
         let funded = deal.to_cover(made, self.funded, BALANCE_AHEAD);
-        let trusted = deal.to_cover(made, self.trusted, ROOM_AHEAD);
-        if (funded, trusted) == (self.funded, self.trusted) {
+        if funded == self.funded {
             return Ok(());
         }
         let Shared { exposures, customer_queries, .. } = deal.shared;
         let more_for = |funded| Risk {
             user: self.risk.user,
             price: deal.charge(funded).max(self.risk.price) - self.risk.price,
-            tokens: u64::from(trusted - self.trusted),
+            tokens: 0,
         };
         let shortage = exposures.lock().poll_shortage(more_for(funded));
         if let Some(asked) = shortage {
@@ -194,8 +212,7 @@ impl<'a> Credit<'a> {
         let more = more_for(funded);
         exposures.reserve(more, Instant::now())?;
         self.risk.price += more.price;
-        self.risk.tokens += more.tokens;
-        (self.funded, self.trusted) = (funded, trusted);
+        self.funded = funded;
         Ok(())
     }
 }
@@ -223,7 +240,8 @@ impl<'a> Room<'a> {
             collateral: Credits::ZERO,
             locked: Credits::ZERO,
         };
-        room.grow(0).await.map(|()| room)
+        let expected = deal.shared.losses.lock().expected_output(deal.order.signer, deal.id);
+        room.grow(expected.min(task.max_tokens)).await.map(|()| room)
     }
 
     /// Stays ahead of a run that has `made` so many tokens.

@@ -10,6 +10,8 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_protocol::{BusyCause, Decline};
 
+use crate::seniority::Seniority;
+
 /// The order would fit if other sales were over, or settled as they soon will be.
 pub(crate) const CROWDED: Decline = Decline::busy(BusyCause::Sales, 250);
 
@@ -25,6 +27,7 @@ pub(crate) struct Queue {
     growing: AtomicUsize,
     /// Held by the order at the front. It is granted first come, first served.
     front: Mutex<()>,
+    pub seniority: Seniority,
 }
 
 /// Counts one for as long as it lives.
@@ -32,7 +35,13 @@ pub(crate) struct Counted<'a>(&'a AtomicUsize);
 
 impl Queue {
     pub fn new(places: usize) -> Self {
-        Self { places, waiting: 0.into(), growing: 0.into(), front: Mutex::default() }
+        Self {
+            places,
+            waiting: 0.into(),
+            growing: 0.into(),
+            front: Mutex::default(),
+            seniority: Seniority::default(),
+        }
     }
 
     /// Calls `try_start` in this order's turn, and again for a while as long as that is [`CROWDED`].

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tollgate_player::Trace;
@@ -36,6 +37,8 @@ pub struct Job {
     pub logprobs: Option<WantedLogprobs>,
     /// Whether somebody is waiting to read the first token.
     pub is_streamed: bool,
+    /// The run goes unpaid if it is not over by then.
+    pub deadline: Option<Instant>,
     /// Once this is closed, nobody needs the run.
     pub progress: mpsc::UnboundedSender<Progress>,
     /// While this is set, the server's defence needs the processors.

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
@@ -22,6 +24,7 @@ use crate::holdings::{BUSY, Deal, Room};
 use crate::provider::OpenProvider;
 use crate::queue::{CROWDED, Counted};
 use crate::runner::{Finished, Job, Progress};
+use crate::seniority::Rank;
 use crate::shared::Shared;
 
 const DEFENDING: Decline = Decline::busy(BusyCause::Defence, 250);
@@ -35,6 +38,10 @@ const DEFENCE_PATIENCE: Duration = Duration::from_secs(1);
 const LONGEST_STALL_MS: u64 = 5000;
 /// How often a run that could not grow tries again.
 const GROWTH_RETRY: Duration = Duration::from_millis(200);
+/// How long a run waits for other sales to end by themselves, before it has a younger one given up.
+const CROWDED_PATIENCE: Duration = Duration::from_millis(400);
+/// A buyer may turn to another server if a sale stands still for so long.
+const HOLD_UP: Duration = Duration::from_secs(3);
 /// How many times over a run counts if its user made the claim fail. A failover does not do that.
 const BAD_FAITH: u64 = 16;
 
@@ -59,6 +66,9 @@ pub struct Sale {
 struct Running<'a> {
     started_at: LogTime,
     room: Room<'a>,
+    /// Only while it may need more room.
+    rank: Option<Rank<'a>>,
+    pulse: Arc<Pulse>,
     reports: mpsc::UnboundedReceiver<Progress>,
     is_paused: Arc<AtomicBool>,
     /// How many tokens the runner may make.
@@ -68,10 +78,24 @@ struct Running<'a> {
 
 /// A run's last try to grow has failed.
 struct Stall<'a> {
+    since: Instant,
     retry_at: Instant,
     /// When it made the last token that is covered.
     stopped_at: Option<LogTime>,
     _holding_orders_back: Option<Counted<'a>>,
+}
+
+/// Shows whether a sale has stood still, for the defence or with the whole process: when it was last
+/// awake, and the longest that it has not been.
+struct Pulse(Mutex<(Instant, Duration)>);
+
+impl Pulse {
+    /// Gives the longest time between two beats.
+    fn beat(&self) -> Duration {
+        let (last, longest) = &mut *self.0.lock();
+        *longest = std::mem::replace(last, Instant::now()).elapsed().max(*longest);
+        *longest
+    }
 }
 
 impl Sale {
@@ -120,6 +144,8 @@ impl Sale {
         let covered = Arc::new(AtomicU32::new(self.run_limit(room.covered.min(funded))));
         let early_end =
             EarlyEnd::new(self.later_permit.clone(), self.stop_rule.clone(), &config.stop_finder);
+        let left_ms = self.order.body.expires_at.since(config.client.now());
+        let time_left = Duration::from_millis(left_ms.saturating_sub(FILING_MS / 2));
         let job = Job {
             id: self.id,
             user: self.order.signer,
@@ -127,6 +153,7 @@ impl Sale {
             prompt: self.prompt.clone(),
             logprobs: self.logprobs,
             is_streamed: self.is_streamed,
+            deadline: Instant::now().into_std().checked_add(time_left),
             progress,
             is_paused: is_paused.clone(),
             early_end: early_end.within(covered.clone()),
@@ -135,7 +162,10 @@ impl Sale {
         if !config.runner.start(job) {
             return Err(CROWDED);
         }
-        Ok(Running { started_at, room, reports, is_paused, covered, stall: None })
+        let must_grow = room.covered < self.order.body.task.max_tokens;
+        let rank = must_grow.then(|| self.provider().queue.seniority.join());
+        let pulse = Arc::new(Pulse((Instant::now(), Duration::ZERO).into()));
+        Ok(Running { started_at, room, rank, pulse, reports, is_paused, covered, stall: None })
     }
 
     async fn claim(
@@ -184,6 +214,11 @@ impl Sale {
             Err(Refusal::Superseded { by }) if *by != self.id => {
                 funding.handle_unpaid(BAD_FAITH * tokens).await;
             }
+            // Its buyer has turned to another server, and with good reason.
+            Err(Refusal::Superseded { .. }) if running.pulse.beat() >= HOLD_UP => {
+                self.note_loss(made)
+            }
+            Err(Refusal::Expired) => self.note_loss(made),
             _ => funding.handle_unpaid(tokens).await,
         }
         Ok(result?)
@@ -200,7 +235,8 @@ impl Sale {
         let (mut streamed, mut ready) = (0, vec![]);
         let mut permit = None;
         let is_paused = running.is_paused.clone();
-        let mut pausing = pin!(self.pause_for_defence(&is_paused));
+        let pulse = running.pulse.clone();
+        let mut pausing = pin!(self.pause_for_defence(&is_paused, &pulse));
         loop {
             tokio::select! {
                 biased;
@@ -208,6 +244,9 @@ impl Sale {
                     return Err(BUSY);
                 },
                 () = sleep(GROWTH_RETRY), if running.stall.is_some() => {}
+                Some(()) = OptionFuture::from(running.rank.as_ref().map(Rank::woken)) => {
+                    running.stall.iter_mut().for_each(|stall| stall.retry_at = Instant::now());
+                }
                 never = &mut pausing => match never {},
             }
             let (mut tokens, mut logprobs, mut finished) = (vec![], vec![], None);
@@ -220,7 +259,7 @@ impl Sale {
                 }
             }
             if self.shared.config.client.now() >= self.order.body.expires_at {
-                funding.handle_unpaid((self.order.body.task.prompt_len + streamed).into()).await;
+                self.note_loss(streamed);
                 return Err(Refusal::Expired.into());
             }
             let mut rest = &tokens[..];
@@ -246,19 +285,25 @@ impl Sale {
             }
             if let Some(finished) = finished {
                 running.stall = None;
+                running.rank = None;
                 return Ok((permit, finished));
             }
-            let grown = tokio::select! {
+            tokio::select! {
                 biased;
-                grown = self.grow(running, funding, streamed) => grown,
+                grown = self.grow(running, funding, streamed) => grown?,
                 never = &mut pausing => match never {},
-            };
-            // These count as unpaid, or filling a server would be a way to get tokens free without limit.
-            if let Err(decline) = grown {
-                funding.handle_unpaid(self.deal().tokens(streamed)).await;
-                return Err(decline);
             }
         }
+    }
+
+    /// The run has gone unpaid after so much `output`, through no fault of its user's.
+    fn note_loss(&self, output: u32) {
+        self.shared.losses.lock().add(
+            self.order.signer,
+            self.id,
+            output,
+            self.deal().tokens(output),
+        );
     }
 
     fn excerpt(&self, start: u32, tokens: &[Token]) -> Delivery {
@@ -268,35 +313,58 @@ impl Sale {
         )
     }
 
-    /// Keeps what is set aside ahead of the tokens `made`. It fails once the run has stood still for too long.
+    /// Keeps what is set aside ahead of the tokens `made`. It fails once the run has stood still for too long,
+    /// or must give way to an older one.
     async fn grow<'a>(
         &'a self,
         running: &mut Running<'a>,
         funding: &Funding<'_>,
         made: u32,
     ) -> Result<(), Decline> {
+        if running.rank.as_ref().is_some_and(Rank::must_give_way) {
+            self.note_loss(made);
+            return Err(CROWDED);
+        }
         let is_overdrawn = |running: &Running| made > running.covered.load(Ordering::Relaxed);
         let is_resting = running.stall.as_ref().is_some_and(|it| Instant::now() < it.retry_at);
         if is_resting && !is_overdrawn(running) {
             return Ok(());
         }
-        let room = running.room.grow(made).await;
+        let may_grow = running.rank.as_ref().is_none_or(Rank::may_grow);
+        let room = if may_grow { running.room.grow(made).await } else { Err(CROWDED) };
+        running.rank.take_if(|_| running.room.covered == self.order.body.task.max_tokens);
+        let is_crowded = room == Err(CROWDED);
+        running.rank.iter().for_each(|rank| rank.set_crowded(is_crowded));
         // One user's want of credits holds up nobody else.
         let holding_orders_back = room.is_err().then(|| self.provider().queue.hold_back());
         let grown = funding.grow(made).await.and(room);
         let covered = running.room.covered.min(funding.covered().await);
         running.covered.store(self.run_limit(covered), Ordering::Relaxed);
-        let stopped_at = running.stall.take().and_then(|stall| stall.stopped_at);
+        let stall = running.stall.take();
         let Err(decline) = grown else { return Ok(()) };
 
         let now = self.shared.config.client.now();
-        let stopped_at = (made >= covered).then(|| stopped_at.unwrap_or(now));
-        if is_overdrawn(running) || stopped_at.is_some_and(|at| now.since(at) >= LONGEST_STALL_MS) {
+        let since = stall.as_ref().map_or_else(Instant::now, |stall| stall.since);
+        let stopped_at =
+            (made >= covered).then(|| stall.and_then(|it| it.stopped_at).unwrap_or(now));
+        let is_making_room = is_crowded
+            && may_grow
+            && made >= running.room.covered
+            && since.elapsed() >= CROWDED_PATIENCE
+            && running.rank.as_ref().is_some_and(Rank::make_room);
+        let is_stuck = stopped_at.is_some_and(|at| now.since(at) >= LONGEST_STALL_MS);
+        if is_overdrawn(running) || (is_stuck && !is_making_room) {
+            match decline {
+                Decline::Unfunded { .. } | Decline::Capped { .. } => {
+                    funding.handle_unpaid(self.deal().tokens(made)).await;
+                }
+                _ => self.note_loss(made),
+            }
             return Err(decline);
         }
         let retry_at = Instant::now() + GROWTH_RETRY;
         running.stall =
-            Some(Stall { retry_at, stopped_at, _holding_orders_back: holding_orders_back });
+            Some(Stall { since, retry_at, stopped_at, _holding_orders_back: holding_orders_back });
         Ok(())
     }
 
@@ -307,9 +375,10 @@ impl Sale {
 
     /// Deadlines are set for a whole processor, and buyers choose how long their runs are. So a run
     /// shares the processors with the defence for no longer than a new order would wait.
-    async fn pause_for_defence(&self, is_paused: &AtomicBool) -> Infallible {
+    async fn pause_for_defence(&self, is_paused: &AtomicBool, pulse: &Pulse) -> Infallible {
         let player_runtime = &self.shared.config.player_runtime;
         loop {
+            pulse.beat();
             sleep(DEFENCE_PATIENCE / 2).await;
             if timeout(DEFENCE_PATIENCE / 2, player_runtime.idle()).await.is_err() {
                 is_paused.store(true, Ordering::Relaxed);

@@ -24,6 +24,7 @@ use crate::exposure::Exposures;
 use crate::filing::{LeftOver, file_left_over, refile};
 use crate::holdings::BUSY;
 use crate::listing::Confinement;
+use crate::losses::Losses;
 use crate::provider::{OpenProvider, Provider};
 use crate::sale::Sale;
 use crate::shared::{OpenSale, SaleKey, Sent, Shared, steering_room};
@@ -84,6 +85,7 @@ impl Server {
             terms: config.client.overview().await.terms.into(),
             exposures: Exposures::new(config.limits.unclaimed_tokens).into(),
             advances: Advances::new(config.limits.unclaimed_tokens),
+            losses: Losses::new(config.limits.unclaimed_tokens).into(),
             stranger_queries: Semaphore::new(QUERIES_AT_ONCE),
             customer_queries: Semaphore::new(QUERIES_AT_ONCE),
             memory: Semaphore::new(positions as usize),
@@ -264,6 +266,7 @@ async fn keep_house(shared: Weak<Shared>) {
         shared.providers.values().for_each(|provider| provider.capacity.lower_speed_if_idle());
         let has_customers = shared.advances.sweep() || !shared.exposures.lock().is_empty();
         shared.exposures.lock().sweep(Instant::now());
+        shared.losses.lock().sweep();
         if !has_customers || terms_read_at.elapsed() < TERMS_BELIEVED_FOR {
             continue;
         }

@@ -14,6 +14,7 @@ use crate::advance::Advances;
 use crate::config::Config;
 use crate::early_end::{LaterPermit, StopRule};
 use crate::exposure::Exposures;
+use crate::losses::Losses;
 use crate::provider::OpenProvider;
 
 /// A sale's steering is in its order, its run, its claim's pieces, their batches and the outbox's record.
@@ -64,6 +65,7 @@ pub(crate) struct Shared {
     pub terms: Mutex<Economics>,
     pub exposures: Mutex<Exposures>,
     pub advances: Advances,
+    pub losses: Mutex<Losses>,
     /// Places for the orders that are waiting to hear from the judge what their user can pay.
     pub stranger_queries: Semaphore,
     /// Places for the queries of orders that can be paid. Keys with no credits cannot take these.

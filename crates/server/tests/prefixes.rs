@@ -87,6 +87,7 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
             logprobs: None,
             is_streamed: false,
             progress,
+            deadline: None,
             is_paused: Arc::default(),
             early_end: Default::default(),
         }));

@@ -46,6 +46,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
             prompt: prompt.into(),
             logprobs: None,
             progress,
+            deadline: None,
             is_paused: Arc::default(),
             early_end: Default::default(),
         };

@@ -7,8 +7,8 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline, Delivery,
-    EndPermit, Fund, Lengths, LogTime, Logprob, Order, OrderedStops, OutputKey, PartyKey,
+    AnswerId, AnswerRef, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline,
+    Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OrderedStops, OutputKey, PartyKey,
     PlacedOrder, Refusal, Side, Signed, Task, Token,
 };
 
@@ -41,6 +41,8 @@ pub struct Buying<'a, R> {
     hold: Option<Hold>,
     /// What has gone down the purchase's stream, and cannot be taken back.
     streamed: Vec<Token>,
+    /// The most tokens that any one order has brought.
+    furthest: usize,
     last_expiry: LogTime,
     /// Whether some server may be running an earlier order still.
     is_in_doubt: bool,
@@ -69,6 +71,24 @@ enum Attempt {
     Broken,
 }
 
+impl Attempt {
+    /// A server has sent `output`, and then `decline`, so long after the order.
+    fn declined(decline: Decline, after_ms: u64, output: &[Token]) -> Self {
+        match decline {
+            // A run may have to give way to an older one at any time.
+            Decline::Busy { cause: BusyCause::Sales, .. } if !output.is_empty() => {
+                Self::Declined(decline)
+            }
+            Decline::Busy { .. } | Decline::Capped { .. } | Decline::Expiring { .. }
+                if after_ms > LATEST_DECLINE_MS =>
+            {
+                Self::Broken
+            }
+            _ => Self::Declined(decline),
+        }
+    }
+}
+
 impl<'a, R: Route> Buying<'a, R> {
     pub fn new(buyer: &'a Buyer, purchase: &'a Purchase<R>) -> Result<Self, Failure> {
         let task = purchase.task(buyer.client.cluster());
@@ -93,6 +113,7 @@ impl<'a, R: Route> Buying<'a, R> {
             evidence,
             streamed,
             last_expiry,
+            furthest: 0,
             is_in_doubt: false,
             has_run_on: false,
             is_noted_as_abandoned: false,
@@ -201,7 +222,8 @@ impl<'a, R: Route> Buying<'a, R> {
         &mut self,
         is_awaited: &(dyn Fn() -> bool + Sync),
     ) -> Result<Bought, Failure> {
-        let arrived = Instant::now();
+        let mut arrived = Instant::now();
+        let mut furthest = 0;
         // When it last had reason to expect room. Other failures are retried only for a while from then.
         let mut started = arrived;
         loop {
@@ -217,6 +239,11 @@ impl<'a, R: Route> Buying<'a, R> {
                     }
                     result => return result,
                 }
+            }
+            // A run that has had to give way may wait anew. It must have come well on, or a server could
+            // hold the purchase for hours with a token now and then.
+            if self.furthest >= furthest + CHUNK_TOKENS as usize {
+                (arrived, furthest) = (Instant::now(), self.furthest);
             }
             let may_go_on = if self.queue(&failures, arrived, is_awaited).await {
                 started = Instant::now();
@@ -539,12 +566,14 @@ impl<'a, R: Route> Buying<'a, R> {
                 }
                 Some(Delivery::Logprobs(lists))
                     if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
-                Some(Delivery::Declined(
-                    Decline::Busy { .. } | Decline::Capped { .. } | Decline::Expiring { .. },
-                )) if client.now().since(ordered_at) > LATEST_DECLINE_MS => {
-                    return Ok(Attempt::Broken);
+                Some(Delivery::Declined(decline)) => {
+                    self.furthest = self.furthest.max(received.output.len());
+                    return Ok(Attempt::declined(
+                        decline,
+                        client.now().since(ordered_at),
+                        &received.output,
+                    ));
                 }
-                Some(Delivery::Declined(decline)) => return Ok(Attempt::Declined(decline)),
                 _ => {
                     self.left_running.push((listing.clone(), joined.unwrap_or(order)));
                     return Ok(Attempt::Broken);
@@ -714,4 +743,13 @@ impl<'a, R: Route> Buying<'a, R> {
     async fn patiently<T>(&self, from_judge: impl Future<Output = T>) -> Result<T, Failure> {
         self.buyer.client.patiently(JUDGE_PATIENCE, from_judge).await.ok_or(Failure::JudgeAway)
     }
+}
+
+#[test]
+fn a_run_that_gives_way_is_queued_however_late_but_an_order_that_was_only_held_up_is_not() {
+    let late = |output| {
+        Attempt::declined(Decline::busy(BusyCause::Sales, 250), 2 * LATEST_DECLINE_MS, output)
+    };
+    assert!(matches!(late(&[1]), Attempt::Declined(_)));
+    assert!(matches!(late(&[]), Attempt::Broken));
 }

@@ -133,7 +133,7 @@ async fn room_that_comes_free_goes_to_a_growing_run_before_a_new_order() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_run_that_outgrows_the_memory_is_stopped_and_counts_as_unpaid_but_fits_alone() {
+async fn a_run_that_outgrows_the_memory_is_stopped_at_no_cost_to_its_users_trust_and_fits_alone() {
     let mut stall = Stall::open().await;
     let (user, other) = (stall.square.party(PLENTY).await, stall.square.party(PLENTY).await);
     let (half, rest) = (stall.context / 2, stall.context - 1);
@@ -145,11 +145,11 @@ async fn a_run_that_outgrows_the_memory_is_stopped_and_counts_as_unpaid_but_fits
     eventually("the run is stopped", async || job.progress.is_closed()).await;
     assert!(matches!(stall.runs.decline(chat).await, Decline::Busy { .. }));
     assert!(matches!(
-        stall.runs.decline(stall.order(&user, 1, rest)).await,
-        Decline::Capped { .. }
+        stall.runs.decline(stall.order(&user, 1, rest - 1)).await,
+        Decline::Busy { .. }
     ));
 
     stall.runs.release(neighbours_job);
     expect_receipt(neighbour).await;
-    stall.complete(&other, 1, rest).await;
+    stall.complete(&user, 1, rest).await;
 }

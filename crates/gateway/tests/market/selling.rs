@@ -294,6 +294,7 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
         let (order, prompt) = (job.order.clone(), job.prompt.clone());
         let early_end = Default::default();
         runs.release(Job {
+            deadline: None,
             is_streamed: false,
             id: job.id,
             user: job.user,

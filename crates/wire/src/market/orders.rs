@@ -26,8 +26,8 @@ use tollgate_listener::{
     Displaced, FairSemaphore, Listener, Owner, Place, RequestBudget, Reservation, Usage, http2,
 };
 use tollgate_protocol::{
-    BusyCause, Decline, Delivery, EndPermit, Order, OrderedStops, PartyKey, PlacedOrder, Signed,
-    Token, WantedLogprobs,
+    BusyCause, Decline, Delivery, EndPermit, OrderedStops, PartyKey, PlacedOrder, Signed, Token,
+    WantedLogprobs,
 };
 use tonic::body::Body;
 use tonic::{Code, Status};
