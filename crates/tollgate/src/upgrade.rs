@@ -39,7 +39,7 @@ pub struct Args {
     bind: Option<IpAddr>,
 
     /// Go on though the local market is a copy, and give up whatever only the original holds
-    #[arg(long, requires = "old_binary", conflicts_with = "data")]
+    #[arg(long, conflicts_with = "data")]
     accept_loss: bool,
 
     /// From 81b9cd0, whose answers no later release can check: pay for those that are still in their window

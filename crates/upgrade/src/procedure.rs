@@ -203,6 +203,7 @@ impl Upgrade {
                 self.advice_on_loss()
             );
         }
+        self.check_enough_are_whole(&due, &conversion)?;
         let chain = conversion.head().log.to_string();
         due.iter().try_for_each(|data| about(data, data.seal(&chain[..16])))?;
         self.upgrade_cluster_file()?;
@@ -377,6 +378,27 @@ impl Upgrade {
         Ok(None)
     }
 
+    /// Whether the new disk of the replica in `data` is to count as whole. Its old files must still be in place.
+    fn is_whole(&self, data: &DataDirectory, conversion: &Conversion) -> anyhow::Result<bool> {
+        Ok(self.salvage_key.is_some()
+            || replica::is_whole(&data.path, data.old_format()?, conversion.position())?)
+    }
+
+    /// Fails if the upgraded judge would wait for a salvage because of the `due` directories.
+    fn check_enough_are_whole(
+        &self,
+        due: &[&DataDirectory],
+        conversion: &Conversion,
+    ) -> anyhow::Result<()> {
+        let mut lost = 0;
+        for data in due.iter().filter(|data| self.is_replica(data)) {
+            let is_old = matches!(about(data, data.stage())?, Stage::Old { .. });
+            lost += usize::from(is_old && !about(data, self.is_whole(data, conversion))?);
+        }
+        ensure!(lost <= REPLICAS / 2, TOO_FEW_WHOLE);
+        Ok(())
+    }
+
     /// Fails if a process is running on `data`, or it is not what it was said to be.
     fn check(&self, data: &DataDirectory) -> anyhow::Result<()> {
         let _lock = data.lock_old_state()?;
@@ -391,7 +413,9 @@ impl Upgrade {
     fn convert(&self, data: &DataDirectory, conversion: Option<&Conversion>) -> anyhow::Result<()> {
         eprintln!("converting {}", data.path.display());
         if let Some(conversion) = conversion.filter(|_| self.is_replica(data)) {
-            return data.replace(replica::is_replaced, |draft| replica::write(draft, conversion));
+            let write =
+                |draft: &Path| replica::write(draft, conversion, self.is_whole(data, conversion)?);
+            return data.replace(replica::is_replaced, write);
         }
         let mirror = OldMirror { data: &data.path, format: data.old_format()? };
         data.replace(

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use borsh::BorshDeserialize;
+use tollgate_judge::is_copy;
 use tollgate_judge_state::Position;
 
 use crate::conversion::{Conversion, STRAY_TICKS_MS};
@@ -72,9 +73,17 @@ pub fn find_loss(log: &OldLog, backup: Position) -> anyhow::Result<Option<String
     Ok(None)
 }
 
+/// Whether `data` is an original that was there when the `backup` was taken.
+///
+/// Any other may have been put in the place of a disk on which the upgraded judge has served. The same
+/// backup converts it, so nothing else would tell that it lacks all that was acknowledged since.
+pub fn is_whole(data: &Path, format: u32, backup: Position) -> anyhow::Result<bool> {
+    Ok(!is_copy(data)? && OldLog::open(data, format)?.last >= backup)
+}
+
 /// Writes the new disk in `draft`.
-pub fn write(draft: &Path, conversion: &Conversion) -> anyhow::Result<()> {
-    Ok(tollgate_judge::install_upgrade(draft, conversion.for_replica()?)?)
+pub fn write(draft: &Path, conversion: &Conversion, is_whole: bool) -> anyhow::Result<()> {
+    Ok(tollgate_judge::install_upgrade(draft, conversion.for_replica()?, is_whole)?)
 }
 
 #[cfg(test)]

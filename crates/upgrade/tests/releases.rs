@@ -8,16 +8,17 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use tollgate_judge_state::host::StateDisk;
-use tollgate_judge_state::store::{FileState, claim_directory};
+use tollgate_judge_state::Position;
+use tollgate_judge_state::host::{LogDisk, StateDisk};
+use tollgate_judge_state::store::{FileLog, FileState, claim_directory};
 use tollgate_protocol::{
     AnswerRef, AnswerView, Credits, LogTime, Query, Reply, ReportView, Status,
 };
 use tollgate_rules::{MemoryStore, Rules};
-use tollgate_upgrade::{Replica, Report, Upgrade};
+use tollgate_upgrade::{Conversion, Replica, Report, Upgrade};
 use tollgate_wire::{Cluster, Founding};
 
 use self::converted::{converted_rules, genesis};
@@ -49,6 +50,8 @@ fn assert_money_adds_up(rules: &Rules<MemoryStore>) {
 
 fn upgrade(fixture: &Fixture, backup: &str) -> Result<Option<Report>, String> {
     let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
+    // Every fixture is a copy.
+    let upgrade = upgrade.accept_loss(Founding::operator_path(&fixture.path("market")));
     upgrade.run(None, Some(&fixture.path(backup))).map_err(|error| format!("{error:#}"))
 }
 
@@ -58,6 +61,14 @@ fn upgrade_host(fixture: &Fixture, node: &str, id: Option<u64>) -> Result<Option
     let replica = id.map(|id| Replica { id, secrets: secrets(id), data: data.clone(), bind: None });
     let upgrade = Upgrade::of_host(&dir, &data, replica).unwrap();
     upgrade.run(None, Some(&fixture.path("last.backup"))).map_err(|error| format!("{error:#}"))
+}
+
+/// A child writes it. A file that this process has had open for writing may be busy while another test forks.
+fn old_binary(fixture: &Fixture, script: &str) -> PathBuf {
+    let [source, binary] = ["old.sh", "old"].map(|name| fixture.path(name));
+    fs::write(&source, format!("#!/bin/sh\n{script}\n")).unwrap();
+    assert!(Command::new("install").args([&source, &binary]).status().unwrap().success());
+    binary
 }
 
 fn assert_all_old(fixture: &Fixture) {
@@ -187,6 +198,16 @@ fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
 }
 
 #[test]
+fn a_copy_of_a_local_market_is_not_converted_by_its_originals_backup_unasked() {
+    for fixture in ["630d404a", "4071d756"].map(Fixture::unpack) {
+        let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
+        let refusal = upgrade.run(None, Some(&fixture.path("last.backup"))).err().unwrap();
+        assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
+        assert_all_old(&fixture);
+    }
+}
+
+#[test]
 fn a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can() {
     let fixture = Fixture::unpack(LAST_RELEASE);
     let mirror = fixture.path("market/data/mirror-0");
@@ -214,9 +235,7 @@ fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
     let mut cluster = Cluster::read(&Founding::cluster_path(&dir)).unwrap();
     cluster.replicas[0].http = probes.local_addr().unwrap().to_string();
     cluster.write(&Founding::cluster_path(&dir)).unwrap();
-    let old_binary = fixture.path("old");
-    fs::write(&old_binary, "#!/bin/sh\nexec sleep 20\n").unwrap();
-    fs::set_permissions(&old_binary, fs::Permissions::from_mode(0o700)).unwrap();
+    let old_binary = old_binary(&fixture, "exec sleep 20");
     std::thread::spawn(move || {
         for mut probe in probes.incoming().flatten() {
             BufReader::new(&probe).lines().map_while(Result::ok).find(String::is_empty);
@@ -231,6 +250,32 @@ fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
     let refusal = upgrade.run(Some(&old_binary), None).err().unwrap();
     assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
     assert_all_old(&fixture);
+}
+
+/// The old binary stands for a replica that takes a snapshot from its peers, just after the backup.
+#[test]
+#[should_panic(expected = "its log has gone on")]
+fn a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_its_peers_send() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let [dir, data, sent, backup] =
+        ["market", "empty", "sent", "copied.backup"].map(|it| fixture.path(it));
+    let taken_at =
+        Conversion::open(&fixture.path("last.backup"), &genesis(&fixture)).unwrap().position();
+    let log = FileLog::open(&sent.join("log")).unwrap();
+    log.purge(Position { index: taken_at.index + 1, ..taken_at }).unwrap();
+    let (flushed, flush) = std::sync::mpsc::channel();
+    log.flush(Box::new(move |result| flushed.send(result).unwrap())).unwrap();
+    flush.recv().unwrap().unwrap();
+    drop(log);
+    fs::write(sent.join("format-7"), "").unwrap();
+    fs::create_dir(&data).unwrap();
+    let script = r#"cd "${0%/*}"; mv sent/* empty; mv last.backup copied.backup; exec sleep 600"#;
+    let old_binary = old_binary(&fixture, script);
+
+    let secrets = Founding::replica_path(&dir, 4);
+    let replica = Replica { id: 4, secrets, data: data.clone(), bind: None };
+    let upgrade = Upgrade::of_host(&dir, &data, Some(replica)).unwrap();
+    upgrade.run(Some(&old_binary), Some(&backup)).unwrap();
 }
 
 fn undo(fixture: &Fixture) -> Result<usize, String> {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use crate::Position;
 use crate::host::Rows;
+use crate::host::os::{FileLog, count_as_lost, notice_copy};
 use crate::recovery::backup::file::AnswerPayload;
 use crate::recovery::backup::restoring::{NewDisk, Source, restore_with, with_files};
 
@@ -24,9 +25,15 @@ pub struct Converted {
 /// Writes a replica's stores in the empty `folder`.
 ///
 /// Unlike a restore, this gives nothing up: the caller has made sure that no replica holds anything later.
-/// So the disk is whole, and the judge goes on in the same epoch.
-pub fn install_upgrade(folder: &Path, state: Converted) -> io::Result<()> {
-    install(folder, state, Source::Upgrade).map(drop)
+/// So the judge goes on in the same epoch. Unless the disk `is_whole`, it counts as lost until it has caught
+/// up, as will any copy of it.
+pub fn install_upgrade(folder: &Path, state: Converted, is_whole: bool) -> io::Result<()> {
+    install(folder, state, Source::Upgrade)?;
+    let log = FileLog::open(&folder.join("log"))?;
+    if !is_whole {
+        futures::executor::block_on(count_as_lost(&log))?;
+    }
+    notice_copy(folder, &folder.join("log"), &log)
 }
 
 /// As [`restore`](crate::restore).

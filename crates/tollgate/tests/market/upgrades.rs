@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use serde_json::Value;
 use tollgate_client::Client;
+use tollgate_devnet::Ports;
 use tollgate_protocol::{Credits, Receipt, encode};
 use tollgate_wire::{Cluster, Founding, ReplicaSecrets, read_key};
 
@@ -24,7 +25,7 @@ use crate::restores::restore;
 const NOT_LISTED: &str = "no such purchase at its upgrade";
 
 fn upgrade(fixture: &Fixture) -> Command {
-    let mut command = tollgate(&fixture.path("market"), "upgrade");
+    let mut command = tollgate(&fixture.path("market"), "upgrade --accept-loss");
     command.arg("--backup").arg(fixture.path("last.backup"));
     command.stdout(Stdio::null()).stderr(Stdio::null());
     command
@@ -289,6 +290,71 @@ fn two_stolen_keys_forge_no_receipt_in_the_format_of_an_earlier_release() {
             verify(&dir, &forged).unwrap_err().contains("no earlier release has sold").then_some(())
         });
     }
+}
+
+/// Three hosts have put back copies, while the two that hold all that was sold since the upgrade are down.
+#[test]
+fn nobody_can_vouch_for_copies_from_before_an_upgrade_or_from_just_after_it() {
+    for is_copied_after in [false, true] {
+        let fixture = Fixture::unpack("630d404a");
+        let dir = fixture.path("market");
+        let copy = || {
+            let mut copy = Command::new("cp");
+            assert!(
+                copy.arg("-a")
+                    .args([dir.join("data"), fixture.path("copies")])
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        };
+        if !is_copied_after {
+            copy();
+        }
+        assert!(upgrade(&fixture).status().unwrap().success());
+        if is_copied_after {
+            copy();
+        }
+        let mut local = Local::up(&dir, "");
+        (0..5).for_each(|replica| local.wipe(&format!("judge-{replica}")));
+        for replica in 0..3 {
+            let name = format!("judge-{replica}");
+            let data = dir.join("data").join(&name);
+            fs::rename(fixture.path("copies").join(&name), &data).unwrap();
+            let mut upgrade = tollgate(&dir, "upgrade");
+            upgrade.arg("--data").arg(data).arg("--backup").arg(fixture.path("last.backup"));
+            upgrade.arg("--secrets").arg(Founding::replica_path(&dir, replica));
+            assert!(upgrade.output().unwrap().status.success());
+            local.restarted.start(local.node(&name).clone()).unwrap();
+            json(format!("{}/v1/status", local.node(&name).http));
+        }
+        eventually("the vouch is refused for the disks", || {
+            let vouch = local.run("operator vouch 0");
+            assert!(!vouch.status.success(), "{is_copied_after}: {vouch:?}");
+            String::from_utf8(vouch.stderr).unwrap().contains("a copy").then_some(())
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the new release has run on it")]
+fn an_upgrade_can_be_undone_though_its_mirror_has_been_started() {
+    let fixture = Fixture::unpack("630d404a");
+    let dir = fixture.path("market");
+    assert!(upgrade(&fixture).status().unwrap().success());
+    let mut ports = Ports::starting_at(0).unwrap();
+    let mut cluster = Cluster::read(&Founding::cluster_path(&dir)).unwrap();
+    cluster.replicas.iter_mut().for_each(|at| at.parties = ports.take().unwrap().to_string());
+    cluster.write(&fixture.path("cluster.toml")).unwrap();
+    let mut mirror = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    mirror.args(["mirror", "--http", "127.0.0.1:0", "--cluster"]).arg(fixture.path("cluster.toml"));
+    let mut mirror =
+        mirror.arg("--data").arg(dir.join("data/mirror-0")).stderr(Stdio::null()).spawn().unwrap();
+    eventually("it has started", || dir.join("data/mirror-0/state").exists().then_some(()));
+    mirror.kill().unwrap();
+    mirror.wait().unwrap();
+    let undo = tollgate(&dir, "upgrade --undo").output().unwrap();
+    assert!(undo.status.success(), "{}", String::from_utf8_lossy(&undo.stderr));
 }
 
 /// Nobody has signed the state that an upgrade gives a mirror, so it can prove nothing by that.

@@ -20,32 +20,48 @@ const PREFIX: &str = "born-";
 
 /// Whether any replica has ever started on `data`, or on what it is a copy of.
 pub(crate) fn has_been_run(data: &Path) -> io::Result<bool> {
-    for entry in std::fs::read_dir(data)? {
-        if entry?.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    Ok(!stamps(data)?.is_empty())
+}
+
+/// Whether the replica's data directory `data` is a copy on which no replica has started yet.
+pub fn is_copy(data: &Path) -> io::Result<bool> {
+    let stamps = stamps(data)?;
+    let ours = if stamps.is_empty() { None } else { own_stamp(&data.join("log"))? };
+    Ok(ours.is_some_and(|ours| stamps.iter().any(|stamp| *stamp != ours)))
 }
 
 /// Marks the disk as blank if `data` is a copy. `log` is the store in its `folder`.
 pub fn notice_copy(data: &Path, folder: &Path, log: &(dyn LogDisk + 'static)) -> io::Result<()> {
-    let file = folder.join(watermark::FILE);
-    let born = fs::metadata(file)?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    // Some file systems keep no such time.
-    let Some(born) = born.filter(|it| !it.is_zero()) else { return Ok(()) };
-    let ours = format!("{PREFIX}{}", born.as_nanos());
-    for entry in fs::read_dir(data)? {
-        let entry = entry?;
-        if entry.file_name().to_str().is_some_and(|name| name.starts_with(PREFIX) && name != ours) {
-            if let Some(record) = log.record() {
-                tracing::warn!("its disk is a copy, and counts as lost until it has caught up");
-                log.save_record(Record::of_copy(&record)?)?;
-                futures::executor::block_on(log.sync())?;
-            }
-            fs::remove_file(entry.path())?;
+    let Some(ours) = own_stamp(folder)? else { return Ok(()) };
+    for stamp in stamps(data)?.into_iter().filter(|stamp| *stamp != ours) {
+        if log.record().is_some() {
+            tracing::warn!("its disk is a copy, and counts as lost until it has caught up");
+            futures::executor::block_on(count_as_lost(log))?;
         }
+        fs::remove_file(data.join(stamp))?;
     }
     File::create(data.join(ours))?;
     File::open(data)?.sync_all()
+}
+
+/// Has the disk of `log` count as lost until its replica has caught up.
+pub(crate) async fn count_as_lost(log: &(dyn LogDisk + 'static)) -> io::Result<()> {
+    let Some(record) = log.record() else { return Ok(()) };
+    log.save_record(Record::of_copy(&record)?)?;
+    log.sync().await
+}
+
+/// The name of the file that says when the watermark in `folder` was made. Some file systems keep no such time.
+fn own_stamp(folder: &Path) -> io::Result<Option<String>> {
+    let file = folder.join(watermark::FILE);
+    let born = fs::metadata(file)?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Ok(born.filter(|it| !it.is_zero()).map(|born| format!("{PREFIX}{}", born.as_nanos())))
+}
+
+fn stamps(data: &Path) -> io::Result<Vec<String>> {
+    let mut stamps = vec![];
+    for entry in fs::read_dir(data)? {
+        stamps.extend(entry?.file_name().into_string().ok().filter(|it| it.starts_with(PREFIX)));
+    }
+    Ok(stamps)
 }
