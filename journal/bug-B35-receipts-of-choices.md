@@ -14,7 +14,8 @@
 - A step proof names what only the judge's log can confirm: `answer`, `place`, `disputed`, `end_asserted_by` and `node_steps`. No replica signs those for a file, so they cannot be checked offline.
 
 The same code had four smaller faults. `verify /dev/stdin` ate the first bytes of a pipe, to look for a mirror's evidence. A faulty `cluster.toml` was reported as an
-invalid receipt. A file of over 16 MiB was cut short, and called malformed. And `ask --save-receipt` wrote the tokens and the salt with mode 644.
+invalid receipt. A file of over 16 MiB was cut short, and called malformed. The first fix only said so clearly, until an independent test of the clients bought a response
+of that size, with 16 choices and their log-probabilities. The limit is now 1 GiB, and only the receipts are decoded. And `ask --save-receipt` wrote the tokens and the salt with mode 644.
 
 **Cost.** Three signatures to check for each further choice.
 

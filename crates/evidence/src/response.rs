@@ -1,11 +1,16 @@
 //! A response of the gateway, as its buyer has saved it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use serde::Deserialize;
-use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::SavedReceipt;
+
+/// The fields of a response, or of a choice, that make up its receipt.
+const CHECKED: [&str; 2] = ["id", "receipt"];
+
+/// An object whose values are left as text. Decoded, log-probabilities would take many times their length.
+type Fields<'a> = BTreeMap<String, &'a RawValue>;
 
 /// Every field of a response is in one of its receipts, or is named as unchecked.
 #[derive(Debug)]
@@ -33,33 +38,38 @@ pub enum BadResponse {
 }
 
 impl SavedResponse {
-    /// Finds the receipts in `response`. It checks none of them.
-    pub fn read(response: &Value) -> Result<Self, BadResponse> {
-        let receipt = SavedReceipt::deserialize(response).map_err(BadResponse::Receipt)?;
-        let mut unchecked = BTreeSet::from_iter(unchecked_in(response, &receipt));
-        let listed = match response["choices"].as_array().map(Vec::as_slice) {
-            Some([only]) if only["id"].is_null() && only["receipt"].is_null() => &[],
-            listed => listed.unwrap_or_default(),
-        };
+    /// Finds the receipts in the JSON text `response`. It checks none of them, and decodes nothing else.
+    pub fn read(response: &str) -> Result<Self, BadResponse> {
+        let fields: Fields = serde_json::from_str(response).map_err(BadResponse::Receipt)?;
+        let receipt = serde_json::from_str(response).map_err(BadResponse::Receipt)?;
+        let mut unchecked = BTreeSet::from_iter(unchecked_in(&fields, &receipt));
+        let listed = fields.get("choices").map_or("null", |list| list.get());
+        let listed: Option<Vec<&RawValue>> =
+            serde_json::from_str(listed).map_err(BadResponse::Receipt)?;
+        let listed = listed.unwrap_or_default();
         let mut choices = vec![];
         let mut ids = BTreeSet::new();
         for (place, choice) in listed.iter().enumerate() {
-            let receipt = SavedReceipt::deserialize(choice);
-            let receipt = receipt.map_err(|error| BadResponse::Choice(place, error))?;
+            let malformed = |error| BadResponse::Choice(place, error);
+            let fields: Fields = serde_json::from_str(choice.get()).map_err(malformed)?;
+            let has = |name: &&str| fields.get(*name).is_some_and(|value| value.get() != "null");
+            if listed.len() == 1 && !CHECKED.iter().any(has) {
+                break;
+            }
+            let receipt: SavedReceipt = serde_json::from_str(choice.get()).map_err(malformed)?;
             if !ids.insert(receipt.id) {
                 return Err(BadResponse::Repeated(place));
             }
             unchecked.remove("choices");
             unchecked
-                .extend(unchecked_in(choice, &receipt).map(|path| format!("choices[].{path}")));
+                .extend(unchecked_in(&fields, &receipt).map(|path| format!("choices[].{path}")));
             choices.push(receipt);
         }
         Ok(Self { receipt, choices, unchecked })
     }
 }
 
-fn unchecked_in(object: &Value, receipt: &SavedReceipt) -> impl Iterator<Item = String> {
-    let names = object.as_object().into_iter().flat_map(|fields| fields.keys());
-    let beside = names.filter(|name| !["id", "receipt"].contains(&name.as_str())).cloned();
+fn unchecked_in(fields: &Fields, receipt: &SavedReceipt) -> impl Iterator<Item = String> {
+    let beside = fields.keys().filter(|name| !CHECKED.contains(&name.as_str())).cloned();
     beside.chain(receipt.unchecked().map(|name| format!("receipt.{name}")))
 }

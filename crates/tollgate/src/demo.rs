@@ -81,7 +81,7 @@ impl Tour<'_> {
             "the watcher missed the cheat; see the logs in {}",
             self.place.dir.display()
         );
-        let report = Report::of(&self.local.client, self.place, AnswerRef::Id(id)).await?;
+        let report = Report::of(&self.local.client, self.place, AnswerRef::Id(id), None).await?;
         if let Some(game) = report.games.first() {
             say(self.output, game);
         }
@@ -96,7 +96,7 @@ impl Tour<'_> {
             "\n== Nobody disputes the honest answer. Waiting for its window to close.\n",
         );
         settled(&self.local.client, id).await?;
-        let report = Report::of(&self.local.client, self.place, AnswerRef::Id(id)).await?;
+        let report = Report::of(&self.local.client, self.place, AnswerRef::Id(id), None).await?;
         say(self.output, report.verdict());
         Ok(report)
     }

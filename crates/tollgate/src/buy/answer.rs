@@ -7,7 +7,7 @@ use anyhow::Context;
 use serde::Serialize;
 use tollgate_client::Client;
 use tollgate_evidence::{Legend, SavedStep, precedence, settlement};
-use tollgate_model_import::Catalog;
+use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, By, Credits, GameHistory, GameView,
     LogTime, Manifest, PartyKey, Scope, Side, Status, Token,
@@ -34,6 +34,9 @@ pub struct Args {
     /// The key file of its buyer, its server or an admitted reader, to show its text [default: the local user's]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// Where this machine has the model, to show the text [default: found by the name that the judge gives it]
+    #[arg(long)]
+    model: Option<ModelName>,
 }
 
 #[derive(Serialize)]
@@ -65,6 +68,8 @@ pub struct Report {
     /// None if the tokens are withheld or pruned, or if this machine lacks the tokenizer.
     prompt: Option<String>,
     output: Option<String>,
+    /// Why this machine cannot make text of tokens that it has read.
+    undecoded: Option<String>,
     pub games: Vec<Game>,
     /// Whether the judge has forgotten any games that it had.
     pruned: bool,
@@ -102,9 +107,9 @@ pub struct Game {
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let reader = args.place.reader(args.key)?;
-    let report = args
-        .place
-        .visit_as(reader, async |client| Report::of(client, &args.place, args.answer).await)?;
+    let report = args.place.visit_as(reader, async |client| {
+        Report::of(client, &args.place, args.answer, args.model).await
+    })?;
     if let Some(path) = &args.save_proof {
         anyhow::ensure!(!report.pruned, PRUNED);
         let step = report.games.iter().find_map(|game| game.step.as_ref());
@@ -124,18 +129,30 @@ fn id_or_number(text: &str) -> Result<AnswerRef, &'static str> {
         .or(Err("give 64 hexadecimal digits, or a number"))
 }
 
+fn tokenizer_of(manifest: &Manifest, name: &ModelName) -> anyhow::Result<Tokenizer> {
+    let tokenizer = Catalog::from_env().tokenizer(name)?;
+    let is_right =
+        Some(tokenizer.digest()) == manifest.tokenizer || manifest.former_name().is_some();
+    anyhow::ensure!(is_right, "{name} has another tokenizer than this answer's model");
+    Ok(tokenizer)
+}
+
 impl Report {
-    pub async fn of(client: &Client, place: &Place, answer: AnswerRef) -> anyhow::Result<Self> {
+    pub async fn of(
+        client: &Client,
+        place: &Place,
+        answer: AnswerRef,
+        model: Option<ModelName>,
+    ) -> anyhow::Result<Self> {
         let (view, manifest) = look_up(client, answer).await?;
         let id = view.receipt.id;
-        let (receipt, catalog, name) = (&view.receipt, Catalog::from_env(), place.model(&manifest));
+        let receipt = &view.receipt;
         let reading = client.try_transcripts(Scope::Only(vec![receipt.answer]));
         let page = patiently(client, reading).await?;
         let transcript = page.as_ref().ok().and_then(|page| page.items.first());
-        let tokenizer = catalog.tokenizer(&name).ok();
-        let tokenizer = tokenizer.filter(|it| {
-            Some(it.digest()) == manifest.tokenizer || manifest.former_name().is_some()
-        });
+        let tokenizer = tokenizer_of(&manifest, &model.unwrap_or_else(|| place.model(&manifest)));
+        let undecoded = transcript.and(tokenizer.as_ref().err()).map(|error| format!("{error:#}"));
+        let tokenizer = tokenizer.ok();
         let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();
         let offer =
             patiently(client, client.account(view.server)).await?.and_then(|account| account.offer);
@@ -176,6 +193,7 @@ impl Report {
                 .and_then(|transcript| text(transcript.task.prompt_in(&transcript.prompt))),
             output: transcript
                 .and_then(|transcript| text(tokenizer.as_ref()?.without_end(&transcript.output))),
+            undecoded,
             games,
             pruned: view.is_pruned,
         })
@@ -255,6 +273,9 @@ impl fmt::Display for Report {
             if let Some(text) = text {
                 writeln!(f, "{label}  {}", harmless(text.trim()).replace('\n', "\n        "))?;
             }
+        }
+        if let Some(why) = &self.undecoded {
+            writeln!(f, "Text    not shown, so name the model with --model: {}", harmless(why))?;
         }
         if self.withheld {
             writeln!(f, "Text    private; give the --key of its buyer, or of an admitted reader")?;

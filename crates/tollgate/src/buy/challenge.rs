@@ -54,6 +54,14 @@ pub async fn challenge(
     let _player_runtime = PlayerRuntime::prosecute(client, vec![party.clone()], setup);
     follow(party, answer).await;
     take_back(party, before, terms.min_stake).await?;
+    // The judge does not know what a stake is for: another run of this command, or a watcher on the same key.
+    let left = funds(party).await?.stake;
+    if left > Credits::ZERO {
+        say(format!(
+            "This key still has {left} credits staked, which this run did not put in. Unless another game \
+             or a watcher needs them, `tollgate unstake --all` frees them."
+        ));
+    }
     let view = patiently(client, client.answer(AnswerRef::No(answer))).await?;
     Ok(view.context("the judge has lost the answer")?.status)
 }

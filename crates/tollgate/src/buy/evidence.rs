@@ -1,6 +1,6 @@
 //! `tollgate verify FILE`: check a saved receipt or step proof, with no judge and no model.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
 use std::io::{Read, Write};
@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use serde_json::Value;
+use serde::de::IgnoredAny;
 use tollgate_evidence::{
     Ruling, SavedReceipt, SavedResponse, SavedStep, Vouched, earlier_receipts,
 };
@@ -20,8 +20,8 @@ use super::{Place, look_up};
 use crate::output::harmless;
 use crate::patience::patiently;
 
-/// Room for a completion with the longest text.
-const MAX_FILE_BYTES: u64 = 16 << 20;
+/// Room for about half a million tokens, each with the most log-probabilities.
+const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// What a file shows. One that shows nothing is an error.
 #[derive(Serialize)]
@@ -61,8 +61,8 @@ pub fn check(path: &Path, place: &Place) -> anyhow::Result<Finding> {
     })?;
     let invalid = || format!("{} is no valid receipt or step proof", path.display());
     let saved = read(file).with_context(invalid)?;
-    if saved.get("proof").is_some() {
-        return step(saved).with_context(invalid);
+    if is_step_proof(&saved).with_context(invalid)? {
+        return step(&saved).with_context(invalid);
     }
     let response = SavedResponse::read(&saved).with_context(invalid)?;
     let cluster = Cluster::read(&Founding::cluster_path(&place.dir))
@@ -70,7 +70,7 @@ pub fn check(path: &Path, place: &Place) -> anyhow::Result<Finding> {
     receipts(response, &cluster, place).with_context(invalid)
 }
 
-fn read(file: File) -> anyhow::Result<Value> {
+fn read(file: File) -> anyhow::Result<String> {
     let mut bytes = vec![];
     file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(
@@ -78,12 +78,16 @@ fn read(file: File) -> anyhow::Result<Value> {
         "it has over {} MiB; keep only each `id` and `receipt`, or save each choice by itself",
         MAX_FILE_BYTES >> 20
     );
-    let saved: Value = serde_json::from_str(&decode_text(bytes)?)?;
+    Ok(decode_text(bytes)?)
+}
+
+fn is_step_proof(saved: &str) -> anyhow::Result<bool> {
+    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_str(saved)?;
     ensure!(
-        saved.get("proof").or(saved.get("receipt")).is_some(),
+        fields.contains_key("proof") || fields.contains_key("receipt"),
         "save one with `ask --save-receipt` or `answer --save-proof`"
     );
-    Ok(saved)
+    Ok(fields.contains_key("proof"))
 }
 
 /// Only its owner can read a new file, since a receipt has the answer's tokens and salt.
@@ -93,8 +97,8 @@ pub fn save(path: &Path, json: &str) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn step(saved: Value) -> anyhow::Result<Finding> {
-    let saved: SavedStep = serde_json::from_value(saved)?;
+fn step(saved: &str) -> anyhow::Result<Finding> {
+    let saved: SavedStep = serde_json::from_str(saved)?;
     let ruling = saved.check()?;
     let unchecked = saved.unchecked();
     Ok(Finding::StepProof { id: saved.answer, place: saved.place, ruling, unchecked })

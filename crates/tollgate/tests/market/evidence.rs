@@ -90,6 +90,7 @@ fn the_receipt_of_every_choice_is_checked() {
     assert!(complaint("/choices/2", &json!({"text": "Forged"})).contains("choice 2"));
     assert!(complaint("/choices/2", &bought["choices"][1]).contains("an earlier choice"));
     assert_each_change_fails_or_is_named(dir, &file);
+    tampered(dir, &file, "/choices/1/logprobs", |_| "0".repeat(17 << 20).into()).unwrap();
     let found = verify(dir, &file).unwrap();
     for no in 0..3 {
         assert_eq!(found["choices"][no]["id"].as_str().unwrap(), bought["choices"][no]["id"]);

@@ -48,6 +48,21 @@ fn a_user_with_no_watcher_finds_a_cheat_and_overturns_it() {
 }
 
 #[test]
+fn the_text_of_a_model_that_is_not_found_by_its_name_is_shown_once_it_is_named() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--watchers 0");
+    let bought = local.json("ask hello --max-tokens 8");
+    let answer = format!("answer {}", bought["id"].as_str().unwrap());
+    let plan = std::fs::read_to_string(dir.path().join("plan.json")).unwrap();
+    let moved = plan.replace(r#""tiny""#, r#""/moved/tiny.gguf""#);
+    std::fs::write(dir.path().join("plan.json"), moved).unwrap();
+
+    let shown = String::from_utf8(local.run(&answer).stdout).unwrap();
+    assert!(shown.contains("--model") && !shown.contains("hello"), "{shown}");
+    assert_eq!(local.json(&format!("{answer} --model tiny"))["output"], bought["text"]);
+}
+
+#[test]
 fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_window_has_closed() {
     let dir = tempfile::tempdir().unwrap();
     let clocks = "--challenge-window 15s --response-window 2m --allowance 1s";
@@ -79,7 +94,10 @@ fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_win
     let funds = local.json("balance");
     std::thread::scope(|scope| {
         scope.spawn(|| game.play_out());
-        assert_eq!(local.json(&verify)["status"], "overturned");
+        let again = local.run(&format!("{verify} --json"));
+        let report: serde_json::Value = serde_json::from_slice(&again.stdout).unwrap();
+        assert!(again.status.success() && report["status"] == "overturned", "{again:?}");
+        assert!(String::from_utf8_lossy(&again.stderr).contains("tollgate unstake"), "{again:?}");
     });
     assert!(local.json("balance")["balance"].as_u64() > funds["balance"].as_u64());
 }
