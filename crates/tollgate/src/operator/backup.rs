@@ -42,11 +42,12 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
     let draft = tempfile::NamedTempFile::new_in(dir)
         .with_context(|| format!("cannot write in {}", dir.display()))?;
 
+    let history = peers.report(replica).await.context("no backup was made")?.history;
     let (cluster, writer) = (office.cluster.genesis.cluster, BufWriter::new(draft.as_file()));
     let BackedUp { position, lost_payloads } =
         peers.back_up(replica, cluster, writer).await.context("no backup was made")?;
 
-    tollgate_judge::keep_backup(draft.path(), &file)
+    tollgate_judge::keep_backup(draft.path(), &file, history)
         .with_context(|| format!("cannot save {}", file.display()))?;
     let bytes = draft.keep()?.0.metadata()?.len();
     output.print(&Report { file, replica, index: position.index, bytes, lost_payloads })

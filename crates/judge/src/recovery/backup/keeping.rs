@@ -8,15 +8,16 @@ use tollgate_protocol::ClusterId;
 use tollgate_rules::Table;
 
 use super::file::{ANY_MAGIC, BackupReader, damaged};
-use crate::Position;
 use crate::consensus::peer::snapshot;
 use crate::state::Milestones;
+use crate::{HistoryStart, Position};
 
 /// Gives the whole backup in `draft` the name `file`, unless that would replace a later one,
-/// one of a log that the judge has lost, or a file that is no backup.
+/// one of another judge, one of a log that this judge may have lost, or a file that is no backup. The
+/// judge is in `history`.
 ///
 /// A backup may stall for any length of time, and another may be confirmed meanwhile.
-pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
+pub fn keep_backup(draft: &Path, file: &Path, history: Option<HistoryStart>) -> io::Result<()> {
     File::open(draft)?.sync_all()?;
     let file = &std::path::absolute(file)?;
     let directory = File::open(file.parent().unwrap_or(file))?;
@@ -26,7 +27,7 @@ pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
     (0..500)
         .take_while(|_| is_held())
         .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
-    Successor::check(draft, file)?.replace(file)?;
+    Successor::check(draft, file, history)?.replace(file)?;
     directory.sync_all()
 }
 
@@ -37,7 +38,11 @@ pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
 pub(super) struct Successor(PathBuf);
 
 impl Successor {
-    pub(super) fn check(draft: &Path, file: &Path) -> io::Result<Self> {
+    pub(super) fn check(
+        draft: &Path,
+        file: &Path,
+        history: Option<HistoryStart>,
+    ) -> io::Result<Self> {
         let name = blake3::hash(file.file_name().unwrap_or_default().as_encoded_bytes());
         let prefix = format!(".replacing-{}-", &name.to_hex()[..16]);
         let own = format!("{prefix}{:x}", u128::from_le_bytes(tollgate_wire::random()));
@@ -53,7 +58,10 @@ impl Successor {
                 }
             }
         }
-        let why = match earlier_backup(file)?.filter(|found| found.cluster == new.cluster) {
+        let why = match earlier_backup(file)? {
+            Some(found) if found.cluster != new.cluster => {
+                "it holds a backup of another cluster".to_owned()
+            }
             Some(found) if found.position > new.position => format!(
                 "it holds a backup of {}, and this one is only of {}",
                 found.position, new.position
@@ -61,6 +69,11 @@ impl Successor {
             Some(found) if new.milestones.rule_out(&found.milestones) => format!(
                 "it holds a backup of {}, and the judge no longer has that log: it has been \
                  founded anew on empty disks, or has gone back. Keep that file",
+                found.position
+            ),
+            Some(found) if !is_kept(found.position, new.position, history) => format!(
+                "it holds a backup of {}, and the operator has given entries up since. That file may \
+                 be their only copy, so keep it",
                 found.position
             ),
             _ => return Ok(successor),
@@ -75,6 +88,22 @@ impl Successor {
             }
             _ => error,
         })
+    }
+}
+
+/// Whether a log in `history` that has reached `last` is sure to have given up nothing as far as `earlier`.
+///
+/// Milestones cannot show that, since they are far apart.
+fn is_kept(earlier: Position, last: Position, history: Option<HistoryStart>) -> bool {
+    // A `vouch` begins the very next epoch, unless it accepts a loss.
+    let goes_on_from = |epoch: u64| last.epoch() <= epoch + 1;
+    match history.filter(|start| start.term > earlier.term) {
+        Some(start) => {
+            earlier.epoch() == start.from.epoch()
+                && earlier <= start.from
+                && goes_on_from(start.epoch())
+        }
+        None => goes_on_from(earlier.epoch()),
     }
 }
 

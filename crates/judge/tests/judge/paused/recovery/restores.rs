@@ -10,7 +10,8 @@ async fn the_backup_of_a_judge_that_was_founded_anew_does_not_replace_the_lost_j
         let (peers, writer) = (hosts.peers(process), std::fs::File::create(&draft).unwrap());
         let position =
             peers.back_up(hosts[process].id, genesis().cluster, writer).await.unwrap().position;
-        (position, tollgate_judge::keep_backup(&draft, &file).is_ok())
+        let history = peers.report(hosts[process].id).await.unwrap().history;
+        (position, tollgate_judge::keep_backup(&draft, &file, history).is_ok())
     };
     let (mut hosts, mut all) = Hosts::founded().await;
     let mut last = tollgate_judge::Position::default();
@@ -289,4 +290,33 @@ async fn a_backup_that_is_restored_on_three_hosts_takes_the_clocks_epoch() {
     }
     hosts.assert_balance(&all, 100).await;
     assert!(hosts.epoch(all[0]) >= NOON_S, "the epoch is the backup's next");
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_a_backup_does_not_replace_the_only_copy_of_what_was_given_up() {
+    let root = tempfile::tempdir().unwrap();
+    let [draft, file] = ["draft", "backup"].map(|name| root.path().join(name));
+    let (mut hosts, mut all) = Hosts::founded().await;
+    // No milestone of the log falls between the two backups.
+    while hosts[0].replica.status().applied <= 1024 {
+        sleep(MOMENT).await;
+    }
+    let earlier = hosts.backup(all[0]).await;
+    assert!(hosts.issue(&all, 200).await);
+    let later = hosts.backup(all[0]).await;
+    for process in &mut all[1..] {
+        *process = hosts.wipe(*process).await;
+    }
+    all[0] = hosts.restore_one(all[0], &earlier).await;
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 100).await;
+
+    let newest = hosts.backup(all[0]).await;
+    let history = hosts.operator().peers.report(0).await.unwrap().history;
+    for (there, is_replaced) in [(earlier, true), (later, false)] {
+        std::fs::write(&file, &there).unwrap();
+        std::fs::write(&draft, &newest).unwrap();
+        assert_eq!(tollgate_judge::keep_backup(&draft, &file, history).is_ok(), is_replaced);
+        assert_eq!(std::fs::read(&file).unwrap() != there, is_replaced);
+    }
 }
