@@ -50,8 +50,11 @@ impl LeaderLease {
 
     /// Raft dates an append from before it waited out a quiet spell. A lease that began then has run out
     /// already, and would only put the leader back at the start of another quiet spell.
+    ///
+    /// An answer must also come within the shortest lease, since Raft takes no entry on a later one. A leader
+    /// that far from its quorum would keep its followers loyal, and commit nothing.
     pub(super) fn renew(&self, term: u64, at: Instant) {
-        if at.elapsed() < self.length() {
+        if at.elapsed() < SHORTEST_LEASE {
             self.renewed.send_modify(|renewed| *renewed = (term, at).max(*renewed));
         }
     }

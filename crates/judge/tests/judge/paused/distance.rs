@@ -134,3 +134,19 @@ async fn a_read_at_a_distant_follower_does_not_wait_for_the_one_before_it() {
     };
     assert_eq!(futures::future::join_all((0..30).map(read)).await, [true; 30]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_link_has_grown_too_slow_to_take_entries_is_replaced() {
+    for round_trip_ms in [400, 440, 500, 560] {
+        let bench = Bench::new().await;
+        let [leader, follower, ..] = bench.roles();
+        for step_ms in [140, 260, round_trip_ms] {
+            bench.delays.lock()[leader.id as usize] = Duration::from_millis(step_ms / 2);
+            sleep(3 * SECOND).await;
+        }
+        let began_at = follower.now();
+        sleep(10 * SECOND).await;
+        let passed_ms = follower.now().since(began_at);
+        assert!(passed_ms >= 9000, "{passed_ms} ms at a round trip of {round_trip_ms}");
+    }
+}
