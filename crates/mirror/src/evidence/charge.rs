@@ -184,10 +184,24 @@ impl fmt::Display for Finding {
             let doubt = "One that was sent a snapshot may never have seen it";
             return write!(f, "{what}, by entry {entry}. Signed by {signers}. {doubt}.");
         }
+        if self.kind == Kind::Restore {
+            let excuse = "No replica did wrong, if the operator gave those entries up";
+            return write!(f, "{what}, by entry {entry}. Signed by {signers}. {excuse}.");
+        }
         write!(f, "{what}, by entry {entry}. At fault: {signers}")?;
         match self.unless.is_empty() {
             true => write!(f, "."),
             false => write!(f, ", unless {} have all lied.", names(&self.unless)),
         }
+    }
+}
+
+#[test]
+fn a_fork_is_blamed_on_its_signers_and_a_restore_is_not() {
+    for (kind, is_blamed) in [(Kind::Fork, true), (Kind::Restore, false)] {
+        let said =
+            Finding { kind, entry: 9, at_fault: [1, 2].into(), unless: [].into() }.to_string();
+        assert!(said.contains("replicas 1, 2"), "{said}");
+        assert_eq!(said.contains("At fault"), is_blamed, "{said}");
     }
 }
