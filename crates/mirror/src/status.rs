@@ -22,6 +22,9 @@ pub struct Status {
     pub log_time_ms: u64,
     /// How many of those entries it has not run, because it took a signed snapshot in their place.
     pub skipped: u64,
+    /// How many public answers' tokens it has found dropped by the judge, since it started. The archive lacks them.
+    #[serde(default)]
+    pub texts_missed: u64,
     /// The last entry that it has heard three replicas sign since it started, in the latest epoch.
     pub signed: u64,
     /// The log time there.
@@ -70,7 +73,7 @@ impl Status {
         let saved = serde_json::from_slice::<Saved>(&bytes).ok();
         let whole = saved.filter(|it| it.checksum == checksum(&it.status));
         let status = serde_json::from_value(whole.ok_or_else(|| damaged(FILE))?.status)?;
-        Ok(Self { signed: 0, signed_log_time_ms: 0, ..status })
+        Ok(Self { signed: 0, signed_log_time_ms: 0, texts_missed: 0, ..status })
     }
 
     /// Keeps it for the next start.

@@ -156,6 +156,11 @@ fn publish(probes: &Probes, status: &watch::Receiver<Status>) {
     };
     gauge("mirror_verified_entries", "The last entry verified", |it| it.verified as f64);
     gauge("mirror_skipped_entries", "Entries that it took a snapshot for", |it| it.skipped as f64);
+    gauge(
+        "mirror_missed_texts",
+        "Public texts that the judge dropped before it fetched them",
+        |it| it.texts_missed as f64,
+    );
     gauge("mirror_lag_seconds", "Log time that is signed and not yet verified", |it| {
         it.lag_ms() as f64 / 1e3
     });

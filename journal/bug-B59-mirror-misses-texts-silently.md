@@ -1,0 +1,19 @@
+# B59: a mirror that was down lost public texts, and did not say so
+
+The loss remains, and is now reported.
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A mirror of a public market was down for a challenge window and a retention. It caught up with `skipped` at 0 and no gap, and its archive lacked the texts of the answers sold meanwhile.
+
+**Cause.** The log holds no tokens. A mirror fetches them afterwards, and gives one up when three replicas lack it. It did that silently.
+
+**Why the texts cannot be saved.** By then no replica has them, since the judge promises to drop tokens after the retention. It could only wait for mirrors, and anyone may run one, with no key. So any stranger could keep prompts on the judge's disks for ever.
+
+**What changed.** The mirror logs the first answer and the count, and has `texts_missed` in its status and `tollgate_mirror_missed_texts`. The count is since its start.
+
+**Rejected.** A row in the archive's `gaps`. Those are ranges of entries that were not checked, and these were.
+
+**Cost.** None.
+
+**Test.** mirror `tokens_that_are_given_up_are_counted`.
