@@ -80,11 +80,11 @@ impl State {
         if signer != Some(answer.user) {
             return Err(Refusal::NotBuyer);
         }
-        if self.is_public(answer.no)? {
-            return Err(Refusal::Repeated);
-        }
         if !self.keeps_tokens(answer.no) {
             return Err(Refusal::Pruned);
+        }
+        if self.is_public(answer.no)? {
+            return Err(Refusal::Repeated);
         }
         self.keep_publication(answer.no);
         Ok(())

@@ -197,4 +197,31 @@ mod tests {
         assert!(opened(5000, 30).fit(at(30)) && !opened(5000, 30).fit(at(31)));
         assert!(opened(5000, 5).fit(at(13)) && opened(10, 30).fit(at(50)));
     }
+
+    /// As on a GPU, where steered tokens are the slowest work.
+    fn slow_at_steering() -> Basis {
+        let rates = ReplayRates { steered: Speed::new(5), ..at(50).rates.unwrap() };
+        Basis { rates: Some(rates), ..at(50) }
+    }
+
+    const STEERED: Lengths = Lengths { prompt: 10, steering: 9, output: 50 };
+
+    #[test]
+    #[should_panic(expected = "it counts as a plain one of one token")]
+    fn a_steered_answer_falls_as_short_after_a_restart() {
+        let (shortfalls, basis) = (opened(1, 50), slow_at_steering());
+        let owed_us = shortfalls.of_claim(STEERED, basis).min(SLACK.0);
+        assert!(shortfalls.inherited_us(basis) >= owed_us, "it counts as a plain one of one token");
+    }
+
+    #[test]
+    #[should_panic(expected = "the disputed answer is no longer counted")]
+    fn a_short_answer_that_a_dispute_keeps_open_counts_after_a_later_one_has_settled() {
+        let mut shortfalls = opened(0, 50);
+        shortfalls.add_claim(Lengths::plain(1, 1));
+        let owed_us = shortfalls.total_us;
+        shortfalls.add_claim(Lengths::plain(1020, 129));
+        shortfalls.handle_reading(1, Speed::new(50));
+        assert!(shortfalls.total_us >= owed_us, "the disputed answer is no longer counted");
+    }
 }

@@ -71,3 +71,24 @@ impl Tasks {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::By;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "its volunteers have no verdict")]
+    fn a_contests_ending_is_known_however_many_tasks_have_come_since() {
+        let (mut tasks, mut rows) = (Tasks::default(), Resident::default());
+        let (contest, ending) = (AssertionNo(0), Ending::Won(By::Step));
+        let release = Task::EachBacker { of: contest, next: None, errand: Errand::Release(ending) };
+        tasks.push(&mut rows, AnswerNo(0), release);
+        assert_eq!(tasks.release_of(contest), Some(ending));
+        for _ in 0..2 * PER_ROW {
+            tasks.push(&mut rows, AnswerNo(0), Task::CallBackups { contest: AssertionNo(9) });
+        }
+        assert_eq!(tasks.release_of(contest), Some(ending), "its volunteers have no verdict");
+    }
+}

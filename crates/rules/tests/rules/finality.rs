@@ -320,3 +320,13 @@ fn a_held_answer_keeps_its_collateral_locked_and_counts_toward_its_servers_cap()
     assert_eq!((held.funds, held.load), (fresh.funds, fresh.load));
     assert_eq!(held.obligations[0].answers, 1);
 }
+
+#[test]
+#[should_panic(expected = "a lie is final on the word of one seat in two")]
+fn a_lie_waits_for_an_absent_seat_though_the_other_reports_without_checking() {
+    let mut room = watched_by(&[WATCHER, RIVAL]);
+    let lie = room.sell(&LIE);
+    room.wait(WINDOW_MS);
+    room.report_now(RIVAL);
+    assert_eq!(room.status(lie), Status::Pending, "a lie is final on the word of one seat in two");
+}

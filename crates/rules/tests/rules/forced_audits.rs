@@ -147,3 +147,31 @@ fn the_price_is_burned_after_all_if_no_seat_takes_the_audit() {
     assert_eq!(room.overview().burned, burned + room.audit(answer).price);
     room.assert_at_rest();
 }
+
+#[test]
+#[should_panic(expected = "the reward has gone to an auditor that did nothing")]
+fn a_challenger_keeps_its_reward_though_anothers_timeout_forces_an_audit() {
+    let (mut room, truth, lie) = (seated(), Run::honest(), Run::lying(7, 2));
+    let answer = room.sell(&lie);
+    room.challenge(RIVAL, answer);
+    room.make_move(SERVER, answer, &lie);
+    room.wait_until(room.deadline(RIVAL, answer));
+    room.challenge(THIRD, answer);
+    room.wait(1);
+    room.draw();
+    room.play_out(answer, &[(SERVER, &lie), (THIRD, &truth)]);
+    room.wait(0);
+    assert_eq!(room.status(answer), Status::Overturned(By::Step));
+    assert_eq!(room.gain(WATCHER), 0, "the reward has gone to an auditor that did nothing");
+}
+
+#[test]
+#[should_panic(expected = "the answer waits for a seat")]
+fn a_challengers_timeout_holds_up_no_payment_on_a_model_whose_seats_have_all_left() {
+    let (mut room, truth) = (seated(), Run::honest());
+    room.leave(WATCHER);
+    let answer = room.sell(&truth);
+    room.time_out(RIVAL, answer, &truth);
+    room.wait(room.overview().terms.audit_wait_ms / 2);
+    assert_eq!(room.status(answer), Status::Final, "the answer waits for a seat");
+}

@@ -142,9 +142,10 @@ fn an_answer_whose_tokens_have_expired_cannot_be_published() {
     let [late, timely] = [(); 2].map(|()| room.sell(&Run::honest()));
     room.wait(SETTINGS.challenge_window_ms + SETTINGS.retention_ms / 2);
     room.must(USER, room.publication(timely));
+    assert_eq!(room.refusal(USER, &room.publication(timely)), Refusal::Repeated);
     room.wait(2 * SETTINGS.retention_ms);
     assert_eq!(room.refusal(USER, &room.publication(late)), Refusal::Pruned);
-    assert_eq!(room.refusal(USER, &room.publication(timely)), Refusal::Repeated);
+    assert_eq!(room.refusal(USER, &room.publication(timely)), Refusal::Pruned);
     assert_eq!([late, timely].map(|it| room.answer(it).is_public), [false, true]);
 }
 

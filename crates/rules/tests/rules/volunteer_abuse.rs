@@ -33,17 +33,22 @@ fn decoy(room: &mut Harness, honest: &Run) -> AnswerNo {
     answer
 }
 
+/// The watcher volunteers for one decoy after another, until it is refused.
+fn volunteer_for_decoys(room: &mut Harness, honest: &Run) {
+    loop {
+        let answer = decoy(room, honest);
+        if room.transact(WATCHER, &volunteer(answer)).is_err() {
+            break;
+        }
+    }
+}
+
 #[test]
 fn a_watcher_that_volunteers_for_every_decoy_can_still_challenge_lies_with_half_of_its_stake() {
     let (mut room, stake) = (room_with(SLOW, FLOOR), Credits(1_000_000));
     let (honest, lie) = (Run::honest(), Run::lying(7, 2));
     room.must(WATCHER, Transaction::Unstake { total: STAKE - stake });
-    loop {
-        let answer = decoy(&mut room, &honest);
-        if room.transact(WATCHER, &volunteer(answer)).is_err() {
-            break;
-        }
-    }
+    volunteer_for_decoys(&mut room, &honest);
     let (terms, manifest) = (room.overview().terms, &ask!(room, Models)[0]);
     let quote = Quote::new(&SLOW, terms, manifest, LENGTHS, Speed::new(SPEED));
     let tied = room.account(WATCHER).funds.locked;
@@ -172,4 +177,18 @@ fn a_volunteer_that_makes_none_of_its_postponed_moves_loses_each_of_those_games(
     room.restart();
     room.wait(1_000_000);
     assert_eq!(room.account(VOLUNTEER).record.challenges_lost, lies.len() as u64);
+}
+
+#[test]
+#[should_panic(expected = "a right answer has fallen beside a seat")]
+fn a_seat_whose_stake_decoys_have_tied_up_still_saves_a_lost_servers_answer() {
+    let (mut room, honest) = (room_with(SLOW, FLOOR), Run::honest());
+    room.sit(WATCHER);
+    let total = room.account(WATCHER).funds.stake - Credits(1_000_000);
+    room.must(WATCHER, Transaction::Unstake { total });
+    let orphan = decoy(&mut room, &honest);
+    volunteer_for_decoys(&mut room, &honest);
+    _ = room.transact(WATCHER, &volunteer(orphan));
+    miss_deadline(&mut room, SERVER, orphan);
+    assert_eq!(room.status(orphan), Status::Pending, "a right answer has fallen beside a seat");
 }

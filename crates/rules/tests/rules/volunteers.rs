@@ -399,3 +399,24 @@ fn crowds_on_both_sides_get_the_same_from_a_judge_that_keeps_nothing_in_memory()
     });
     assert!(steady == forgetful);
 }
+
+#[test]
+#[should_panic(expected = "the challenger's bond has gone to a volunteer that was out")]
+fn a_volunteer_is_paid_though_one_that_is_out_made_the_same_move_first() {
+    let honest = Run::honest();
+    let (mut room, answer) = challenged(&honest);
+    room.challenge(WATCHER, answer);
+    [OTHER, VOLUNTEER].into_iter().for_each(|party| _ = room.must(party, volunteer(answer)));
+    miss_deadline(&mut room, SERVER, answer);
+    for party in [OTHER, VOLUNTEER, RIVAL, VOLUNTEER] {
+        assert!(room.make_move(party, answer, &honest));
+    }
+    miss_deadline(&mut room, OTHER, answer);
+    let before = room.gain(OTHER);
+    miss_deadline(&mut room, WATCHER, answer);
+    assert_eq!(
+        room.gain(OTHER),
+        before,
+        "the challenger's bond has gone to a volunteer that was out"
+    );
+}

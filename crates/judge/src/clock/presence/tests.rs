@@ -159,6 +159,19 @@ impl Market {
 }
 
 #[test]
+#[should_panic(expected = "the new leader gives them less time")]
+fn parties_have_as_long_to_return_if_the_lead_changes_just_before_an_outage_ends() {
+    let mut market = Market::of(1..=3);
+    market.cut(3);
+    market.paused_in(MINUTE);
+    // A budget is the leader's own, and nothing of it is handed over.
+    market.budget = OutageBudget::new(&params(), market.now);
+    market.paused_in(SECOND / 2);
+    (1..=2).for_each(|party| market.connect(party, 1));
+    assert_eq!(market.paused_in(MINUTE), GRACE_S - 1, "the new leader gives them less time");
+}
+
+#[test]
 fn the_clock_waits_for_parties_that_are_all_cut_off_and_gives_them_time_to_return() {
     let mut market = Market::of(1..=3);
     market.cut(3);
