@@ -12,4 +12,4 @@
 
 **What it costs.** A key that has unstaked everything needs `tollgate stake` before it can watch again. The log says so.
 
-**Test.** party `a_start_with_no_limit_stakes_new_credits_and_none_that_were_unstaked`.
+**Test.** party `a_start_with_no_limit_stakes_new_credits_and_none_that_were_unstaked`. The market test `a_restarted_watcher_does_not_stake_again_what_was_taken_out_with_or_without_a_limit` had asserted the old behaviour. The fix first went in without it being run, and it failed until its last figure was corrected.

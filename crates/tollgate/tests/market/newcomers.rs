@@ -143,7 +143,7 @@ fn a_seller_takes_out_only_what_is_not_at_risk_and_retires() {
 }
 
 #[test]
-fn a_restarted_watcher_does_not_stake_again_what_was_taken_out_unless_it_has_no_limit() {
+fn a_restarted_watcher_does_not_stake_again_what_was_taken_out_with_or_without_a_limit() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (_local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
     join(dir, "me.key");
@@ -158,7 +158,7 @@ fn a_restarted_watcher_does_not_stake_again_what_was_taken_out_unless_it_has_no_
     run(dir, "unstake 2000000 --key me.key").unwrap();
     assert_eq!(stake_after_start("stake = 5_000_000"), 3_000_000);
     assert_eq!(stake_after_start("stake = 6_000_000"), 4_000_000);
-    assert_eq!(stake_after_start(""), 8_100_000, "a tenth is kept for refunds");
+    assert_eq!(stake_after_start(""), 6_100_000, "a tenth is kept for refunds as well");
 }
 
 #[test]
