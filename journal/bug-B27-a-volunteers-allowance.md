@@ -17,4 +17,6 @@
 
 **What it costs.** A field in `Duty`. A monitored standby, or a watcher with games, reads its duties every 5 s.
 
+**The first case, again.** Its absence is now six tenths of what the gauge shows, in place of 24 s. That still loses the bond on the last release, and no longer does here.
+
 **Tests.** rules `a_volunteer_is_told_what_is_left_of_its_allowance`; market `a_standby_and_a_watcher_that_has_volunteered_report_half_an_allowance`.
