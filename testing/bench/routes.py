@@ -140,7 +140,7 @@ def time_purchases(client: Client, case: Case, repeats: int) -> float:
         cold, *streams = [client.call(path, {**request, "stream": True}) for _ in range(1 + repeats)]
         wholes = [client.call(path, request) for _ in range(1 + repeats // 4)]
         tokens = expected.setdefault("prompt" in body, receipt_tokens(cold.parts))
-        text = client.call("/detokenize", {"tokens": tokens}).parts[0]["prompt"]
+        text = client.call("/detokenize", {"tokens": tokens}).parts[0]["prompt"].removesuffix("<|im_end|>")
         for answer in [cold, *streams, *wholes]:
             assert (receipt_tokens(answer.parts), "".join(map(text_of, answer.parts))) == (tokens, text), answer
         for name, allowed in (case.schema or record({}))["properties"].items():

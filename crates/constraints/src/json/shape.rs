@@ -84,6 +84,30 @@ pub struct Shape<'a> {
     pub references: Vec<&'a Value>,
 }
 
+/// What a value within a schema is.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Schema,
+    /// Its keys are names, and its values schemas.
+    Names,
+    Data,
+}
+
+impl Role {
+    fn of_member(self, key: &str) -> Self {
+        match (self, key) {
+            (Self::Data, _) | (Self::Schema, "const" | "default" | "enum" | "examples") => {
+                Self::Data
+            }
+            (
+                Self::Schema,
+                "$defs" | "definitions" | "dependentSchemas" | "patternProperties" | "properties",
+            ) => Self::Names,
+            _ => Self::Schema,
+        }
+    }
+}
+
 /// A whole schema, into which references point.
 pub struct Document<'a> {
     root: &'a Value,
@@ -91,36 +115,41 @@ pub struct Document<'a> {
     /// The references under an `$id` other than the root's, which are not into the root.
     rebased: HashSet<*const Part>,
     patterns: RefCell<HashMap<String, Vec<Rc<Pattern>>>>,
+    recursions: RefCell<HashMap<*const Value, bool>>,
     steps: Cell<usize>,
-    /// Whether a constant has been held against a `multipleOf`, which earlier releases did in floats.
-    pub has_divided: Cell<bool>,
+    /// Whether earlier releases may have read any of it otherwise.
+    pub is_revised: Cell<bool>,
     pub deadline: Deadline,
 }
 
 impl<'a> Document<'a> {
     pub fn new(root: &'a Value, deadline: Deadline) -> Self {
-        let (anchors, rebased, patterns, steps, has_divided) = Default::default();
-        let mut document = Self { root, anchors, rebased, patterns, steps, has_divided, deadline };
-        document.index(root, false);
+        let (anchors, rebased, patterns, recursions, steps, is_revised) = Default::default();
+        let mut document =
+            Self { root, anchors, rebased, patterns, recursions, steps, is_revised, deadline };
+        document.index(root, false, Role::Schema);
         document
     }
 
-    fn index(&mut self, value: &'a Value, was_rebased: bool) {
+    fn index(&mut self, value: &'a Value, was_rebased: bool, role: Role) {
         let Value::Object(part) = value else {
             return value
                 .as_array()
                 .into_iter()
                 .flatten()
-                .for_each(|it| self.index(it, was_rebased));
+                .for_each(|it| self.index(it, was_rebased, role));
         };
         let id = id_of(value).filter(|_| !std::ptr::eq(value, self.root));
         let is_rebased = was_rebased || id.is_some_and(|id| !id.is_empty() && !id.starts_with('#'));
         if is_rebased {
             self.rebased.extend(part.contains_key("$ref").then_some(std::ptr::from_ref(part)));
         } else if let Some(name) = value["$anchor"].as_str().or(id.and_then(|it| it.get(1..))) {
-            self.anchors.insert(name, value);
+            match role {
+                Role::Data => self.is_revised.set(true),
+                _ => _ = self.anchors.insert(name, value),
+            }
         }
-        part.values().for_each(|inner| self.index(inner, is_rebased));
+        part.iter().for_each(|(key, inner)| self.index(inner, is_rebased, role.of_member(key)));
     }
 
     /// Counts work against the limits. References let a small schema repeat any part of itself, so
@@ -235,6 +264,32 @@ impl<'a> Document<'a> {
         let fragment = &*percent_decode_str(fragment).decode_utf8_lossy();
         let anchor = || self.anchors.get(fragment).copied();
         self.root.pointer(fragment).or_else(anchor).ok_or_else(nowhere)
+    }
+
+    /// Whether references lead from `schema` back to itself.
+    pub fn is_recursive(&self, schema: &'a Value) -> Result<bool, Error> {
+        let key = std::ptr::from_ref(schema);
+        if let Some(&known) = self.recursions.borrow().get(&key) {
+            return Ok(known);
+        }
+        let mut reached = HashSet::new();
+        let mut unvisited = vec![schema];
+        while let Some(value) = unvisited.pop().filter(|_| !reached.contains(&key)) {
+            let before = unvisited.len();
+            unvisited.extend(value.as_array().into_iter().flatten());
+            if let Value::Object(part) = value {
+                let target = part.contains_key("$ref").then(|| self.target(part).ok()).flatten();
+                unvisited.extend(
+                    part.values()
+                        .chain(target.filter(|&it| reached.insert(std::ptr::from_ref(it)))),
+                );
+            }
+            self.spend(1 + (unvisited.len() - before) / 8)?;
+        }
+        let is_recursive = reached.contains(&key);
+        self.is_revised.set(self.is_revised.get() || !is_recursive);
+        self.recursions.borrow_mut().insert(key, is_recursive);
+        Ok(is_recursive)
     }
 
     pub fn patterns(&self, source: &Value) -> Result<Vec<Rc<Pattern>>, Error> {
@@ -373,7 +428,7 @@ impl<'a> Document<'a> {
                 }
                 Value::Number(number) => {
                     let divides = |step: &Value| {
-                        self.has_divided.set(true);
+                        self.is_revised.set(true);
                         step.as_number()
                             .is_none_or(|step| Decimal::of(step).divides(Decimal::of(number)))
                     };

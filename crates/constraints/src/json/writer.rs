@@ -55,7 +55,7 @@ pub fn write(
     let open = vec![schema];
     let mut writer = Writer { nfa, document: &document, limits, open, depth: 0, free_depth: 0 };
     let start = writer.any_of(shapes, next)?;
-    nfa.is_revised |= document.has_divided.get();
+    nfa.is_revised |= document.is_revised.get();
     Ok(start)
 }
 
@@ -83,11 +83,7 @@ impl<'a> Writer<'_, 'a> {
         }
         let mut options = Vec::new();
         for shape in shapes {
-            self.document.spend(shape.references.len() * self.open.len() / 256)?;
-            let entries = |target| self.open.iter().filter(|&&it| std::ptr::eq(it, target)).count();
-            if next == self.nfa.dead
-                || shape.references.iter().any(|&it| entries(it) > MAX_RECURSION)
-            {
+            if next == self.nfa.dead || self.recurses_too_deep(&shape)? {
                 continue;
             }
             let outer = (self.open.len(), self.depth, self.free_depth);
@@ -98,6 +94,13 @@ impl<'a> Writer<'_, 'a> {
             (self.depth, self.free_depth) = (outer.1, outer.2);
         }
         self.nfa.either(options)
+    }
+
+    fn recurses_too_deep(&self, shape: &Shape<'a>) -> Result<bool, Error> {
+        self.document.spend(shape.references.len() * self.open.len() / 256)?;
+        let entries = |target| self.open.iter().filter(|&&it| std::ptr::eq(it, target)).count();
+        let mut repeated = shape.references.iter().filter(|&&it| entries(it) > MAX_RECURSION);
+        repeated.try_fold(false, |any, it| Ok(any || self.document.is_recursive(it)?))
     }
 
     fn shape(&mut self, mut shape: Shape<'a>, next: State) -> Result<State, Error> {

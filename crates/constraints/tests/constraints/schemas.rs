@@ -235,3 +235,22 @@ fn a_multiple_is_reckoned_in_decimals() {
     assert_eq!(taken(whole, &texts), ["0", "3"]);
     assert_eq!(taken(json!({"enum": [0.3, 0.35, 2], "multipleOf": 0.1}), &texts), ["0.3", "2"]);
 }
+
+#[test]
+fn a_base_that_many_nested_levels_share_is_no_recursion() {
+    let level =
+        |inner| json!({"$ref": "#/$defs/base", "properties": {"a": inner}, "required": ["a"]});
+    let mut schema = (0..7).fold(json!({"const": 1}), |inner, _| level(inner));
+    schema["$defs"] = json!({"base": {"type": "object"}});
+    let words = compile(Constraint::Schema(schema)).unwrap();
+    assert!(matches(&words, (r#"{"a":"#.repeat(7) + "1" + &"}".repeat(7)).as_bytes()));
+}
+
+#[test]
+fn an_example_defines_no_anchor_though_a_property_of_that_name_may() {
+    let code = json!({"$anchor": "code", "const": 1});
+    let schema =
+        json!({"$ref": "#code", "$defs": {"examples": code}, "examples": [{"id": "#code"}]});
+    let words = compile(Constraint::Schema(schema)).unwrap();
+    assert!(matches(&words, b"1") && !matches(&words, b"2"));
+}

@@ -72,6 +72,9 @@ impl ApiError {
         };
         let about_answer = format!("answer {id}: {failure}");
         match failure {
+            Failure::Declined(decline @ Decline::TooLarge(_)) => {
+                Self { message: about_answer, ..Self::of_decline(decline) }
+            }
             Failure::Declined(decline) => {
                 let error = Self::of_decline(decline);
                 Self { message: format!("answer {id}: {}; {PAY_ONCE}", error.message), ..error }

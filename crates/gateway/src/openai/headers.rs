@@ -29,6 +29,8 @@ pub async fn add(mut request: Request, next: Next) -> Response {
         tracing::debug!(request_id = ?id, status = %response.status(), "a request has failed");
     }
     let headers = response.headers_mut();
+    // Anthropic's SDKs look for this name.
+    headers.insert("request-id", id.clone());
     headers.insert(REQUEST_ID, id);
     headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("*"));

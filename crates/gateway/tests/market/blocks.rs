@@ -94,3 +94,34 @@ async fn a_call_that_is_cut_off_anywhere_leaves_none_of_its_format_in_the_text()
         }
     }
 }
+
+/// The choice that a chat with the tool `f` and the `extra` fields gets, if its model says `text`.
+async fn choice_for(text: &'static str, mut extra: Value) -> Value {
+    let square = Square::open().await;
+    let gateway = saying(&square, text).await;
+    let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}],
+        "tools": [{"type": "function", "function": {"name": "f"}}], "max_tokens": text.len()});
+    extra.as_object_mut().unwrap().extend(body.as_object().unwrap().clone());
+    post_to(gateway, "/v1/chat/completions", None, extra).await.parts[0]["choices"][0].take()
+}
+
+const CALL: &str = r#"<tool_call>{"name": "f", "arguments": {"city": "Rome"}}</tool_call> So"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_that_is_cut_off_keeps_an_end_that_might_have_begun_a_call() {
+    assert_eq!(choice_for("1 <", json!({})).await["message"]["content"], "1 <");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_a_stop_string_cuts_off_is_not_said_to_be_ready() {
+    for (stop, reason) in [("me\"}", "stop"), ("So", "tool_calls")] {
+        assert_eq!(choice_for(CALL, json!({"stop": stop})).await["finish_reason"], reason);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a stop string has ended the reasoning")]
+async fn a_stop_string_applies_only_to_the_answer() {
+    let choice = choice_for(THOUGHTFUL, json!({"stop": "hm"})).await;
+    assert_eq!(choice["message"]["content"], "yes", "a stop string has ended the reasoning");
+}

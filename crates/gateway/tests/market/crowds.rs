@@ -61,6 +61,7 @@ async fn a_503_says_that_the_server_is_short_of_stake() {
     let reply = ask(2000).await;
     let error = &reply.parts[0]["error"];
     assert!(reply.status == 422 && error["code"] == "order_too_large", "{reply:?}");
+    assert!(!error["message"].as_str().unwrap().contains("Idempotency-Key"), "{reply:?}");
     assert!(error["message"].as_str().unwrap().contains("too little stake"), "{reply:?}");
 
     assert_eq!(ask(1000).await.status, 200);

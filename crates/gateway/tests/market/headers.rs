@@ -18,6 +18,7 @@ async fn every_response_has_a_request_id_and_may_be_read_by_any_page() {
     assert_eq!([stream.status(), refusal.status()], [200, 401]);
     assert_eq!(stream.headers()["x-accel-buffering"], "no");
     assert_ne!(stream.headers()["x-request-id"], refusal.headers()["x-request-id"]);
+    assert_eq!(refusal.headers()["request-id"], refusal.headers()["x-request-id"]);
     assert_eq!(refusal.headers()["access-control-allow-origin"], "*");
 
     for (id, is_kept) in [("trace-7", true), ("two words", false), (&"x".repeat(129), false)] {

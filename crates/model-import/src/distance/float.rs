@@ -171,7 +171,13 @@ impl<S: Source> Pass<'_, S> {
             / (self.blueprint.score_divisor.max(1) as f64).sqrt();
         let means = queries.par_chunks(size).enumerate().flat_map_iter(|(head, queries)| {
             let own = head / shape.group() * size;
-            attend(queries, &keys[own..][..size], &values[own..][..size], factor as f32)
+            attend(
+                queries,
+                &keys[own..][..size],
+                &values[own..][..size],
+                factor as f32,
+                shape.window(self.layer),
+            )
         });
         self.project(self.of(AttentionOutput), 0..shape.width, &means.collect::<Vec<_>>())
     }
@@ -231,13 +237,21 @@ fn dot(weights: &[f32], input: &[Channel]) -> Channel {
     whole
 }
 
-fn attend(queries: &[Channel], keys: &[Channel], values: &[Channel], factor: f32) -> Vec<Channel> {
+fn attend(
+    queries: &[Channel],
+    keys: &[Channel],
+    values: &[Channel],
+    factor: f32,
+    window: usize,
+) -> Vec<Channel> {
     let mut means = vec![[0.0; POSITIONS]; values.len()];
     for at in 0..POSITIONS {
         let query = Vec::from_iter(queries.iter().map(|channel| channel[at] * factor));
-        let weights = softmax(&dot(&query, keys)[..=at]);
+        let first = (at + 1).saturating_sub(window);
+        let weights = softmax(&dot(&query, keys)[first..=at]);
         for (mean, values) in means.iter_mut().zip(values) {
-            mean[at] = weights.iter().zip(values).map(|(weight, value)| weight * value).sum();
+            mean[at] =
+                weights.iter().zip(&values[first..]).map(|(weight, value)| weight * value).sum();
         }
     }
     means

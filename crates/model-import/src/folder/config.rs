@@ -343,6 +343,10 @@ fn count(keys: &Json, key: &str) -> Result<Option<u32>, Refusal> {
     match count {
         Some(1..) => Ok(count),
         _ if keys[key].is_null() => Ok(None),
+        _ if keys[key].is_f64() || keys[key].is_string() => Err(Refusal::Unsupported {
+            what: format!("{key} = {:.64}", keys[key].to_string()),
+            advice: "write a whole number, with no point and no quotes",
+        }),
         _ => Err(out_of_range(key)),
     }
 }

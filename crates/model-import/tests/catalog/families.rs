@@ -100,3 +100,21 @@ fn a_mistral_file_with_its_own_tokenizer_imports() {
     file.model().unwrap();
     file.tokenizer().unwrap();
 }
+
+#[test]
+fn a_short_window_does_not_make_a_model_unlike_its_original() {
+    let mut specimen = gemma3().with("gemma3.attention.sliding_window", count(1));
+    // A specimen's own numbers are too regular for attention to matter.
+    for (name, tensor) in specimen.tensors.iter_mut().filter(|(_, tensor)| tensor.rows > 1) {
+        *tensor = Tensor::new(tensor.rows, tensor.columns, crate::specimen::F32);
+        let mut noise = vec![0; tensor.data.len() / 4];
+        blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut noise);
+        let number = |&byte: &u8| (f32::from(byte.cast_signed()) / 256.0).to_le_bytes();
+        tensor.data = noise.iter().flat_map(number).collect();
+    }
+    for (_, gains) in specimen.tensors.iter_mut().filter(|(name, _)| name.contains("norm")) {
+        *gains = Tensor::filled(gains.columns, 1.0);
+    }
+    specimen.tensors.get_mut("blk.0.post_attention_norm.weight").unwrap().scale(8.0);
+    specimen.on_disk().model().unwrap();
+}

@@ -116,7 +116,7 @@ fn a_configuration_that_would_be_run_wrongly_is_refused_by_name() {
         (json!({"partial_rotary_factor": 0.5}), "partial_rotary_factor"),
         (json!({"rope_scaling": {"type": "dynamic", "factor": 2}}), "dynamic"),
         (json!({"hidden_size": null}), "hidden_size is missing"),
-        (json!({"hidden_size": "32"}), "hidden_size is out of range"),
+        (json!({"hidden_size": "32"}), "hidden_size = \"32\" is not supported"),
         (json!({"vocab_size": u32::MAX}), "vocabulary"),
     ] {
         let folder = Saved::llama().with(CONFIG, keys).on_disk();
@@ -292,4 +292,12 @@ fn files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_on
     }
     let agreeing = Saved::llama().with(SETTINGS, declared("2", "</s>"));
     check(&agreeing.with(CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 32})).on_disk()).unwrap();
+}
+
+#[test]
+fn a_count_that_is_no_whole_number_is_called_so() {
+    for layers in [json!(1.0), json!("1")] {
+        let saved = Saved::llama().with(CONFIG, json!({"num_hidden_layers": layers}));
+        assert_fails(saved.on_disk().model(), "write a whole number");
+    }
 }

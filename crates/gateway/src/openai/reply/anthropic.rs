@@ -1,6 +1,5 @@
 //! The shapes of Anthropic's `/v1/messages`.
 
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::blocks::{Block, Change, Kind};
@@ -9,7 +8,7 @@ use super::heading::{Ending, Event, Heading, Step};
 pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> String {
     // No string can hold this, since its quotes would be escaped.
     const NO_INPUT: &str = r#""input":null"#;
-    let content = |(place, block): (usize, &Block)| match (&block.kind, input(block)) {
+    let content = |(place, block): (usize, &Block)| match (&block.kind, block.arguments()) {
         (Kind::Reasoning, _) => thinking(&block.body),
         (Kind::Call(name), Some(_)) => tool_use(heading, place, name, Value::Null),
         // An `input` must be an object, so arguments that are cut short or no JSON are given as text.
@@ -21,7 +20,8 @@ pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> String {
     message["stop_sequence"] = json!(ending.stop_string);
     message["usage"]["output_tokens"] = ending.output_tokens().into();
     // Arguments stay as the model wrote them, since parsing would round a long number.
-    let inputs = blocks.iter().filter_map(input).map(|input| format!(r#""input":{input}"#));
+    let inputs =
+        blocks.iter().filter_map(Block::arguments).map(|input| format!(r#""input":{input}"#));
     let message = ending.with_receipt(message).to_string();
     let parts = message.split(NO_INPUT).zip(inputs.chain([String::new()]));
     parts.map(|(before, input)| before.to_owned() + &input).collect()
@@ -81,15 +81,10 @@ fn tool_use(heading: &Heading, place: usize, name: &str, input: Value) -> Value 
     block
 }
 
-/// The arguments of a block that is a whole call.
-fn input(block: &Block) -> Option<&RawValue> {
-    block.tool().and_then(|_| serde_json::from_str(&block.body).ok())
-}
-
 fn stop_reason(blocks: &[Block], ending: &Ending) -> &'static str {
     match ending {
         Ending { is_complete: false, .. } => "max_tokens",
-        _ if blocks.iter().any(|block| input(block).is_some()) => "tool_use",
+        _ if blocks.iter().any(|block| block.arguments().is_some()) => "tool_use",
         Ending { stop_string: Some(_), .. } => "stop_sequence",
         _ => "end_turn",
     }

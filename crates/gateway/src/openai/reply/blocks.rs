@@ -1,5 +1,7 @@
 //! An answer as a list of blocks, each reasoning, text or a call, and the changes by which that list grows.
 
+use serde_json::value::RawValue;
+
 use super::calls::{CallParser, Piece};
 use super::reasoning::{ReasoningParser, Section};
 
@@ -22,6 +24,11 @@ impl Block {
     pub fn tool(&self) -> Option<&str> {
         if let Kind::Call(name) = &self.kind { Some(name) } else { None }
     }
+
+    /// Its arguments, if it is a whole call.
+    pub fn arguments(&self) -> Option<&RawValue> {
+        self.tool().and_then(|_| serde_json::from_str(&self.body).ok())
+    }
 }
 
 /// Each names a block by its place. A block is closed before the next is opened.
@@ -36,6 +43,8 @@ pub struct Blocks {
     reasoning: ReasoningParser,
     /// Only if the request has tools.
     parser: Option<CallParser>,
+    /// Whether the answer may be any text.
+    is_free: bool,
     /// White space that gets no block of its own if only calls are around it.
     blank: String,
 }
@@ -46,6 +55,7 @@ impl Blocks {
             all: Vec::new(),
             reasoning: ReasoningParser::new(first),
             parser,
+            is_free: first != Section::Answer,
             blank: String::new(),
         }
     }
@@ -62,8 +72,14 @@ impl Blocks {
             self.add(reasoning, &mut changes);
         }
         let pieces = match &mut self.parser {
-            // What it still holds of an answer that was cut off is the start of a call, and no text.
-            Some(parser) => parser.push(&text, is_complete == Some(true)),
+            Some(parser) => {
+                let mut pieces = parser.push(&text, is_complete == Some(true));
+                // What it holds of an answer that was cut off is the start of a call, if that has its marker.
+                if is_last && self.is_free && parser.is_in_text() {
+                    pieces.extend(parser.push("", true));
+                }
+                pieces
+            }
             None if text.is_empty() && self.reasoning.may_follow() => Vec::new(),
             None => vec![Piece::Text(text)],
         };

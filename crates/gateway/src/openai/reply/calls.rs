@@ -84,6 +84,11 @@ impl CallParser {
         }
     }
 
+    /// Whether the text has ended before any whole marker that might begin a call.
+    pub fn is_in_text(&self) -> bool {
+        matches!(self.state, State::Text)
+    }
+
     /// Returns the text that must be read again.
     fn read(&mut self, character: char) -> String {
         match self.state {

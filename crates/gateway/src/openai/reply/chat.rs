@@ -108,8 +108,10 @@ fn call(heading: &Heading, place: usize, block: &Block, arguments: &str) -> Valu
 }
 
 fn finish_reason(blocks: &[Block], ending: &Ending) -> Option<&'static str> {
+    let is_unfinished = |block: &Block| block.tool().is_some() && block.arguments().is_none();
+    let is_cut = ending.stop_string.is_some() && blocks.last().is_some_and(is_unfinished);
     Some(match ending.is_complete {
-        true if has_call(blocks) => "tool_calls",
+        true if has_call(blocks) && !is_cut => "tool_calls",
         true => "stop",
         false => "length",
     })

@@ -196,3 +196,13 @@ fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
     assert!(inputs.iter().all(|input| body.contains(&format!(r#""input":{input}"#))), "{body}");
     assert_eq!(body.parse::<Value>().unwrap()["content"][1]["type"], "tool_use");
 }
+
+#[test]
+#[should_panic(expected = "the run may go on after its one call")]
+fn without_parallel_calls_a_run_ends_at_its_call_though_no_tool_is_strict() {
+    let tools = [json!({"type": "function", "function": {"name": "drop_in"}})];
+    let asked =
+        Asked::new(&bare(), 0, false, json!({"tools": tools, "parallel_tool_calls": false}));
+    let text = call(&bare(), "drop_in", "{}") + " And more, which is billed and hidden.";
+    assert!(!asked.allows(&text), "the run may go on after its one call");
+}

@@ -62,6 +62,11 @@ pub fn rewrite(fields: &mut Fields) -> Result<Value, ApiError> {
             fields.invalid("top_logprobs", "0; log-probabilities are on /v1/chat/completions")
         );
     }
+    let included = fields.peek("include").and_then(Value::as_array);
+    if included.is_some_and(|parts| parts.contains(&"message.output_text.logprobs".into())) {
+        return Err(fields
+            .invalid("include", "without log-probabilities, which are on /v1/chat/completions"));
+    }
     fields.rename("max_output_tokens", "max_tokens")?;
     Ok(Value::Object(repeated))
 }

@@ -289,3 +289,20 @@ fn every_api_gives_the_template_earlier_reasoning_and_all_the_digits_of_a_call()
         assert_ne!(prompt(endpoint, &fields.replace("PLAN", "PLOT")), expected);
     }
 }
+
+#[test]
+fn log_probabilities_that_a_response_would_lack_are_refused() {
+    let parse = |include: &str| {
+        let body = json!({"model": "m", "input": "hi", "include": [include]});
+        Request::parse(Endpoint::Responses, body.to_string().as_bytes())
+    };
+    assert!(parse("reasoning.encrypted_content").is_ok());
+    assert_eq!(parse("message.output_text.logprobs").unwrap_err().param.unwrap(), "include");
+}
+
+#[test]
+#[should_panic(expected = "the template is told a fixed date")]
+fn a_chat_that_states_no_date_is_of_today() {
+    let Prompt::Messages(chat) = chat(&json!({})).unwrap().prompt else { panic!("it is a chat") };
+    assert_ne!(chat.date, Conversation::DEFAULT_DATE, "the template is told a fixed date");
+}

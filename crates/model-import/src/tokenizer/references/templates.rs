@@ -179,3 +179,18 @@ fn real_templates_are_refused_for_forgery_only_where_they_would_make_a_control_t
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a bare fraction is not printed as Python prints it")]
+fn a_template_prints_a_fraction_as_python_does() {
+    let template = ChatTemplate::new("{{ tools[0] }}", "", "").unwrap();
+    let chat = Conversation {
+        tools: vec![serde_json::from_str("1e-7").unwrap()],
+        ..Conversation::new(vec![])
+    };
+    assert_eq!(
+        template.render(&chat).unwrap(),
+        "1e-07",
+        "a bare fraction is not printed as Python prints it"
+    );
+}
