@@ -32,7 +32,7 @@ struct Report {
 
 pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     office.operator()?;
-    let (peers, survey) = (office.peers()?, status::survey(&office.cluster));
+    let (peers, survey) = (office.peers()?, status::settled_survey(&office.cluster));
     let leader = survey.leader()?;
     let followers = survey.serving().filter(|&(replica, _)| replica != leader);
     let replica = followers

@@ -25,7 +25,7 @@ struct Report {
 
 pub async fn execute(Args { to }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     office.operator()?;
-    let from = status::survey(&office.cluster).leader()?;
+    let from = status::settled_survey(&office.cluster).leader()?;
     let leader = patiently_as_peer(office.peers()?.hand_over(from, to)).await??;
     let is_as_asked = to.map_or(leader != from, |to| leader == to);
     ensure!(is_as_asked, "the heir did not take over, and replica {leader} was elected; try again");

@@ -24,7 +24,7 @@ struct Report {
 
 pub async fn execute(office: &Office, output: Output) -> anyhow::Result<()> {
     let peers = office.peers()?;
-    let survey = status::survey(&office.cluster);
+    let survey = status::settled_survey(&office.cluster);
     let leader = survey.leader()?;
     let index = patiently_as_peer(peers.hash_state(leader))
         .await?

@@ -1,7 +1,7 @@
 //! Shows what each replica says of itself. It needs no key.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ use crate::output::Output;
 
 /// A status takes no disk and no peer, so a replica that is slower than this is paused or cut off.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// Time for an election, and for distant replicas to hear who has won it.
+const ELECTION: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize)]
 pub struct Report {
@@ -110,10 +113,22 @@ impl Report {
 }
 
 pub fn execute(office: &Office, output: Output) -> anyhow::Result<()> {
-    let report = survey(&office.cluster);
+    let report = settled_survey(&office.cluster);
     output.print(&report)?;
     ensure!(report.leader.is_some(), "the judge is not serving: no leader has a majority");
     Ok(())
+}
+
+/// A [`survey`] that waits out a change of leader. The last command may itself have begun one.
+pub fn settled_survey(cluster: &Cluster) -> Report {
+    let began = Instant::now();
+    loop {
+        let report = survey(cluster);
+        if report.leader.is_some() || began.elapsed() >= ELECTION {
+            return report;
+        }
+        std::thread::sleep(POLL);
+    }
 }
 
 pub fn survey(cluster: &Cluster) -> Report {

@@ -269,3 +269,22 @@ fn of_two_replacements_at_once_both_are_kept() {
     let moved = read().relocations.into_iter().map(|it| it.to.parties);
     assert_eq!(Vec::from_iter(moved), hosts[5..]);
 }
+
+/// Stand-ins play distant replicas, of which only the new leader has yet heard of the election.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_waits_for_a_majority_to_hear_of_the_new_leader() {
+    let mut judges = Judges::start().await;
+    judges.kill(&ALL);
+    for (replica, at) in judges.cluster().replicas.iter().enumerate() {
+        crate::releases::listen(&at.http, move |call, _, stream| {
+            let role = if replica == 1 { "leader" } else { "follower" };
+            let leader = (replica == 1 || call > 0).then_some(1);
+            let status = serde_json::json!({
+                "replica": replica, "role": role, "term": 2, "leader": leader, "applied": 1, "log_time_ms": 1
+            });
+            let response = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{status}");
+            let _ = std::io::Write::write_all(stream, response.as_bytes());
+        });
+    }
+    assert_eq!(judges.operate(&["status"]).unwrap()["leader"], 1);
+}

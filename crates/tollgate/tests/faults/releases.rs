@@ -17,7 +17,7 @@ use crate::until;
 const ALERT: &[u8] = &[21, 3, 3, 0, 2, 2, 50];
 
 /// Has `answer` see each call to `address`, with its number and its first bytes.
-fn listen(address: &str, answer: impl Fn(usize, &[u8], &mut TcpStream) + Send + 'static) {
+pub fn listen(address: &str, answer: impl Fn(usize, &[u8], &mut TcpStream) + Send + 'static) {
     let listener = TcpListener::bind(address).unwrap();
     thread::spawn(move || {
         for (call, mut stream) in listener.incoming().flatten().enumerate() {
