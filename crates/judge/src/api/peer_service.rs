@@ -110,7 +110,11 @@ impl Replica {
                 let Caller::Replica(sender) = caller else { return Err(unexpected()) };
                 return Ok(self.payloads.receive_pushes(sender, only!(Asked::Push, all(first))));
             }
-            Asked::FreeBytes(_) => Answer::FreeBytes(self.machine.meters.disk_free_bytes.get()),
+            Asked::FreeBytes(_) => {
+                let Caller::Replica(asker) = caller else { return Err(unexpected()) };
+                self.payloads.short_peers.handle_question(asker);
+                Answer::FreeBytes(self.machine.meters.disk_free_bytes.get())
+            }
             Asked::FlushTime(_) => self.flush_time()?,
             Asked::Fetch(request) => return Ok(self.payloads.serve(request)),
             Asked::Extent(_) => Answer::Extent(self.extent()),

@@ -24,6 +24,7 @@ use super::fetch::{self, Fetcher};
 use super::push::{self, PushQueue};
 use super::repair::Repair;
 use super::riders::Riders;
+use super::room::{self, ShortPeers};
 use super::transcripts;
 use super::verified::Verified;
 use crate::consensus::peer::{Peers, others};
@@ -45,6 +46,7 @@ type Responses = BoxStream<'static, io::Result<response::Kind>>;
 pub(crate) struct Payloads {
     pub repair: Arc<Repair>,
     pub commit_mark: Arc<dyn CommitMark>,
+    pub short_peers: Arc<ShortPeers>,
     disk: Arc<PayloadDisk>,
     fetcher: Arc<Fetcher>,
     pushes: Vec<Arc<PushQueue>>,
@@ -64,7 +66,14 @@ impl Payloads {
         let peers = Peers::new(host.network.clone());
         let disk = PayloadDisk::new(host, machine, halt.clone());
         let fetcher = Arc::new(Fetcher::new(id, peers.clone(), disk.clone()));
-        let watching = super::room::watch(id, disk.clone(), host.payloads.clone(), peers.clone());
+        let short_peers = Arc::<ShortPeers>::default();
+        let watching = room::watch(
+            id,
+            disk.clone(),
+            host.payloads.clone(),
+            peers.clone(),
+            short_peers.clone(),
+        );
         // It fails only when the replica stops.
         halt.spawn(async { drop(watching.await) });
         let start_pushes = |peer| {
@@ -75,6 +84,7 @@ impl Payloads {
         Arc::new(Self {
             repair: Repair::start(disk.clone(), fetcher.clone(), commit_mark.clone(), halt),
             commit_mark,
+            short_peers,
             disk,
             fetcher,
             pushes: others(id).map(start_pushes).collect(),

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tollgate_wire::REPLICAS;
 
 use super::disk::PayloadDisk;
 use crate::ReplicaId;
@@ -19,6 +21,22 @@ use crate::proto::{Nothing, request, response};
 /// Room for the log, for compactions, and for the claims of one period at the highest rate.
 const RESERVE_BYTES: u64 = 512 << 20;
 const PERIOD: Duration = Duration::from_secs(1);
+/// Longer than a replica that is short goes between two questions, even if a peer is silent.
+const SHORT_FOR: Duration = Duration::from_secs(3);
+
+/// When each peer last asked how much room this replica has. Only one that is short of room asks.
+#[derive(Default)]
+pub struct ShortPeers(Mutex<[Option<Instant>; REPLICAS]>);
+
+impl ShortPeers {
+    pub fn handle_question(&self, peer: ReplicaId) {
+        self.0.lock()[peer as usize] = Some(Instant::now());
+    }
+
+    fn count(&self) -> usize {
+        self.0.lock().iter().flatten().filter(|asked_at| asked_at.elapsed() < SHORT_FOR).count()
+    }
+}
 
 /// Keeps the metrics `disk_free_bytes` and `claims_paused` up to date. Admission goes by the second.
 pub async fn watch(
@@ -26,6 +44,7 @@ pub async fn watch(
     disk: Arc<PayloadDisk>,
     files: Arc<dyn Files>,
     peers: Peers,
+    short_peers: Arc<ShortPeers>,
 ) -> io::Result<()> {
     let metrics = &disk.machine.meters;
     loop {
@@ -33,7 +52,10 @@ pub async fn watch(
         let free_bytes = disk.with_store(move |_| Ok(files.free_bytes())).await?;
         metrics.disk_free_bytes.set(free_bytes);
         // One or two full disks must not stop the market.
-        let is_paused = free_bytes < RESERVE_BYTES && peers_with_room(id, &peers).await < QUORUM;
+        let is_paused = match free_bytes < RESERVE_BYTES {
+            true => peers_with_room(id, &peers).await < QUORUM,
+            false => short_peers.count() >= QUORUM,
+        };
         if is_paused && metrics.claims_paused.get() == 0 {
             tracing::warn!(
                 "new claims must wait: fewer than three replicas have 512 MiB of free disk"

@@ -147,3 +147,15 @@ async fn a_replica_tells_no_log_time_from_a_disk_that_its_peers_have_not_confirm
     let heartbeat = alone.replica.heartbeats(tollgate_wire::Pace::Quick).next().await;
     assert_eq!(heartbeat.unwrap().now, LogTime(0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_a_large_disk_takes_no_claim_that_three_small_ones_lack_the_room_for() {
+    let bench = Bench::new().await;
+    let [leader, _, small @ ..] = bench.roles();
+    for (free_bytes, is_taken) in [(1 << 20, false), (1 << 30, true)] {
+        small.iter().for_each(|node| node.state.payloads.set_free_bytes(free_bytes));
+        sleep(6 * SECOND).await;
+        let ack = leader.submit(bench.server.identity(), bench.claim(0), 1).next().await.unwrap();
+        assert_eq!(ack.entry.is_some(), is_taken, "{ack:?}");
+    }
+}
