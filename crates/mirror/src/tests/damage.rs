@@ -451,11 +451,23 @@ async fn a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_
 #[tokio::test]
 #[should_panic(expected = "it has stopped, though nothing was undone")]
 async fn a_mirror_that_is_a_change_of_leader_behind_a_purged_log_goes_on_into_a_new_epoch() {
+    assert_goes_on_after_missing(2).await;
+}
+
+/// Known issue N20. Replicas tell only where their last epoch began.
+#[tokio::test]
+#[should_panic(expected = "it has stopped, though nothing was undone")]
+async fn a_mirror_that_is_two_vouches_behind_a_purged_log_goes_on() {
+    assert_goes_on_after_missing(TERMS_PER_EPOCH).await;
+}
+
+/// The mirror misses a whole `term` and the start of the next epoch, and their entries are purged.
+async fn assert_goes_on_after_missing(term: u64) {
     let (mut judge, mirror) = based().await;
     let data = mirror.kill().await;
-    judge.term += 1;
-    let Head { term, index, .. } = judge.second(issue(200)).await;
-    judge.term = TERMS_PER_EPOCH;
+    judge.term = term;
+    let index = judge.second(issue(200)).await.index;
+    judge.term = (term + 1).next_multiple_of(TERMS_PER_EPOCH);
     let last = judge.snapshot().await.head.index;
     let applied = Position { term: judge.term, index: last };
     let history = History { before_epoch: Some(Position { term, index }), ..History::at(applied) };

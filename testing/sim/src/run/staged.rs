@@ -173,6 +173,13 @@ fn a_leader_whose_disk_alone_is_slow_gives_way() {
     }
 }
 
+/// Known issue X44. The judge cannot tell a crowd that has left from one that is cut off.
+#[test]
+#[should_panic(expected = "log time has stood for a crowd that has left")]
+fn log_time_soon_goes_on_without_a_crowd_that_left_unseen() {
+    assert!(freeze_after_leaving(0, true) <= 5000, "log time has stood for a crowd that has left");
+}
+
 /// Known issue S1. Each jump ends a lease, and so costs an election and a grace.
 #[test]
 #[should_panic(expected = "log time has gained under a second")]

@@ -445,3 +445,34 @@ async fn a_peer_that_is_cut_off_during_a_fetch_is_not_taken_to_lack_the_payload(
     bench.replug(holder.id as usize);
     damaged[0].assert_holds(&sales).await;
 }
+
+/// Known issue N21. Nobody can check such an answer, and the rules do not know that.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an answer is pending without its tokens")]
+async fn a_salvage_from_a_disk_that_was_refilling_leaves_no_answer_pending_without_its_tokens() {
+    let mut bench = Bench::new().await;
+    let (answer, _) = bench.sell_many(0..1).await.remove(0);
+    bench.purge_logs().await;
+    let [lost @ .., survivor] = bench.roles().map(|node| node.id as usize);
+    bench.reboot(survivor, false).await;
+    bench.nodes[survivor].cpu.stall(Pool::Segments);
+    bench.nodes[survivor].until_serving().await;
+    lost.iter().for_each(|&id| bench.nodes[id].replica.stop());
+    for id in lost {
+        bench.reboot(id, false).await;
+    }
+    sleep(10 * SECOND).await;
+    let record = Mutex::default();
+    let operator = crate::memory::operator(&bench.switch, &genesis(), identity(0), &record);
+    operator.salvage(tollgate_judge::HistoryId(2), true).await.unwrap();
+    let node = &bench.nodes[survivor];
+    node.cpu.resume();
+    sleep(10 * SECOND).await;
+
+    let Ok(Reply::Overview(overview)) = node.replica.query(Query::Overview).await else { panic!() };
+    let has_tokens = node.read(answer).await.unwrap().is_some();
+    assert!(
+        has_tokens || overview.counts.claimed == overview.counts.overturned,
+        "an answer is pending without its tokens"
+    );
+}

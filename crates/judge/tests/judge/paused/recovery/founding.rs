@@ -138,3 +138,15 @@ async fn a_founding_can_be_run_again_whenever_the_power_is_cut_even_if_two_disks
         all.into_iter().for_each(|process| drop(hosts.kill(process)));
     }
 }
+
+/// Known issue N22. Only the operator's record says that a founding has been spent.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a second judge has been founded")]
+async fn an_image_of_the_operators_directory_from_before_the_founding_founds_no_second_judge() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    wipe_all(&mut hosts, &mut all).await;
+    sleep(SECOND).await;
+    *hosts.record.lock() = OperatorRecord::NEW;
+    let founded = hosts.operator().begin_if_due(random_history_id()).await;
+    assert!(!matches!(founded, Ok(Some(_))), "a second judge has been founded");
+}

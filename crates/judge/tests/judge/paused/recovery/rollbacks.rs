@@ -216,3 +216,24 @@ async fn kills_wipes_and_power_cuts_need_no_operator_and_make_no_party_start_aga
         all.into_iter().for_each(|it| drop(hosts.kill(it)));
     }
 }
+
+/// Known issue P15. A replica can catch up only from a leader, so it must first help to elect one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "replicas have voted before they caught up")]
+async fn replicas_that_have_not_caught_up_elect_nobody() {
+    let (mut hosts, mut all) = Hosts::split().await;
+    for (place, process) in all.iter_mut().enumerate() {
+        *process = match place {
+            1 | 2 => hosts.wipe(*process).await,
+            _ => hosts.restart(*process).await,
+        };
+    }
+    let [holder, behind @ ..] = all;
+    behind.iter().for_each(|&process| hosts[process].cpu.stall(Pool::Entries));
+    hosts.connect(&all);
+    let last = hosts[holder].log.state().last;
+    sleep(A_WHILE).await;
+    assert!(behind.iter().all(|&process| hosts[process].log.state().last < last));
+    let term = hosts[holder].log.state().last.term;
+    assert!(term == last.term, "replicas have voted before they caught up");
+}
