@@ -6,7 +6,7 @@
 
 **Cause.** Three shortcuts in laying out a chat.
 
-**Fix.** A message that is to be continued is rendered as a message, and the prompt is cut after its content. Reasoning reaches the template from all three APIs, under both of its names. A folder's chat has a start token only if its template writes one. A GGUF file's keeps it, as in llama.cpp. No root or digest changed.
+**Fix.** A message that is to be continued is rendered as a message, and the prompt is cut after its content. That alone caused [B83 and B85](bug-B83-prefill-loses-text.md). Reasoning reaches the template from all three APIs, under both of its names. A folder's chat has a start token only if its template writes one. A GGUF file's keeps it, as in llama.cpp. No root or digest changed.
 
 **Retries across the upgrade.** Another prompt means another id, and so a 422 for a keyed retry. So the gateway also works out the prompt that earlier releases made (`crates/model-import/src/tokenizer/earlier.rs`), and takes an answer to exactly that.
 

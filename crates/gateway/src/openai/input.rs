@@ -130,10 +130,20 @@ fn chat_tokens(
     let joined = joined(chat, request.endpoint);
     let chat = joined.as_ref().unwrap_or(chat);
     let is_constrained = request.needs_automaton();
-    let adapted =
-        chat.speaks_of_tools().then(|| tokenizer.adapt_tools(chat.clone(), is_constrained));
-    let (adapted, format) = adapted.transpose()?.unzip();
-    let tokens = tokenizer.encode_conversation(adapted.as_ref().unwrap_or(chat))?;
+    let encode = |is_plain| {
+        let adapted = chat.speaks_of_tools().then(|| tokenizer.adapt_tools(chat.clone(), is_plain));
+        let (adapted, format) = adapted.transpose()?.unzip();
+        Ok((tokenizer.encode_conversation(adapted.as_ref().unwrap_or(chat))?, format))
+    };
+    let (tokens, format) = match encode(is_constrained) {
+        // A template that refuses some order of calls and results may take them as plain turns.
+        Err(TextError::Refused(_) | TextError::TemplateFailed(_))
+            if !is_constrained && chat.speaks_of_tools() =>
+        {
+            encode(true)?
+        }
+        encoded => encoded?,
+    };
     request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer, is_constrained)?;
     if let Some(format) = format {
         request.use_format(format);

@@ -196,3 +196,18 @@ async fn all_chunks_of_a_stream_with_several_choices_have_one_id() {
     let ids = Vec::from_iter(chunks.iter().filter_map(|chunk| chunk.get("id")));
     assert!(ids.iter().all(|&id| id == ids[0]), "the chunks of one stream have several ids");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn results_that_a_template_with_marked_calls_refuses_are_given_to_it_as_text() {
+    let square = Square::open().await;
+    let objection = "{{ raise_exception('alternate') if messages[-2].role == 'tool' }}";
+    let specimen =
+        marked().with("tokenizer.chat_template", text(&format!("{objection}{TEMPLATE}")));
+    let api = claiming(&square, specimen, &[END]).await;
+    let mut chat = after_a_call("", "{}");
+    let result = json!({"role": "tool", "tool_call_id": "c", "content": "h"});
+    let question = json!({"role": "user", "content": "hi"});
+    chat["messages"].as_array_mut().unwrap().extend([result, question]);
+    let counted = post(&api, "/tokenize", None, chat).await;
+    assert!(counted["count"].is_u64(), "{counted}");
+}

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use tollgate_vm::Token;
 
 use super::escaping::{edit_strings, unencodable};
+use super::prefill::Layout;
 use super::{Conversation, TextError, Tokenizer};
 
 /// The words by which a template finds its way in a tool's description.
@@ -23,6 +24,7 @@ impl Tokenizer {
     pub(super) fn refuse_forgery(
         &self,
         chat: &Conversation,
+        layout: Layout,
         prompt: &str,
         escape: Option<char>,
     ) -> Result<(), TextError> {
@@ -33,7 +35,7 @@ impl Tokenizer {
         if decoy == *chat {
             return Ok(());
         }
-        let own = self.render(&decoy)?;
+        let own = layout.render(&|chat| self.render(chat), &decoy)?;
         let is_same = self.control_tokens_in(&own).map(|(_, token)| token).eq(found);
         if is_same { Ok(()) } else { Err(TextError::Forged) }
     }

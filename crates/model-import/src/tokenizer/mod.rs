@@ -13,6 +13,7 @@ mod from_folder;
 mod from_gguf;
 mod json;
 mod merge;
+mod prefill;
 #[cfg(test)]
 mod references;
 mod scheme;
@@ -36,6 +37,7 @@ use self::foreign::ForeignTemplate;
 pub use self::foreign::isolate_templates;
 pub(crate) use self::from_folder::check_declared_tokens;
 pub use self::json::Json;
+use self::prefill::Layout;
 use self::tools::ToolSupport;
 use self::trained::TrainedEncoder;
 use crate::error::Error;
@@ -128,20 +130,6 @@ impl Template {
             Self::Trusted(Err(why)) => Err(TextError::NoTemplate(why.clone())),
             Self::Foreign(template) => template.render(chat),
         }
-    }
-
-    /// The prompt up to the end of the last message's content. That is found as `transformers` finds it.
-    fn render_unfinished(&self, chat: &Conversation) -> Result<String, TextError> {
-        const END: &str = "CONTINUE_FINAL_MESSAGE_TAG";
-        let mut chat = chat.clone();
-        if let Some(last) = chat.messages.last_mut() {
-            last.content += &format!("{END} ");
-        }
-        let prompt = self.render(&chat)?;
-        let lost = || TextError::Refused("it leaves out the one that is to be continued".into());
-        let (before, after) = prompt.rsplit_once(END).ok_or_else(lost)?;
-        // A template that has trimmed the space would have trimmed the content.
-        Ok(if after.starts_with(' ') { before } else { before.trim_end() }.to_owned())
     }
 }
 
@@ -249,16 +237,16 @@ impl Tokenizer {
     /// make out of its parts is refused.
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
         let (escaped, escape) = self.escape(chat)?.unzip();
-        let prompt = self.render(escaped.as_ref().unwrap_or(chat))?;
-        self.refuse_forgery(chat, &prompt, escape)?;
+        let (layout, prompt) =
+            Layout::choose(&|chat| self.render(chat), escaped.as_ref().unwrap_or(chat))?;
+        self.refuse_forgery(chat, layout, &prompt, escape)?;
         let tokens = self.encode_escaped(&prompt, escape)?;
         Ok(if self.starts_chats { self.with_start(tokens) } else { tokens })
     }
 
     fn render(&self, chat: &Conversation) -> Result<String, TextError> {
         let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
-        let template = for_tools.unwrap_or(&self.template);
-        if chat.is_continued { template.render_unfinished(chat) } else { template.render(chat) }
+        for_tools.unwrap_or(&self.template).render(chat)
     }
 
     /// A conversation that has tools, calls or results, in a form that this model's template takes, and

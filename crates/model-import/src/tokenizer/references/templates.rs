@@ -194,3 +194,28 @@ fn a_template_prints_a_fraction_as_python_does() {
         "a bare fraction is not printed as Python prints it"
     );
 }
+
+#[test]
+fn under_no_real_template_does_a_prefill_lose_any_of_the_chat_or_open_reasoning_twice() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let history = vec![Message::new("system", "RULES"), Message::new("user", "Hi")];
+    let paths = fs::read_dir(folder.join("templates")).unwrap().map(|entry| entry.unwrap().path());
+    let mut wrong = Vec::new();
+    for path in paths.filter(|path| path.extension().is_some_and(|end| end == "jinja")) {
+        let tokenizer = tokenizer_for(fs::read_to_string(&path).unwrap());
+        let prompt = |chat: &_| tokenizer.spell_out(&tokenizer.encode_conversation(chat)?);
+        let Ok(plain) = prompt(&Conversation::new(history.clone())) else { continue };
+        for prefill in ["So", "<think>\nFirst", "<think>\n42\n</think>\n\nSo", "42</think>So"] {
+            let messages = [&history[..], &[Message::new("assistant", prefill)]].concat();
+            let text = prompt(&Conversation { is_continued: true, ..Conversation::new(messages) });
+            let text = text.unwrap_or_else(|error| error.to_string());
+            let turn = text.rsplit("Hi").next().unwrap();
+            let is_whole =
+                text.ends_with(prefill) && text.contains("RULES") == plain.contains("RULES");
+            if !is_whole || turn.matches("<think>").count() > 1 {
+                wrong.push(format!("{:?}, {prefill:?}: {turn:?}", path.file_name().unwrap()));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+}
