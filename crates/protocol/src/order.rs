@@ -180,6 +180,8 @@ pub struct PlacedOrder {
     pub is_fresh: bool,
     /// Whether somebody is waiting to read the first token, which is then worth a signature of its own.
     pub is_streamed: bool,
+    /// Only those of a user's orders that have the same one may share a cached prefix, whose timing shows a prompt.
+    pub cache_salt: Option<[u8; 32]>,
 }
 
 /// An order's stop strings. They are in no signature and no claim.
@@ -218,6 +220,7 @@ impl Identity {
             stops: None,
             is_fresh: false,
             is_streamed: false,
+            cache_salt: None,
         }
     }
 }

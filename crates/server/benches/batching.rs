@@ -82,6 +82,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {
             is_streamed: false,
+            cache_salt: None,
             logprobs: None,
             id: AnswerId([0; 32]),
             user: PartyKey([0; 32]),

@@ -202,7 +202,7 @@ fn work(
             let share = Share { load, reading_us, unread_us: reading_us };
             let run = Run::new(engine.model(), job.order.task.clone(), job.prompt.to_vec());
             let mut run = run.expect("the manifest admits only what the model can run");
-            run.set_owner(job.user.0);
+            run.set_owner(job.prefix_owner());
             if let Some(WantedLogprobs { rivals, with_prompt }) = job.logprobs {
                 run.keep_scores(rivals.min(WantedLogprobs::MAX_RIVALS) as usize, with_prompt);
             }

@@ -37,6 +37,8 @@ pub struct Job {
     pub logprobs: Option<WantedLogprobs>,
     /// Whether somebody is waiting to read the first token.
     pub is_streamed: bool,
+    /// Keeps its cached prefixes apart from those of its user's other orders.
+    pub cache_salt: Option<[u8; 32]>,
     /// The run goes unpaid if it is not over by then.
     pub deadline: Option<Instant>,
     /// Once this is closed, nobody needs the run.
@@ -45,6 +47,13 @@ pub struct Job {
     pub is_paused: Arc<AtomicBool>,
     /// Says before each token whether the user wants more.
     pub early_end: EarlyEnd,
+}
+
+impl Job {
+    /// Runs share cached prefixes only if they have the same one.
+    pub(crate) fn prefix_owner(&self) -> [u8; 32] {
+        self.cache_salt.map_or(self.user.0, |salt| blake3::keyed_hash(&self.user.0, &salt).into())
+    }
 }
 
 /// What a run has come to.

@@ -168,7 +168,7 @@ impl Server {
         let shared = &self.0;
         shared.check(&placed, &prompt)?;
         let stop_rule = StopRule::of(&placed, shared.config.client.cluster())?;
-        let PlacedOrder { order, logprobs, is_fresh, is_streamed, .. } = placed;
+        let PlacedOrder { order, logprobs, is_fresh, is_streamed, cache_salt, .. } = placed;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
@@ -199,6 +199,7 @@ impl Server {
                     stop_rule,
                     is_fresh,
                     is_streamed,
+                    cache_salt,
                     sponsor,
                     later_permit,
                     sender,

@@ -67,7 +67,7 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
     let engine = engine();
     let manifest = tollgate_player::manifest(engine.model(), "tiny");
     let batcher = Batcher::new(&engine, manifest.floor, NonZeroUsize::MIN);
-    let bytes_kept_after_sale_to = |user| {
+    let bytes_kept_after_sale_to = |user, cache_salt| {
         let order = Order {
             nonce: [0; 16],
             server: PartyKey([0; 32]),
@@ -86,6 +86,7 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
             prompt: PROMPT.into(),
             logprobs: None,
             is_streamed: false,
+            cache_salt,
             progress,
             deadline: None,
             is_paused: Arc::default(),
@@ -94,7 +95,10 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
         while !matches!(reports.blocking_recv().unwrap(), Progress::Finished(_)) {}
         engine.prefix_bytes()
     };
-    let kept @ [one, ..] = [1, 1, 2].map(bytes_kept_after_sale_to);
+    let kept @ [one, ..] = [1, 1, 2].map(|user| bytes_kept_after_sale_to(user, None));
     assert_eq!(kept, [one, one, 2 * one]);
     assert_eq!([1, 2, 3].map(|user| positions_to_replay(&engine, buyer(user))), [1, 1, 100]);
+    let salted = [(1, 7), (1, 7), (1, 8), (2, 7)];
+    let kept = salted.map(|(user, salt)| bytes_kept_after_sale_to(user, Some([salt; 32])));
+    assert_eq!(kept, [4 * one, 4 * one, 5 * one, 6 * one]);
 }

@@ -40,6 +40,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {
             is_streamed: false,
+            cache_salt: None,
             id: AnswerId([0; 32]),
             user: PartyKey([0; 32]),
             order,

@@ -679,6 +679,7 @@ impl<'a, R: Route> Buying<'a, R> {
             stops,
             is_fresh: !self.is_in_doubt && early_end.share.is_none() && order.shortened_by == 0,
             is_streamed: stream.is_some(),
+            cache_salt: self.buyer.cache_salt,
             ..user.place(cluster, order)
         }
     }

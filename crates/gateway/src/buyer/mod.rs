@@ -56,6 +56,7 @@ pub struct Buyer {
     abandoned: Arc<Abandoned>,
     queue: Arc<Queue>,
     written_seed: Option<u64>,
+    cache_salt: Option<[u8; 32]>,
     order_book: Option<Arc<dyn OrderBook>>,
 }
 
@@ -213,6 +214,7 @@ impl Buyer {
             abandoned,
             queue,
             written_seed: None,
+            cache_salt: None,
             order_book: None,
         }
     }
@@ -230,6 +232,11 @@ impl Buyer {
     /// The same buyer, for a request that wrote this seed. Releases with no salts used even one that asks for a random seed.
     pub(crate) fn with_written_seed(&self, written_seed: Option<u64>) -> Self {
         Self { written_seed, ..self.clone() }
+    }
+
+    /// The same buyer, but its orders share cached prefixes only with those that have this salt.
+    pub(crate) fn with_cache_salt(self, salt: [u8; 32]) -> Self {
+        Self { cache_salt: Some(salt), ..self }
     }
 
     /// The same buyer, but it signs no order that `book` has not recorded.

@@ -151,6 +151,8 @@ impl Completion {
         };
         let reply =
             Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len(), first_section);
+        let buyer = model.buyer.with_written_seed(request.written_seed);
+        let buyer = buyer.with_cache_salt(payer.cache_salt(request.cache_salt));
         let waiting = Arc::new(());
         permit.end_intake();
         Ok(Self {
@@ -161,7 +163,7 @@ impl Completion {
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
             purchase: tokio::spawn(buy(
                 gateway.clone(),
-                model.buyer.with_written_seed(request.written_seed),
+                buyer,
                 purchase,
                 payer,
                 ticket.is_retry,

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use tollgate_protocol::{AnswerId, Credits, Identity, LogTime};
+use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, encode};
 
 use super::budget::Hold;
 use super::error::ApiError;
@@ -71,6 +71,12 @@ impl Payer {
 
     pub fn key_name(&self) -> &str {
         &self.key.name
+    }
+
+    /// Covers the API key's name and any salt that the request has `asked` for. It shows a server neither.
+    pub fn cache_salt(&self, asked: Option<[u8; 32]>) -> [u8; 32] {
+        let material = encode(&(self.user().secret(), &self.key.name, asked));
+        blake3::derive_key("tollgate 1 cache salt", &material)
     }
 
     /// Lowers its share to `credits`.

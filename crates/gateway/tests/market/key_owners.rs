@@ -5,10 +5,11 @@ use axum::http::Request;
 use serde_json::{Value, json};
 use tollgate_gateway::buyer::Purchase;
 use tollgate_gateway::openai::earlier_keyed_nonce;
-use tollgate_protocol::Delivery;
+use tollgate_protocol::{Delivery, Refusal};
 use tower::ServiceExt;
 
 use crate::hostile::post;
+use crate::selling::Runs;
 use crate::square::{PLENTY, PRICE, PROMPT, Square, purchase};
 use crate::usage::{buy, get, start, write_secret};
 
@@ -95,4 +96,67 @@ async fn a_keyed_purchase_of_an_earlier_release_is_paid_for_once_and_goes_to_one
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
     let (status, other) = buy(&gateway, "limited", Some("job-1")).await;
     assert!(status == 200 && other["id"] != id, "{other}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_requests_with_one_api_key_and_cache_salt_share_prefixes() {
+    let square = Square::open().await;
+    let mut runs = None;
+    square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let mut runs = runs.unwrap();
+    let api = start(&square, &square.party(PLENTY).await).await.router();
+    let mut salts = Vec::new();
+    for (api_key, salt) in [("free", None), ("free", None), ("limited", None), ("free", Some("a"))]
+    {
+        let mut seen = None;
+        let serving = async {
+            loop {
+                let job = runs.next().await;
+                seen = job.cache_salt;
+                runs.release(job);
+            }
+        };
+        // A real server declines whenever the judge is slow.
+        let buying = async {
+            while post(api.clone(), api_key, None, json!({"cache_salt": salt})).await.0 == 503 {}
+        };
+        tokio::select! {
+            () = buying => {}
+            () = serving => {}
+        }
+        salts.push(seen.unwrap());
+    }
+    assert_eq!(Vec::from_iter(salts.iter().map(|it| *it == salts[0])), [true, true, false, false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "two calls have one answer")]
+async fn a_retry_whose_first_try_never_arrived_gets_an_answer_of_its_own() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let api = start(&square, &square.party(PLENTY).await).await.router();
+    let first = try_number(api.clone(), "free", 0).await;
+    assert!(first["id"].is_string());
+    assert_ne!(try_number(api, "free", 1).await["id"], first["id"], "two calls have one answer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is the same purchase again")]
+async fn a_repeated_request_gets_past_a_purchase_that_its_only_server_cannot_claim() {
+    let square = Square::open().await;
+    let stuck = std::sync::OnceLock::new();
+    let server = square.rogue("server", move |deal| {
+        let is_stuck = *stuck.get_or_init(|| deal.order.body.nonce) == deal.order.body.nonce;
+        async move {
+            if is_stuck {
+                return vec![Delivery::Declined(Refusal::WrongRoot.into())];
+            }
+            vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
+        }
+    });
+    server.await;
+    let api = start(&square, &square.party(PLENTY).await).await.router();
+    let ask = || post(api.clone(), "free", None, json!({"provider": {"only": ["server"]}}));
+    assert_eq!(ask().await.0, 503);
+    assert_eq!(ask().await.0, 200, "it is the same purchase again");
 }

@@ -26,6 +26,14 @@ impl Square {
         receipt.body.id
     }
 
+    /// It passes on the judge's refusal of a purchase that is spent.
+    async fn refusing_server(&self) -> tollgate_gateway::buyer::Listing {
+        let server = self.rogue("upgraded", async |deal| {
+            vec![Delivery::Declined(deal.claim(&deal.truth).await.unwrap_err().into())]
+        });
+        server.await
+    }
+
     /// The whole log up to now, as a stranger reads it.
     async fn public_log(&self) -> Vec<u8> {
         let last_entry = self.party(PLENTY).await.key();
@@ -109,10 +117,7 @@ async fn a_retry_of_a_purchase_from_before_salts_gets_its_answer_and_pays_once()
     let first = purchase(&user, &[&square.plain_server("plain").await]);
     let id = square.buy_unsalted(&first).await;
 
-    let upgraded = square.rogue("upgraded", async |deal| {
-        vec![Delivery::Declined(deal.claim(&deal.truth).await.unwrap_err().into())]
-    });
-    let upgraded = vec![upgraded.await];
+    let upgraded = vec![square.refusing_server().await];
     for servers in [upgraded.clone(), vec![]] {
         let bought = square.buyer.buy_again(Purchase { servers, ..first.clone() }).await.unwrap();
         assert_eq!((bought.receipt.id, &bought.output), (id, &square.truth()));
@@ -139,14 +144,7 @@ async fn a_retry_gets_an_answer_from_before_an_upgrade_that_fits_it_though_its_a
     let user = square.party(PLENTY).await;
     let first = purchase(&user, &[&square.plain_server("plain").await]);
     let old_words = constrained(&square, "[a-c]{400}", 0);
-    let input = [&PROMPT[..], &old_words].concat();
-    let order = square.order(&user, &first.servers[0], |order| {
-        order.nonce = first.nonce;
-        order.task.steering_len = old_words.len() as u32;
-        order.task.prompt_root = tokens_root(&input);
-    });
-    let sent: Vec<_> = square.seller(&first.servers[0]).sell(order, input).collect().await;
-    let Some(Delivery::Receipt(receipt)) = sent.last() else { panic!("{sent:?}") };
+    let id = buy_steered(&square, &first, &old_words).await;
     let balance = square.funds(&user).await.balance;
 
     let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
@@ -159,12 +157,12 @@ async fn a_retry_gets_an_answer_from_before_an_upgrade_that_fits_it_though_its_a
     let new_words = constrained(&square, "[a-c]{400}|z", 0);
     assert_ne!(new_words, old_words);
     for servers in [&servers[..], &[]] {
-        assert_eq!(retry(servers, new_words.clone()).await, Ok(receipt.body.id));
+        assert_eq!(retry(servers, new_words.clone()).await, Ok(id));
     }
     let others = [("[x-z]{400}", 0), ("[a-c]*", 0), ("[a-c]{400}", 2)];
     let others = others.map(|(regex, top_k)| constrained(&square, regex, top_k));
     for steering in others.into_iter().chain([vec![]]) {
-        assert_eq!(retry(&servers, steering).await, Err(Failure::Spent { by: receipt.body.id }));
+        assert_eq!(retry(&servers, steering).await, Err(Failure::Spent { by: id }));
     }
     assert_eq!(square.funds(&user).await.balance, balance);
 }
@@ -219,4 +217,32 @@ async fn a_retry_gets_the_answer_of_a_release_that_took_minus_one_for_a_seed() {
         let (_, body) = crate::hostile::post(api.clone(), "sk", Some(&key), request).await;
         assert_eq!(body["id"], id, "{body}");
     }
+}
+
+/// Buys the answer to `first` with no salt, under an earlier release's words.
+async fn buy_steered(square: &Square, first: &Purchase, old_words: &[u32]) -> AnswerId {
+    let input = [&PROMPT[..], old_words].concat();
+    let order = square.order(&first.user, &first.servers[0], |order| {
+        order.nonce = first.nonce;
+        order.task.steering_len = old_words.len() as u32;
+        order.task.prompt_root = tokens_root(&input);
+    });
+    let sent: Vec<_> = square.seller(&first.servers[0]).sell(order, input).collect().await;
+    let Some(Delivery::Receipt(receipt)) = sent.last() else { panic!("{sent:?}") };
+    receipt.body.id
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the paid answer is withheld")]
+async fn a_retry_gets_an_earlier_answer_that_its_schema_allows_and_its_automaton_does_not() {
+    let square = Square::open().await;
+    let first = purchase(&square.party(PLENTY).await, &[&square.plain_server("plain").await]);
+    buy_steered(&square, &first, &constrained(&square, r"\[(-0,){200}-0\]", 0)).await;
+    let schema = serde_json::json!({"type": "array", "items": {"type": "integer"}});
+    let steering = compiled(&square, Constraint::Schema(schema), 0);
+    let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
+    let buyer = square.buyer.clone().with_tokenizer(tokenizer.into());
+    let servers = vec![square.refusing_server().await];
+    let retried = buyer.buy_again(Purchase { servers, steering, ..first }).await;
+    assert!(!matches!(retried, Err(Failure::Spent { .. })), "the paid answer is withheld");
 }

@@ -296,6 +296,7 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
         runs.release(Job {
             deadline: None,
             is_streamed: false,
+            cache_salt: None,
             id: job.id,
             user: job.user,
             order,

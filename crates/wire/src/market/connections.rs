@@ -154,7 +154,7 @@ impl Remote {
 impl Seller for Remote {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
         let client = self.0.clone();
-        let PlacedOrder { is_fresh, is_streamed, .. } = order;
+        let PlacedOrder { is_fresh, is_streamed, cache_salt, .. } = order;
         let placing = order.signature.to_vec().into();
         let logprobs = (order.logprobs)
             .map(|it| proto::WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
@@ -171,6 +171,7 @@ impl Seller for Remote {
             stop_permit,
             is_fresh,
             is_streamed,
+            cache_salt: cache_salt.into_iter().flatten().collect(),
         };
         let call = async move {
             let response = client?.sell(request).await;

@@ -201,6 +201,7 @@ async fn read_order(
         stop_permit,
         is_fresh,
         is_streamed,
+        cache_salt,
     } = request;
     prompt.shrink_to_fit();
     let stop_bytes: usize = stop_strings.iter().map(|it| size_of_val(it) + it.len()).sum();
@@ -212,7 +213,13 @@ async fn read_order(
     let stops = decode_stops(&stop_strings, &stop_permit)?;
     let signature = placing[..].try_into();
     let signature = signature.map_err(|_| Status::invalid_argument("`placing` is not 64 bytes"))?;
-    Ok((PlacedOrder { order, signature, logprobs, stops, is_fresh, is_streamed }, prompt))
+    let cache_salt = (!cache_salt.is_empty()).then(|| cache_salt[..].try_into()).transpose();
+    let cache_salt =
+        cache_salt.map_err(|_| Status::invalid_argument("`cache_salt` is not 32 bytes"))?;
+    Ok((
+        PlacedOrder { order, signature, logprobs, stops, is_fresh, is_streamed, cache_salt },
+        prompt,
+    ))
 }
 
 fn decode_stops(

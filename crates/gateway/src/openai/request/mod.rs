@@ -75,6 +75,8 @@ pub struct Request {
     pub seed: Option<u64>,
     /// The same, even if it asks for a random one.
     pub written_seed: Option<u64>,
+    /// The hash of vLLM's `cache_salt`.
+    pub cache_salt: Option<[u8; 32]>,
     pub preferences: Preferences,
     /// The field to blame if the constraint cannot be compiled.
     pub constraint_param: &'static str,
@@ -183,6 +185,7 @@ impl Request {
         let echo = endpoint == Endpoint::Text && fields.flag("echo")?;
         let max_tokens = max_tokens(&mut fields)?;
         let (constraint_param, constraint) = steering::constraint(&mut fields)?.unzip();
+        let cache_salt = fields.take::<Value>("cache_salt", "a string")?;
         let (seed, written_seed) = seed(&mut fields)?;
         let request = Self {
             endpoint,
@@ -201,6 +204,7 @@ impl Request {
             top_p_q16: fraction_q16(&mut fields, "top_p", 1.0)?,
             seed,
             written_seed,
+            cache_salt: cache_salt.map(|salt| blake3::hash(salt.to_string().as_bytes()).into()),
             preferences: Preferences { constraint, ..steering::preferences(&mut fields)? },
             constraint_param: constraint_param.unwrap_or("tools"),
             is_constrained: false,
