@@ -8,7 +8,7 @@ The options below were weighed by reasoning, and only the chosen ones were built
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| The default directory | systemd's, or else XDG's state directory | A required `--data` stops old command lines. The API keys file is often on a read-only mount |
+| The default directory | systemd's, or [a cache that was named](bug-B73-to-B82-after-the-books.md), or else XDG's state directory | A required `--data` stops old command lines. The API keys file is often on a read-only mount |
 | Under `up` | `DIR/books` | The node's `data` may be emptied, and nothing can rebuild the books |
 | Several gateways in one directory | One database, so one limit | A file for each needs a name that outlasts an address, and an overlapping restart must share anyway |
 | Which earlier files to take | All of the market's, with each answer once | Only its own address's, which `up --port 0` does not know. Gateways that shared a cache and now have two directories do each count both's earlier spending |

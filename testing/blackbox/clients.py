@@ -144,6 +144,7 @@ class Clients:
     def __init__(self, market, seed, note):
         self.market, self.seed, self.note = market, seed, note
         self.is_buying, self.is_over, self.flying, self.count, self.lock = True, False, set(), 0, threading.Lock()
+        self.sold_at: dict[str, str] = {}
         self.receipts, self.claims, self.log_time, self.challengers = [], {}, 0, []
         self.unsettled, self.give_up_at = set(), float("inf")
 
@@ -267,6 +268,7 @@ class Clients:
 
     def record(self, purchase, got):
         if got["receipt"]:
+            self.sold_at[got["ids"][-1]] = got["gateway"]
             self.receipts.append((got["ids"][-1], purchase["user"]))
         self.note("attempt", **got)
         return got

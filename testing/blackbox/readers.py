@@ -43,12 +43,8 @@ class Readers:
 
     def content(self, id: str, user: str, timeout: float) -> tuple[Any, Any]:
         """Only a gateway that has sold an answer knows whose it is."""
-        gateways = list(self.market.live(self.market.of("gateway")))
-        for gateway in random.sample(gateways, len(gateways)):
-            reply = get((gateway.host, 8400), f"/v1/answers/{id}/content", timeout, {"Authorization": "Bearer sk-" + user})
-            if reply[0] != 404:
-                break
-        return reply
+        gateway = self.market.nodes[self.clients.sold_at[id]]
+        return get((gateway.host, 8400), f"/v1/answers/{id}/content", timeout, {"Authorization": "Bearer sk-" + user})
 
     def pry(self, outsider: Any) -> None:
         """Asks for others' tokens in every way that there is, at replicas in whatever state."""

@@ -47,6 +47,7 @@ class LossyProxy(ThreadingHTTPServer):
     def note_attempt(self, number: int, sent: float, outcome: str, status: int | None, parts: list[Json]) -> None:
         got = read_completion(parts)
         if got["receipt"]:
+            self.stage.c.sold_at[got["ids"][-1]] = self.gateway(number).name
             self.stage.c.receipts.append((got["ids"][-1], self.users[number]))
         gateway = self.gateway(number).name
         self.stage.note(

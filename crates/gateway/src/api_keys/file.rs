@@ -152,7 +152,16 @@ pub fn quoted(file: &[u8]) -> Vec<String> {
         let (inside, next) = match opening {
             "\"" => after.split_once(['"', '\n']),
             "/" if after.starts_with('*') => after[1..].split_once("*/"),
-            _ => after.split_once('\n'),
+            "/" if after.starts_with('/') => after.split_once('\n'),
+            _ if rest[..start].ends_with([' ', '\t', '\n', ',']) || rest.len() == text.len() => {
+                after.split_once('\n')
+            }
+            // It is part of a path or a key, after a missing quote.
+            _ => {
+                kept += &rest[..=start];
+                rest = after;
+                continue;
+            }
         }
         .unwrap_or_default();
         kept += &rest[..start];

@@ -101,7 +101,7 @@ async fn answer_of_key(
     let key = auth::api_key(&gateway.api_keys, headers)?;
     let view = own_answer(gateway, key.user.key(), id).await?;
     // Ids are public, so an answer with no known owner is nobody's.
-    let owner = gateway.purchase_log.owner(view.user, view.receipt.id).await?;
+    let owner = gateway.purchase_log.buyer(view.receipt.id).await?;
     let is_its_own = owner.is_some_and(|owner| owner == key.name);
     if is_its_own { Ok((key.user.clone(), view)) } else { Err(unknown()) }
 }

@@ -54,10 +54,10 @@ impl Undelivered {
 
 /// One response out of those to each choice. If any has failed, so has the whole.
 ///
-/// Those that `are_claimed` go first. If the key has bought something else, the rest are then never ordered.
+/// Those that `have_begun` go first. If the key has bought something else, the rest are then never ordered.
 pub async fn merge(
     purchases: Vec<impl Future<Output = Result<Response, ApiError>>>,
-    are_claimed: &[bool],
+    have_begun: &[bool],
     is_stream: bool,
 ) -> Response {
     // Each is held as soon as it ends, in case the request is dropped while others are under way.
@@ -69,8 +69,8 @@ pub async fn merge(
         }))
     });
     let mut holding = Vec::from_iter(holding);
-    let claimed = holding.iter_mut().zip(are_claimed).filter(|it| *it.1).map(|it| it.0);
-    join_all(Vec::from_iter(claimed)).await;
+    let begun = holding.iter_mut().zip(have_begun).filter(|it| *it.1).map(|it| it.0);
+    join_all(Vec::from_iter(begun)).await;
     let has_failed = holding
         .iter_mut()
         .any(|it| it.as_mut().output_mut().is_some_and(|it| !it.1.status().is_success()));

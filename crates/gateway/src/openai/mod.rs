@@ -362,6 +362,10 @@ async fn purchase_each(
     let tickets = Vec::from_iter(dispatches.iter().map(|it| &it.ticket));
     let keyed = tickets.iter().filter(|ticket| ticket.has_key);
     let are_claimed = try_join_all(keyed.map(|ticket| records.is_claimed(ticket.nonce))).await?;
+    let mut have_begun = Vec::new();
+    for (ticket, &is_claimed) in tickets.iter().zip(&are_claimed) {
+        have_begun.push(records.has_begun(ticket.nonce, is_claimed).await?);
+    }
     let mut payer = payer.again();
     payer.nonces = tickets.iter().map(|ticket| ticket.nonce).collect();
     let payers = funding::fund_choices(gateway, &payer, &prepared, &tickets).await?;
@@ -371,7 +375,7 @@ async fn purchase_each(
     };
     let parts = payers.into_iter().zip(arrivals).zip(dispatches).zip(places);
     let purchases = Vec::from_iter(parts.enumerate().map(buy));
-    Ok(choices::merge(purchases, &are_claimed, prepared.is_stream()).await)
+    Ok(choices::merge(purchases, &have_begun, prepared.is_stream()).await)
 }
 
 /// Finds the purchase that a request belongs to, which may be a new one.

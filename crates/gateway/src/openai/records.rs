@@ -17,9 +17,30 @@ impl Records for RecordsOf<'_> {
         Ok(gateway.purchase_log.owner(user, id).await?)
     }
 
+    async fn rightful_owner(&self, nonce: Nonce) -> Result<Option<String>, ApiError> {
+        let Some(owner) = self.owner(nonce).await? else { return Ok(None) };
+        match self.spent_on(nonce).await? {
+            Some(id) => Ok(self.0.purchase_log.buyer(id).await?),
+            None => Ok(Some(owner)),
+        }
+    }
+
     async fn is_claimed(&self, nonce: Nonce) -> Result<bool, ApiError> {
-        let &Self(gateway, user) = self;
-        let asking = gateway.client.patiently(JUDGE_PATIENCE, gateway.buyer.is_spent(user, nonce));
-        asking.await.ok_or_else(|| ApiError::unavailable("unserved", Failure::JudgeAway))
+        Ok(self.spent_on(nonce).await?.is_some())
+    }
+}
+
+impl RecordsOf<'_> {
+    /// Whether a purchase `is_claimed`, or has been ordered here.
+    pub async fn has_begun(&self, nonce: Nonce, is_claimed: bool) -> Result<bool, ApiError> {
+        Ok(is_claimed || self.owner(nonce).await?.is_some())
+    }
+
+    async fn spent_on(&self, nonce: Nonce) -> Result<Option<AnswerId>, ApiError> {
+        let &Self(Gateway { client, .. }, user) = self;
+        let asking =
+            client.agreed_spending(user, AnswerId::of_purchase(client.cluster(), user, nonce));
+        let spent_on = client.patiently(JUDGE_PATIENCE, asking).await;
+        spent_on.ok_or_else(|| ApiError::unavailable("unserved", Failure::JudgeAway))
     }
 }

@@ -45,12 +45,40 @@ impl Location {
             db.pragma_update(None, "user_version", rows::FORMAT)
         })?;
         let inode = self.path().metadata()?.ino();
+        self.set_stale_log_aside()?;
         let db = open_checked(&self.path(), rows::FORMAT, rows::adds_up)?;
         db.pragma_update(None, "synchronous", "FULL")?;
+        // With no room for the note, the file can still be read.
+        _ = fs::write(self.path().with_extension("pair"), self.identities().join("\n"));
         if let Some(folder) = &self.earlier {
             import::take_over(&db, folder, &self.suffix())?;
         }
         Ok(OpenFile { db, inode })
+    }
+
+    /// What tells the file, and its write-ahead log, from any copy.
+    fn identities(&self) -> [String; 2] {
+        ["sqlite", "sqlite-wal"].map(|extension| {
+            let found = self.path().with_extension(extension).metadata().ok();
+            format!("{:?}", found.map(|it| (it.ino(), it.created().ok())))
+        })
+    }
+
+    /// If the file has been replaced and its write-ahead log has not, SQLite would corrupt the one with the other.
+    fn set_stale_log_aside(&self) -> std::io::Result<()> {
+        let folder = File::open(&self.data)?;
+        folder.lock()?;
+        let beside = |extension| self.path().with_extension(extension);
+        let noted = fs::read_to_string(beside("pair")).unwrap_or_default();
+        let [file, log] = self.identities();
+        if noted.split_once('\n').is_some_and(|noted| noted.0 != file && noted.1 == log) {
+            for (from, to) in [("sqlite-shm", "replaced-shm"), ("sqlite-wal", "replaced-wal")] {
+                if beside(from).try_exists()? {
+                    fs::rename(beside(from), beside(to))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether the next gateway would find what is written to `file`.

@@ -66,13 +66,13 @@ fn merge(
     copy(
         &old,
         "SELECT id, user, key_name, request_id, created_s, model, number, server, prompt_tokens,
-             completion_tokens, price, refunded, overturned, webhook_due
+             completion_tokens, price, refunded, overturned
          FROM answers WHERE serial > ? ORDER BY serial",
         [last_serial],
         db,
         "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, number, server,
-             prompt_tokens, completion_tokens, price, refunded, overturned, webhook_due, reserved, cost, serial)
-         VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?11, ?12, ?13, ?14, ?11, iif(?12, 0, ?11),
+             prompt_tokens, completion_tokens, price, refunded, overturned, reserved, cost, serial)
+         VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?11, ?12, ?13, ?11, iif(?12, 0, ?11),
              (SELECT ifnull(max(serial), 0) + 1 FROM purchases))
          ON CONFLICT (id) DO NOTHING",
     )?;
@@ -83,6 +83,13 @@ fn merge(
         db,
         "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, look_at_s)
          VALUES (?, ?, ?, ?, ?, ?, 0) ON CONFLICT (id) DO NOTHING",
+    )?;
+    copy(
+        &old,
+        "SELECT id, ? FROM answers WHERE webhook_due AND serial > ?",
+        (name, last_serial),
+        db,
+        "INSERT INTO earlier_notices VALUES (?, ?)",
     )?;
     if taken.is_none() {
         copy(

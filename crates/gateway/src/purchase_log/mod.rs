@@ -166,6 +166,11 @@ impl PurchaseLog {
         self.shared.db.read(move |db| rows::owner(db, user, id)).await
     }
 
+    /// The name of the API key that has ordered answer `id` itself.
+    pub async fn buyer(&self, id: AnswerId) -> Result<Option<String>, Unavailable> {
+        self.shared.db.read(move |db| rows::buyer(db, id)).await
+    }
+
     pub async fn spent(&self, spender: Spender) -> Result<Credits, Unavailable> {
         self.shared.db.read(move |db| rows::spent(db, &spender)).await
     }

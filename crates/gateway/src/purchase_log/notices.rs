@@ -23,7 +23,9 @@ const LONGEST_PAUSE_S: i64 = 300;
 /// Posts each notice until it is accepted, even after a restart. So one may arrive twice.
 pub async fn post_all(log: Arc<Shared>, webhook: Webhook) {
     let to = webhook.id();
-    while log.db.write(move |db| resume(db, to)).await.is_err() {
+    let gateway = webhook.gateway.clone();
+    let start = move |db: &Connection| resume(db, to, &gateway);
+    while log.db.write(start.clone()).await.is_err() {
         sleep(POLL).await;
     }
     let post = async |answer: Answer| {
@@ -57,8 +59,19 @@ pub fn register(db: &Connection, webhook: WebhookId) -> Result<()> {
 }
 
 /// Makes all of a webhook's notices due, and gives it those that no other has accepted, since its URL may have changed.
-pub fn resume(db: &Connection, webhook: WebhookId) -> Result<()> {
+///
+/// Of an earlier release's, it gets those of the `gateway` at its address, or all if there was none.
+pub fn resume(db: &Connection, webhook: WebhookId, gateway: &str) -> Result<()> {
     register(db, webhook)?;
+    let take = "DELETE FROM earlier_notices WHERE instr(file, ?1) = 1
+        OR NOT EXISTS (SELECT 1 FROM imports WHERE instr(imports.file, ?1) = 1) RETURNING id";
+    let mut take = db.prepare(take)?;
+    let taken = take.query_map([format!("{gateway}.")], |row| row.get::<_, [u8; 32]>(0))?;
+    for id in taken.collect::<Result<Vec<_>>>()? {
+        let give = "INSERT OR IGNORE INTO notices (id, webhook)
+            SELECT id, ? FROM purchases WHERE id = ? AND overturned";
+        db.execute(give, (webhook, id))?;
+    }
     let inherit = "INSERT OR IGNORE INTO notices (id, webhook)
         SELECT id, ? FROM purchases INDEXED BY webhooks_due WHERE webhook_due ORDER BY serial";
     db.execute(inherit, [webhook])?;

@@ -122,6 +122,12 @@ pub fn owner(db: &Connection, user: PartyKey, id: AnswerId) -> Result<Option<Str
     select.query_row(params![id.purchase(), last, user.0], |row| row.get(0)).optional()
 }
 
+/// Who has ordered this very answer.
+pub fn buyer(db: &Connection, id: AnswerId) -> Result<Option<String>> {
+    let mut select = db.prepare_cached("SELECT key_name FROM purchases WHERE id = ?")?;
+    select.query_row([id.0], |row| row.get(0)).optional()
+}
+
 /// None if the answer has no row, and otherwise its claim, if it has one.
 pub fn claim(db: &Connection, id: AnswerId) -> Result<Option<Option<Claim>>> {
     let mut select = db.prepare_cached("SELECT * FROM purchases WHERE id = ?")?;
@@ -169,7 +175,7 @@ pub fn set_settled(
 }
 
 /// The judge had no claim at `now`, so the order is open, or else it has expired and its row goes.
-/// One whose expiry is not known gets the `latest_expiry`.
+/// One whose expiry is not known gets the `latest_expiry`. A claim that is undone would come again at its price.
 pub fn set_unclaimed(
     db: &Connection,
     id: AnswerId,
@@ -179,6 +185,7 @@ pub fn set_unclaimed(
     let mut update = db.prepare_cached(
         "UPDATE purchases SET serial = NULL, number = NULL, server = NULL, prompt_tokens = NULL,
              completion_tokens = NULL, price = NULL, refunded = NULL, overturned = NULL, cost = 0,
+             reserved = ifnull(price, reserved),
              settled_at = NULL, is_closed = 0, expires_at = ifnull(expires_at, ?)
          WHERE id = ?",
     )?;

@@ -69,6 +69,9 @@ CREATE TABLE imports (
     last_order_s INTEGER NOT NULL
 ) WITHOUT ROWID;
 
+-- The overturned answers that the webhook of each such file had yet to accept.
+CREATE TABLE earlier_notices (id BLOB NOT NULL, file TEXT NOT NULL);
+
 -- The judge's epoch in which rows were closed.
 CREATE TABLE history (epoch INTEGER);
 INSERT INTO history VALUES (NULL);

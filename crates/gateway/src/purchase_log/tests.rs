@@ -82,7 +82,9 @@ fn the_logs_of_every_earlier_address_are_taken_over_whole_and_only_once() {
         assert_eq!(claims, [claim(1), fallen.clone(), claim(3), claim(4)]);
         assert_eq!(rows::owner(&db, USER, id(9)).unwrap().unwrap(), "bob");
         assert_eq!(rows::looks_due(&db, unix_s(), 1, 9).unwrap(), [id(9)]);
-        notices::resume(&db, [7; 32]).unwrap();
+        notices::resume(&db, [8; 32], "127.0.0.1:2").unwrap();
+        assert!(notices::due(&db, [8; 32]).unwrap().is_empty(), "it has another gateway's event");
+        notices::resume(&db, [7; 32], "127.0.0.1:1").unwrap();
         let [Answer { claim, origin }] = notices::due(&db, [7; 32]).unwrap().try_into().unwrap();
         assert_eq!(claim, fallen);
         assert_eq!((&*origin.request_id, origin.created, &*origin.model), ("r", 5, "m"));
@@ -140,7 +142,7 @@ fn an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_cla
     rows::set_claim(&db, &claim(1)).unwrap();
     assert_eq!(room(), [90, 90]);
     rows::set_unclaimed(&db, id(1), LogTime(8), LogTime(99)).unwrap();
-    assert_eq!((room(), listed(&db).len()), ([100, 70], 0));
+    assert_eq!((room(), listed(&db).len()), ([100, 90], 0));
     rows::set_unclaimed(&db, id(1), LogTime(9), LogTime(99)).unwrap();
     assert_eq!(room(), [100, 100]);
 }
@@ -172,4 +174,34 @@ fn a_row_is_closed_a_retention_after_its_answer_is_settled_until_the_epoch_chang
     }
     rows::enter_epoch(&db, 2).unwrap();
     assert!(!is_closed());
+}
+
+#[test]
+fn a_backup_that_is_put_in_place_does_not_get_the_write_ahead_log_of_the_file_before() {
+    let (folder, location) = location();
+    let db = location.open().unwrap().db;
+    let backup = folder.path().join("backup");
+    for byte in 1..=3 {
+        order(&db, byte);
+        rows::set_claim(&db, &claim(byte)).unwrap();
+        if byte == 1 {
+            db.execute("VACUUM INTO ?", [backup.to_str()]).unwrap();
+        }
+    }
+    fs::rename(backup, location.path()).unwrap();
+    assert_eq!(listed(&location.open().unwrap().db).len(), 1);
+}
+
+#[tokio::test]
+async fn a_job_that_is_queued_behind_a_move_runs_on_the_file() {
+    let (_folder, location) = location();
+    let db = Database::new();
+    let (release, held) = std::sync::mpsc::channel::<()>();
+    let (begin, begun) = tokio::sync::oneshot::channel();
+    drop(db.read(move |_| Ok((begin.send(()), held.recv()))));
+    begun.await.unwrap();
+    db.move_to(location);
+    let path = db.read(|db| Ok(db.path().map(str::to_owned)));
+    drop(release);
+    assert!(path.await.unwrap().unwrap().ends_with(".sqlite"));
 }

@@ -31,6 +31,8 @@ pub struct Webhook {
     key: hmac::Key,
     dialler: Arc<Dialler>,
     tls: Option<TlsConnector>,
+    /// The address of its gateway, which named an earlier release's log.
+    pub(super) gateway: String,
 }
 
 impl Webhook {
@@ -46,7 +48,12 @@ impl Webhook {
         );
         let key = read_secret(secret_file).context("cannot use --webhook-secret")?;
         let tls = (url.scheme_str() == Some("https")).then(connector).transpose()?;
-        Ok(Self { url, host, key, dialler: Dialler::new(reach), tls })
+        Ok(Self { url, host, key, dialler: Dialler::new(reach), tls, gateway: String::new() })
+    }
+
+    /// The same, for the gateway that listens at `address`.
+    pub fn of_gateway(self, address: std::net::SocketAddr) -> Self {
+        Self { gateway: address.to_string(), ..self }
     }
 
     pub(super) fn id(&self) -> WebhookId {

@@ -1,5 +1,6 @@
 //! `tollgate gateway`: the OpenAI API, on behalf of some users.
 
+mod data;
 mod metrics;
 mod tls;
 
@@ -23,6 +24,7 @@ use tollgate_service::PUBLIC_ROOM_BYTES;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
+use self::data::default_data;
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
 use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
@@ -38,7 +40,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
     /// Where to keep what each API key has bought and spent. Gateways of one host that share it share their limits
-    /// [default: $STATE_DIRECTORY, or tollgate/gateway under $XDG_STATE_HOME or ~/.local/state]
+    /// [default: $STATE_DIRECTORY; or books in a cache that you have named or mounted; or tollgate/gateway
+    /// under $XDG_STATE_HOME or ~/.local/state]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     // In one set of floods, a bonded party's slowest acknowledgement was 512 ms, and a client with
@@ -101,7 +104,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let is_one_port = args.listen == args.http && args.listen.port() != 0;
     ensure!(!is_one_port, "--listen and --http are both {}; give each its own port", args.http);
     let wanted = WantedModel::all(&args)?;
-    let data = args.data.clone().or_else(default_data);
+    let data = args.data.clone().or_else(|| {
+        let home = std::env::home_dir();
+        default_data(Catalog::from_env().cache().ok(), home.as_deref(), args.listen, |name| {
+            std::env::var_os(name)
+        })
+    });
     let data = data.context("this account has no home directory; name a directory with --data")?;
     let directory = link::directory(&args.cluster, None)?;
     let api_keys = ApiKeys::open(&args.api_keys)?;
@@ -145,7 +153,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         use_cache(&gateway, args.listen)?;
         tracing::info!(data = %data.display(), "opening the log of purchases");
         gateway.log_purchases_in(data, shared_folder().ok()).await;
-        webhook.into_iter().for_each(|webhook| gateway.notify(webhook));
+        webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));
         metrics::publish(probes, &gateway, api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
         let router = gateway.clone().router();
@@ -250,15 +258,6 @@ fn ceiling(
     );
     let most = |least: Credits| max_price.map_or(least.max(Credits(1)).times(20), Credits);
     Ok(Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) })
-}
-
-/// systemd names a unit's state directories, with colons between them.
-fn default_data() -> Option<PathBuf> {
-    let first_path =
-        |name| std::env::split_paths(&std::env::var_os(name)?).next().filter(|it| it.is_absolute());
-    let of_user =
-        first_path("XDG_STATE_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-    first_path("STATE_DIRECTORY").or(of_user.map(|it| it.join("tollgate/gateway")))
 }
 
 /// Where the gateways that share a cache tell one another of their calls.

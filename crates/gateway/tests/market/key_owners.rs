@@ -90,6 +90,10 @@ async fn a_keyed_purchase_of_an_earlier_release_is_paid_for_once_and_goes_to_one
     let earlier = square.buyer.buy(Purchase { nonce, ..purchase(&user, &[&server]) }).await;
     let id = json!(earlier.unwrap().receipt.id);
     let gateway = start(&square, &user).await;
+    // Another key's order under that nonce must make neither the answer nor the purchase its own.
+    post(gateway.clone().router(), "limited", Some("job-1"), json!({"prompt": [9]})).await;
+    let content = format!("/v1/answers/{}/content", id.as_str().unwrap());
+    assert_eq!(get(&gateway, "limited", &content).await["error"]["code"], "answer_not_found");
     for _ in 0..2 {
         assert_eq!(buy(&gateway, "free", Some("job-1")).await.1["id"], id);
     }
@@ -159,4 +163,27 @@ async fn a_repeated_request_gets_past_a_purchase_that_its_only_server_cannot_cla
     let ask = || post(api.clone(), "free", None, json!({"provider": {"only": ["server"]}}));
     assert_eq!(ask().await.0, 503);
     assert_eq!(ask().await.0, 200, "it is the same purchase again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_further_choice_is_bought_while_an_open_order_has_the_idempotency_key() {
+    let square = Square::open().await;
+    let first = std::sync::OnceLock::new();
+    let server = square.rogue("server", move |deal| {
+        let is_later = *first.get_or_init(|| deal.order.body.nonce) != deal.order.body.nonce;
+        async move {
+            if is_later {
+                _ = deal.claim(&deal.truth).await;
+            }
+            vec![]
+        }
+    });
+    server.await;
+    let user = square.party(PLENTY).await;
+    let api = start(&square, &user).await.router();
+    for n in [1, 4] {
+        let request = json!({"prompt": [n], "n": n, "provider": {"only": ["server"]}});
+        assert_eq!(post(api.clone(), "free", Some("key"), request).await.0, 503);
+    }
+    assert_eq!(square.funds(&user).await.balance, PLENTY);
 }

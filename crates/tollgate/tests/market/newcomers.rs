@@ -198,8 +198,7 @@ fn a_role_is_ready_only_while_it_can_work_and_stops_cleanly_at_any_point() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
     join(dir, "me.key");
-    let api =
-        format!("listen = '{}'\napi-keys = 'api-keys.json'\ndata = 'books'", ports.take().unwrap());
+    let api = format!("listen = '{}'\napi-keys = 'api-keys.json'", ports.take().unwrap());
     let roles = [("watcher", "key = 'me.key'\nno-seat = true"), ("gateway", &api)];
     let mut services = roles.map(|(role, more)| Service::start(dir, &mut ports, role, more));
     services.iter_mut().for_each(|service| service.wait_until("ready"));

@@ -15,6 +15,11 @@ pub trait Records {
     /// The name of the API key that has made the purchase, if the log knows.
     async fn owner(&self, nonce: Nonce) -> Result<Option<String>, ApiError>;
 
+    /// The same, but an order counts for nothing if the purchase was spent on another answer.
+    async fn rightful_owner(&self, nonce: Nonce) -> Result<Option<String>, ApiError> {
+        self.owner(nonce).await
+    }
+
     /// Whether the judge has a claim for it.
     async fn is_claimed(&self, nonce: Nonce) -> Result<bool, ApiError>;
 }
@@ -32,7 +37,7 @@ impl Arrival<'_> {
             return Ok(());
         }
         let earlier = earlier_keyed_nonce(self.user, key);
-        let may_take = match records.owner(earlier).await? {
+        let may_take = match records.rightful_owner(earlier).await? {
             Some(owner) => owner == self.key_name,
             None => records.is_claimed(earlier).await?,
         };
