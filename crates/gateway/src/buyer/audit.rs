@@ -18,7 +18,8 @@ use tollgate_protocol::{
     PartyKey, Status, Topics, encode,
 };
 
-use super::buying::{Buying, JUDGE_PATIENCE};
+use super::buying::Buying;
+use super::silence::JUDGE_PATIENCE;
 use super::{Bought, Buyer, Failure, Purchase, Route};
 
 /// The most answers that one purchase buys in search of a right one.

@@ -1,11 +1,9 @@
 //! One purchase, from server to server until one of them has claimed it.
 
-use std::time::Duration;
-
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tollgate_protocol::{
     AnswerId, AnswerRef, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline,
     Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OrderedStops, OutputKey, PartyKey,
@@ -18,6 +16,7 @@ use super::evidence::{Evidence, Lookout};
 use super::outcome::{PAUSE, least_pause, rank, retry_after, service};
 use super::queue::Place;
 use super::received::Received;
+use super::silence::{self, JUDGE_PATIENCE, Standstill};
 use super::unclaimed::{Excerpts, Hold, OrderFile};
 use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
 
@@ -27,8 +26,6 @@ const LIFETIME_MS: u64 = 60_000;
 const PATIENCE_MS: u64 = 10_000;
 /// An honest server declines sooner. One that takes longer has held the purchase up, and so has failed.
 const LATEST_DECLINE_MS: u64 = 20_000;
-/// How long the judge may stand still before the user is told so.
-pub(crate) const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Buying<'a, R> {
     buyer: &'a Buyer,
@@ -701,9 +698,6 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// The server's next message, unless it has hung up or been silent for too long, or the message is
     /// not in by the time that it is `due`. Otherwise it could hold a purchase for hours by sending a token now and then.
-    ///
-    /// Silence is timed in log time. While the judge stands still no server can get a receipt, and
-    /// turning to another would only make one of them work for nothing.
     async fn next(
         &self,
         deliveries: &mut BoxStream<'static, Delivery>,
@@ -712,18 +706,13 @@ impl<'a, R: Route> Buying<'a, R> {
         let client = &self.buyer.client;
         let excerpt_ms = self.floor_ms(self.task.max_tokens.min(CHUNK_TOKENS));
         let deadline = client.now().after(PATIENCE_MS + excerpt_ms).min(due);
-        let (mut now, mut ticked_at) = (client.now(), Instant::now());
-        while now < deadline {
-            if let Ok(delivery) = timeout(Duration::from_secs(1), deliveries.next()).await {
-                return Ok(delivery);
-            }
-            if client.now() > now {
-                (now, ticked_at) = (client.now(), Instant::now());
-            } else if ticked_at.elapsed() > JUDGE_PATIENCE {
-                return Err(Failure::JudgeAway);
-            }
-        }
-        Ok(None)
+        let waiting = silence::wait_for(
+            deliveries.next(),
+            deadline,
+            || client.now(),
+            || client.overview().boxed(),
+        );
+        waiting.await.map(Option::flatten).map_err(|Standstill| Failure::JudgeAway)
     }
 
     /// Streams whatever `output` adds to what has been streamed. Runs are deterministic, so an

@@ -17,6 +17,7 @@ mod probe;
 mod queue;
 mod received;
 mod route;
+mod silence;
 mod unclaimed;
 
 use std::io;
@@ -37,11 +38,11 @@ use tollgate_wire::market::Sellers;
 use self::abandoned::Abandoned;
 use self::audit::AuditFeed;
 use self::buying::Buying;
-pub(crate) use self::buying::JUDGE_PATIENCE;
 pub use self::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings};
 pub use self::order_book::{OrderBook, Unrecorded};
 use self::queue::Queue;
 pub use self::route::{Listing, Route, Service};
+pub(crate) use self::silence::JUDGE_PATIENCE;
 use self::unclaimed::Unclaimed;
 
 /// Buys one model's answers for any number of users. Clones share their connections.

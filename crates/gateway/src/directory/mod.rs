@@ -36,6 +36,9 @@ const CHOICES: usize = 8;
 const CRUSH: u32 = 384;
 /// How much the latest order to an unproven server counts in the doubt about all of them.
 const LATEST_TRIAL: f64 = 0.25;
+/// With no word from any server for so long, one is probed. If that brings none either, all are.
+const CHECK_ONE_AFTER: Duration = Duration::from_secs(30);
+const CHECK_ALL_AFTER: Duration = Duration::from_secs(35);
 
 /// The servers that offer one model within a price limit. Clones are the same directory.
 #[derive(Clone, Debug)]
@@ -128,7 +131,7 @@ impl Directory {
         let mut state = self.state.lock();
         let named = match only {
             Some([]) => return Err(NoRoute::NoneNamed),
-            Some(names) => Some(names.iter().map(|it| state.find(it)).collect::<Result<_, _>>()?),
+            Some(names) => Some(state.find_any(names)?),
             None if state.listed().next().is_none() => return Err(NoRoute::NoOffers),
             None if state.candidates(None).next().is_none() => return Err(NoRoute::AllShunned),
             None => None,
@@ -225,9 +228,32 @@ impl Directory {
         due.iter().map(|entry| entry.listing.clone()).collect()
     }
 
+    /// Up to `most` servers to probe although they answered last time. With no orders to go by, a gateway
+    /// would never learn that all of them have gone. One that answers shows that they have not.
+    fn start_checkups(&self, most: usize) -> Vec<Listing> {
+        let State { entries, in_flight, .. } = &mut *self.state.lock();
+        let mut answering = Vec::from_iter(
+            entries.values_mut().filter(|it| it.is_listed && it.reputation.answers()),
+        );
+        let quiet = answering.iter().map(|it| it.reputation.heard_at).max().map(|at| at.elapsed());
+        let wanted = match quiet.filter(|_| *in_flight == 0) {
+            Some(quiet) if quiet >= CHECK_ALL_AFTER => usize::MAX,
+            Some(quiet) if quiet >= CHECK_ONE_AFTER => 1,
+            _ => 0,
+        };
+        answering.truncate(wanted);
+        answering.retain(|it| !it.reputation.is_checked_on);
+        answering.truncate(most);
+        answering.iter_mut().for_each(|it| it.reputation.is_checked_on = true);
+        answering.iter().map(|it| it.listing.clone()).collect()
+    }
+
     fn end_probe(&self, probed: &Listing, has_answered: bool) {
         if let Some(entry) = self.state.lock().entries.get_mut(&probed.server) {
-            entry.reputation.handle_probe(has_answered && entry.listing == *probed, Instant::now());
+            entry.reputation.handle_probe(
+                has_answered && entry.listing.endpoint == probed.endpoint,
+                Instant::now(),
+            );
         }
     }
 }
@@ -242,7 +268,7 @@ impl Entry {
         now: Instant,
     ) -> Reputation {
         let may_be_back = self.offer_version != offer_version && !self.reputation.answers();
-        if may_be_back || self.listing != *listing {
+        if may_be_back || self.listing.endpoint != listing.endpoint {
             self.reputation.doubt_contact(now);
         }
         self.reputation
@@ -268,6 +294,15 @@ impl State {
             !lottery.shunned.contains(&listing.server)
                 && lottery.budget.is_none_or(|budget| price <= budget)
         })
+    }
+
+    /// The listed servers among `names`. One that has left is an error only if all have.
+    fn find_any(&self, names: &[String]) -> Result<Vec<PartyKey>, NoRoute> {
+        let mut found = Vec::from_iter(names.iter().map(|name| self.find(name)));
+        if found.iter().any(Result::is_ok) {
+            found.retain(|it| !matches!(it, Err(NoRoute::Unknown(_))));
+        }
+        found.into_iter().collect()
     }
 
     /// Anyone can take any name, so a name that two servers share chooses neither, and what reads as

@@ -35,6 +35,10 @@ pub struct Reputation {
     failed_at: Option<Instant>,
     rests_until: Instant,
     contact: Contact,
+    /// When it last sold, or answered a probe.
+    pub heard_at: Instant,
+    /// Whether it is being probed while it is still held to answer.
+    pub is_checked_on: bool,
     /// When it last ceased to be held to answer.
     lost_at: Option<Instant>,
     /// How many probes in a row have gone unanswered.
@@ -60,6 +64,8 @@ impl Reputation {
             failed_at: None,
             rests_until: now,
             contact: Contact::ProbeAt(now),
+            heard_at: now,
+            is_checked_on: false,
             lost_at: None,
             misses: 0,
         }
@@ -104,7 +110,9 @@ impl Reputation {
     }
 
     pub fn handle_probe(&mut self, has_answered: bool, now: Instant) {
+        self.is_checked_on = false;
         if has_answered {
+            self.heard_at = now;
             (self.contact, self.misses) = (Contact::Answers, 0);
         } else {
             let pause = Duration::from_secs(1 << self.misses.min(MOST_DOUBLINGS));

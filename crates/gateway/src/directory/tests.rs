@@ -433,3 +433,44 @@ async fn rich_servers_that_decline_do_not_use_up_the_choices_of_a_purchase_in_a_
 async fn so_do_as_many_such_servers_as_it_has_places() {
     assert!(places_held_by(1024) < 1024, "they hold every place");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_server_is_still_held_to_answer_at_a_new_price_but_not_at_a_new_endpoint() {
+    let directory = market([server(0, 2, STAKE)]);
+    let mut changed = AccountView { offer_version: 2, ..server(0, 3, STAKE) };
+    directory.update(vec![changed.clone()]);
+    assert_eq!(directory.answering(), 1);
+    changed.offer.as_mut().unwrap().endpoint = "elsewhere".into();
+    directory.update(vec![changed]);
+    assert_eq!(directory.answering(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_named_server_that_has_left_is_passed_over_while_another_named_one_sells() {
+    let directory = market([server(0, 2, STAKE), server(1, 2, STAKE)]);
+    let names = ["7".to_owned(), key(8).to_string(), "1".to_owned()];
+    let route = directory.route(Some(&names), LENGTHS).unwrap();
+    assert_eq!(route.next(&[]).as_ref().map(number), Some(1));
+    assert_eq!(route.next(&[key(1)]), None);
+    assert_eq!(
+        directory.route(Some(&names[..2]), LENGTHS).unwrap_err(),
+        NoRoute::Unknown("7".into())
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_gateway_checks_on_one_server_and_so_learns_when_all_have_gone() {
+    let directory = market((0..10).map(|number| server(number, 2, STAKE)));
+    let check = |answers| {
+        let due = directory.start_checkups(usize::MAX);
+        assert!(directory.start_checkups(usize::MAX).is_empty());
+        due.iter().for_each(|listing| directory.end_probe(listing, answers));
+        (due.len(), directory.answering())
+    };
+    advance(CHECK_ONE_AFTER).await;
+    assert_eq!([check(true), check(true)], [(1, 10), (0, 10)]);
+    advance(CHECK_ONE_AFTER).await;
+    assert_eq!(check(false), (1, 9));
+    advance(CHECK_ALL_AFTER - CHECK_ONE_AFTER).await;
+    assert_eq!(check(false), (9, 0));
+}

@@ -53,7 +53,9 @@ async fn probe(buyer: Buyer, directory: impl Fn() -> Option<Directory>) {
     let mut probes = JoinSet::new();
     while let Some(directory) = directory() {
         while probes.try_join_next().is_some() {}
-        for listing in directory.start_probes(PROBES_AT_ONCE - probes.len()) {
+        let mut due = directory.start_probes(PROBES_AT_ONCE - probes.len());
+        due.extend(directory.start_checkups(PROBES_AT_ONCE - probes.len() - due.len()));
+        for listing in due {
             let (buyer, directory) = (buyer.clone(), directory.clone());
             probes.spawn(async move { directory.end_probe(&listing, buyer.probe(&listing).await) });
         }

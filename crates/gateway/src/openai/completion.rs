@@ -330,7 +330,7 @@ async fn route(
     let whole = pricing.quote(lengths)?;
     let need = pricing.need(lengths)?;
     let is_funded = payer.hold.is_some() || payer.share.is_some();
-    if payer.reservation.is_none() {
+    if payer.reservation.is_none() && payer.share != Some(Credits::ZERO) {
         let wanted = whole.least..=whole.most;
         let reserved = payer.set_aside(&gateway.purchase_log, need.least, wanted).await;
         // With nothing left, a retry takes an answer that ended at the key's limit.
@@ -343,6 +343,8 @@ async fn route(
     *shortage =
         payer.share.or(balance).map(|balance| Shortage { user: payer.user().key(), balance });
     let reserved = payer.reservation.as_ref().map(|reservation| reservation.credits);
+    // An ample limit rules out no later price. Each order is held to the limit when it is recorded.
+    let reserved = reserved.filter(|&reserved| reserved < whole.most);
     let Some(available) = [payer.share, balance, reserved].into_iter().flatten().min() else {
         return Ok(whole.servers);
     };

@@ -154,6 +154,16 @@ pub async fn fund_choices(
     let rest = Vec::from_iter(all.iter().zip(&are_bought).filter(|it| !it.1).map(|it| *it.0));
     let mut funded =
         pricing.fund(payer, &rest).await.map_err(ApiError::of_retried_choices)?.into_iter();
-    let payer_of = |is_bought: bool| if is_bought { Some(payer.again()) } else { funded.next() };
-    Ok(are_bought.into_iter().filter_map(payer_of).collect())
+    let payer_of = |(is_bought, ticket): (bool, &&Ticket)| {
+        if !is_bought {
+            return funded.next();
+        }
+        // The other choices wait for this one, so it must not wait for the credits that they hold.
+        let mut payer = payer.again();
+        if ticket.has_key && !prepared.request().audit {
+            payer.limit_to(Credits::ZERO);
+        }
+        Some(payer)
+    };
+    Ok(are_bought.into_iter().zip(tickets).filter_map(payer_of).collect())
 }

@@ -135,7 +135,13 @@ impl LoggedPurchase {
         let is_ordered = *self.ordered.lock() == Some(id);
         let id = match result {
             Ok(bought) if is_ordered => return log.note_receipt(claim(bought, prompt_tokens)),
-            Ok(_) | Err(Failure::Contradicted | Failure::Overturned | Failure::Diverged) => id,
+            Ok(_)
+            | Err(
+                Failure::Contradicted
+                | Failure::Overturned
+                | Failure::Diverged
+                | Failure::CutShort { .. },
+            ) => id,
             Err(
                 Failure::Challenged { id }
                 | Failure::AuditOverdue { id }

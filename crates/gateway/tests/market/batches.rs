@@ -9,7 +9,8 @@ use futures::future::join_all;
 use serde_json::json;
 use tollgate_model::Engine;
 use tollgate_protocol::{
-    BusyCause, CROWDING, Decline, Delivery, Lengths, PlacedOrder, Refusal, Side,
+    BusyCause, CROWDING, Credits, Decline, Delivery, Lengths, Offer, PlacedOrder, Refusal, Side,
+    Tariff,
 };
 use tollgate_server::{Batcher, Config, Job, Next, Progress, Runner, Server};
 use tollgate_wire::market::OrderTaker;
@@ -17,7 +18,7 @@ use tollgate_wire::market::OrderTaker;
 use crate::accepted::order;
 use crate::api::{gateway, post};
 use crate::selling::Runs;
-use crate::square::{OUTPUT_LEN, PLENTY, PROMPT, Square, eventually};
+use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually};
 
 const CROWDED: Decline = Decline::busy(BusyCause::Sales, 250);
 
@@ -135,7 +136,7 @@ async fn a_lane_takes_no_more_runs_than_it_is_known_to_finish_before_they_expire
 type Sale = futures::stream::BoxStream<'static, Delivery>;
 
 /// Orders again while a slow judge is in the way.
-async fn start(runs: &mut Runs, order: impl Fn() -> Sale) -> (Sale, Job) {
+pub async fn start(runs: &mut Runs, order: impl Fn() -> Sale) -> (Sale, Job) {
     loop {
         let mut sale = order();
         tokio::select! {
@@ -150,4 +151,34 @@ async fn start(runs: &mut Runs, order: impl Fn() -> Sale) -> (Sale, Job) {
 
 async fn last(sale: Sale) -> Delivery {
     sale.collect::<Vec<_>>().await.pop().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_waits_through_a_rise_in_price_is_served_if_its_keys_limit_covers_that() {
+    let square = Square::open().await;
+    square.allow_free_offers().await;
+    let cheap = Tariff { output_token: Credits(1), ..TARIFF };
+    let server = square.rogue("server", move |deal| async move {
+        let ordered = &deal.order.body;
+        if ordered.task.max_tokens == OUTPUT_LEN && ordered.tariff == TARIFF {
+            let sent = [deal.says(&deal.truth)].into_iter();
+            return sent.chain(deal.claim(&deal.truth).await.map(Delivery::Receipt)).collect();
+        }
+        // Any other order finds it full, and has it change its price.
+        let tariff = if ordered.tariff == TARIFF { cheap } else { TARIFF };
+        let offer = Offer {
+            endpoint: "server".into(),
+            name: "server".into(),
+            model: ordered.model,
+            tariff,
+        };
+        _ = deal.party.offer(Some(offer)).await;
+        vec![Delivery::Declined(CROWDED)]
+    });
+    let user = square.party(PLENTY).await;
+    last(order(&square, &user, &server.await, 1)).await;
+
+    let gateway = crate::usage::start(&square, &user).await;
+    let (status, body) = crate::usage::buy(&gateway, "limited", None).await;
+    assert_eq!((status, &body["receipt"]["price"]), (200, &json!(PRICE)), "{body}");
 }

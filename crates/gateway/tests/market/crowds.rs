@@ -101,7 +101,8 @@ async fn no_choice_is_bought_unless_the_balance_covers_all_that_are_left_to_buy(
         assert_eq!(square.funds(&user).await.balance, PRICE.times(3));
     }
     for n in [2, 3, 3] {
-        let reply = ask(Some("key"), n).await;
+        let reply = tokio::time::timeout(std::time::Duration::from_secs(110), ask(Some("key"), n));
+        let reply = reply.await.expect("the choices wait for each other");
         assert_eq!(reply.status, 200, "{reply:?}");
         assert_eq!(square.funds(&user).await.balance, PRICE.times(3 - n));
     }

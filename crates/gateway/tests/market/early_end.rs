@@ -643,3 +643,109 @@ async fn a_chat_with_no_limit_that_its_reader_cut_short_is_not_given_out_by_a_pe
         tokio::select! { last = retry_chat(&square, peer) => last, never = serve_again => never };
     assert_ne!(last["id"], run.job.id.to_string());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "tokens past the stop string are billed")]
+async fn a_server_that_ignores_a_stop_string_is_not_paid_past_it() {
+    let square = Square::open().await;
+    let purchase = purchase_with_a_stop(&square, &square.plain_server("deaf").await).await;
+    let user = purchase.user.clone();
+    _ = square.buyer.buy(Purchase { retry_for: PATIENCE, ..purchase }).await;
+    assert!(
+        square.funds(&user).await.balance >= PLENTY - price(5),
+        "tokens past the stop string are billed"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an answer that was cut short is billed")]
+async fn a_server_that_ends_an_answer_before_any_stop_string_is_not_paid() {
+    let square = Square::open().await;
+    let server = square.rogue("hasty", async |deal| {
+        let start = &deal.truth[..3];
+        [deal.says(start)]
+            .into_iter()
+            .chain(deal.claim_as_stopped(start).await.map(Delivery::Receipt))
+            .collect()
+    });
+    let purchase = purchase_with_a_stop(&square, &server.await).await;
+    let user = purchase.user.clone();
+    square.buyer.buy(Purchase { retry_for: PATIENCE, ..purchase }).await.unwrap_err();
+    assert_eq!(square.funds(&user).await.balance, PLENTY, "an answer that was cut short is billed");
+}
+
+/// Asks again while a slow judge is in the way.
+async fn until_served(gateway: &Router, key: &str, extra: Value) -> u16 {
+    let mut status = 0;
+    eventually("the request is served", async || {
+        status = post(gateway.clone(), Some(key), extra.clone()).await.status;
+        status != 503
+    })
+    .await;
+    status
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the short answer is given out as whole")]
+async fn a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    let request =
+        |stop: &[&str]| json!({"max_tokens": Value::Null, "logit_bias": {"97": 100}, "stop": stop});
+    assert_eq!(until_served(&gateway, "key", request(&["aaaaa"])).await, 200);
+    assert_eq!(
+        until_served(&gateway, "key", request(&[])).await,
+        422,
+        "the short answer is given out as whole"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the last credits were promised twice")]
+async fn calls_at_two_gateways_that_share_the_last_credits_end_in_length_or_a_402() {
+    let square = Square::open().await;
+    let user = square.party(PRICE).await;
+    let mut calls = vec![];
+    for name in ["first", "second"] {
+        let mut runs = None;
+        square.server(name, |config| runs = Some(Runs::hold(config))).await;
+        let mut runs = runs.unwrap();
+        let gateway = gateway(&square, &user).await;
+        let request =
+            json!({"max_tokens": Value::Null, "ignore_eos": true, "provider": {"only": [name]}});
+        let (call, job) = loop {
+            let mut call = tokio::spawn(post(gateway.clone(), Some(name), request.clone()));
+            tokio::select! {
+                job = runs.next() => break (call, job),
+                reply = &mut call => assert_eq!(reply.unwrap().status, 503),
+            }
+        };
+        calls.push((call, runs, job));
+    }
+    for (call, runs, job) in calls {
+        runs.release(job);
+        assert!(
+            matches!(call.await.unwrap().status, 200 | 402),
+            "the last credits were promised twice"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an old balance is believed")]
+async fn a_user_who_has_spent_an_ample_balance_elsewhere_gets_a_402() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let user = square.party(PLENTY).await;
+    let gateway = gateway(&square, &user).await;
+    for key in ["first", "second"] {
+        assert_eq!(until_served(&gateway, key, json!({})).await, 200);
+    }
+    square.client.party(user.clone()).stake(square.funds(&user).await.balance).await.unwrap();
+    assert_eq!(
+        post(gateway, None, json!({"stream": true})).await.status,
+        402,
+        "an old balance is believed"
+    );
+}

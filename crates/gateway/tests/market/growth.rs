@@ -128,3 +128,17 @@ async fn an_order_waits_for_a_full_runner_and_is_not_declined() {
     let sold = outcome(order(&square, &user, &listing, 5)).await;
     assert!(matches!(sold, (5, Delivery::Receipt(_))), "{sold:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is refused in mid-output")]
+async fn an_order_with_no_limit_is_served_or_else_refused_before_any_token() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let (listing, mut runs) = staked_for(&square, 600).await;
+    let limit = square.manifest.context - PROMPT.len() as u32;
+    let (sale, job) =
+        crate::batches::start(&mut runs, || order(&square, &user, &listing, limit)).await;
+    runs.release(job);
+    let (tokens, end) = outcome(sale).await;
+    assert!(tokens == 0 || matches!(end, Delivery::Receipt(_)), "it is refused in mid-output");
+}

@@ -1,0 +1,12 @@
+# N3: with no length limit, a short answer passes for a whole one (open)
+
+**Found by** [the sixteenth check](sixteenth-check.md), and in the designs of [sharing a balance](sharing-a-balance.md) and [the upgrade](upgrade-from-the-oldest.md).
+
+**How it shows.** With no `max_tokens`, an `Idempotency-Key` that is reused with other stop strings gets the earlier answer, marked `length`, and not a 422. An answer can also end in `length` while another
+call holds credits that it will not use. Across an upgrade, a key that is reused with another schema gets the old answer if that fits.
+
+**Cause.** A claim does not say why it ended early, and a retry must take one that ended at the last credit.
+
+**Why it stays.** No fix was built. To put the stop strings in the id would close the first case, but a retry across the upgrade would then have to look for two ids.
+
+**Test.** gateway `a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit`, which is expected to fail. It shows the first case only.
