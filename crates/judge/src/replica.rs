@@ -268,7 +268,11 @@ impl Replica {
             watch_for_dead_end(monitor.clone(), raft.clone(), host.clone(), self.payloads.clone());
         halt.spawn(watching.map(drop));
         halt.spawn(watch_for_hung_flush(self.leader_transfer.clone(), self.payloads.clone()));
-        halt.spawn(watch_for_slow_flush(self.leader_transfer.clone(), self.payloads.clone()));
+        halt.spawn(watch_for_slow_flush(
+            self.leader_transfer.clone(),
+            self.payloads.clone(),
+            monitor.clone(),
+        ));
         let lag = move || monitor.lag();
         halt.spawn(self.append_validation.clone().keep_time(
             raft.clone(),

@@ -147,6 +147,12 @@ impl LinkTable {
         Some((sent_at, *self.links[leader as usize].round_trips.iter().max()?))
     }
 
+    /// How much longer the slowest recent ping of `peer` took than the quickest. None until enough have been answered.
+    pub fn longest_stall(&self, peer: ReplicaId) -> Option<Duration> {
+        let trips = &self.links[peer as usize].round_trips;
+        (trips.len() == SAMPLES).then_some(*trips.iter().max()? - *trips.iter().min()?)
+    }
+
     /// The peers that answered their last ping.
     pub fn answering(&self) -> ReplicaSet {
         (0..).zip(&self.links).filter(|(_, link)| link.is_answering).map(|(peer, _)| peer).collect()

@@ -9,6 +9,7 @@ use tollgate_protocol::{
 use super::*;
 
 mod skipped;
+mod slow_flushes;
 
 /// Too long to ride with its claim.
 const LONG: usize = 6000;
@@ -380,27 +381,6 @@ async fn a_leader_whose_flush_of_payloads_hangs_hands_over() {
     leader.cpu.resume();
     sleep(5 * SECOND).await;
     leader.assert_holds(&sales).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_leader_that_alone_flushes_payloads_slowly_hands_over() {
-    for flush_ms in [200, 700] {
-        let bench = Bench::new().await;
-        let [leader, ..] = bench.roles();
-        let flush_slowly = async {
-            loop {
-                leader.cpu.stall(Pool::Flush);
-                sleep(Duration::from_millis(flush_ms)).await;
-                leader.cpu.resume();
-            }
-        };
-        tokio::select! {
-            biased;
-            () = flush_slowly => {}
-            _ = bench.sell_many(0..30) => {}
-        }
-        assert_eq!(leader.replica.status().role, Role::Follower);
-    }
 }
 
 #[tokio::test(start_paused = true)]
