@@ -56,6 +56,8 @@ pub struct Completion {
     hang_up: HangUp,
     first_token_after: Arc<OnceLock<Duration>>,
     earlier_id: Arc<OnceLock<AnswerId>>,
+    /// The length of the prompt that was bought under that id.
+    earlier_prompt_tokens: usize,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -158,6 +160,11 @@ impl Completion {
         Ok(Self {
             first_token_after: purchase.servers.first_token_after.clone(),
             earlier_id: purchase.servers.earlier_id.clone(),
+            earlier_prompt_tokens: request
+                .earlier_prompt
+                .as_deref()
+                .unwrap_or(&purchase.prompt)
+                .len(),
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
@@ -224,7 +231,7 @@ impl Completion {
     /// Some of a stream's events, and whether they are its last.
     async fn step(&mut self) -> Result<(Vec<reply::Event>, bool), ApiError> {
         while let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await {
-            self.reply.heading.id = *self.earlier_id.get().unwrap_or(&self.reply.heading.id);
+            self.note_earlier_answer();
             let text = self.text(&tokens);
             let events = self.reply.events(&text, None);
             if !events.is_empty() {
@@ -236,8 +243,17 @@ impl Completion {
         Ok((self.reply.events(&rest, Some(&ending)), true))
     }
 
+    /// Has the response describe the answer that an earlier release bought, if the purchase has found one.
+    fn note_earlier_answer(&mut self) {
+        if let Some(&id) = self.earlier_id.get() {
+            self.reply.heading.id = id;
+            self.reply.heading.prompt_tokens = self.earlier_prompt_tokens;
+        }
+    }
+
     async fn bought(&mut self) -> Result<Bought, ApiError> {
         let ended = (&mut self.purchase).await;
+        self.note_earlier_answer();
         let (id, mut result) = ended.unwrap_or((self.reply.heading.id, Err(Failure::Unserved)));
         // With the refund, an earlier try may buy the next answer from a server that this one had ruled out.
         if let (Some(shortage), Err(Failure::Challenged { .. } | Failure::Unserved)) =

@@ -148,6 +148,7 @@ async fn a_retry_gets_the_answer_to_the_prompt_that_an_earlier_release_made_of_i
         assert!(first["id"].is_string(), "{first}");
         let retried = post(&api, CHAT, Some(&key), chat).await;
         assert_eq!(retried["id"] == first["id"], is_its_own, "{retried}");
+        assert_eq!(retried["usage"] == first["usage"], is_its_own, "{retried}");
         assert_eq!(retried["error"]["code"] == "idempotency_key_reused", !is_its_own);
     }
 }
