@@ -18,7 +18,7 @@ ten minutes, its orders get room for their whole limits, and so cannot be given 
 | Keep one context in reserve for the oldest run | The rest finish one by one, and are silent for longer than a gateway waits |
 | Let trust overdraw as runs grow | The bound on a server's loss would be 16 times as high on `tiny`, and more with a longer context |
 
-**Cost.** One user can run 64 calls with no length limit at a server at once, and further ones wait. A user past the bound on losses must state a limit at a server that cannot back a whole context.
+**Cost.** One user can run 64 calls with no length limit at a server at once, where about 1,000 short ones fitted. Further ones wait, and get a 429 if that takes two minutes. A user past the bound on losses must state a limit at a server that cannot back a whole context.
 
 **Tests.** gateway `a_batch_that_is_more_than_its_users_trust_is_served_in_turns`, `a_run_that_begins_on_an_advance_holds_the_trust_for_its_whole_limit` and
 `a_run_that_its_server_lets_expire_costs_its_user_no_trust`. `a_run_that_outgrows_the_memory` asserted the ban, and now asserts that there is none.

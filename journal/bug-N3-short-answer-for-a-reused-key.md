@@ -1,4 +1,4 @@
-# N3: with no length limit, a short answer passes for a whole one (open)
+# N3: with no length limit, a short answer passes for a whole one (partly open)
 
 **Found by** [the sixteenth check](sixteenth-check.md), and in the designs of [sharing a balance](sharing-a-balance.md) and [the upgrade](upgrade-from-the-oldest.md).
 
@@ -7,6 +7,9 @@ call holds credits that it will not use. Across an upgrade, a key that is reused
 
 **Cause.** A claim does not say why it ended early, and a retry must take one that ended at the last credit.
 
-**Why it stays.** No fix was built. To put the stop strings in the id would close the first case, but a retry across the upgrade would then have to look for two ids.
+**Fix,** of the first case. A gateway notes that a keyed answer with no limit has ended at a stop string, as it does for a hang-up. That costs a flushed file for each such answer.
+I rejected putting the stop strings in the id, since a retry across the upgrade would then have to look for two ids.
 
-**Test.** gateway `a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit`, which is expected to fail. It shows the first case only.
+**What stays open.** A gateway has no such note if it keeps other books, if it died before it saw the claim, or after two days. No fix was tried for the other two cases.
+
+**Tests.** gateway `a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit`. `a_gateway_with_other_books_refuses_a_key_that_is_reused_without_its_stop_string` is expected to fail.

@@ -3,6 +3,7 @@
 //! The two claims look alike. A retry must pass over the first, which is only the start of an answer, and
 //! take the second, or it pays twice. So before a buyer shortens such an order for a reader who has left, it
 //! notes how many tokens the credits were good for. The note is a file, which peer gateways read too.
+//! An answer that has ended at a stop string, or short of one, gets the same note.
 
 use std::collections::VecDeque;
 use std::fs;

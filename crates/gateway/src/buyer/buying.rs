@@ -388,11 +388,17 @@ impl<'a, R: Route> Buying<'a, R> {
             self.buyer.abandoned.note(self.evidence.id, self.lowest_limit()).await;
             return Err(Failure::CutShort { server });
         }
+        // A request with the same key and other stop strings must not take this for an end at the last credit.
+        if self.is_retry
+            && early_end.fits_balance
+            && Shortening::new(early_end, &self.task).stop_in(output) == Some(output.len())
+        {
+            self.buyer.abandoned.note(self.evidence.id, self.task.max_tokens).await;
+        }
         // An earlier try may have run out of credits, whatever the balance is now.
         if wanted.is_none()
             && early_end.fits_balance
-            && ((early_end.is_abandoned.is_none() && !has_stops)
-                || output.len() >= self.buyer.abandoned.cut_below(self.evidence.id).await as usize)
+            && output.len() >= self.buyer.abandoned.cut_below(self.evidence.id).await as usize
         {
             wanted = Some(output);
         }

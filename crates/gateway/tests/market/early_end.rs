@@ -685,20 +685,30 @@ async fn until_served(gateway: &Router, key: &str, extra: Value) -> u16 {
     status
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the short answer is given out as whole")]
-async fn a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit() {
+/// The status of a request with no length limit, whose key has bought an answer that ended at a stop string.
+async fn reuse_key_without_stop(is_at_another_gateway: bool) -> u16 {
     let square = Square::open().await;
     square.server("server", |_| {}).await;
-    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    let user = square.party(PLENTY).await;
+    let first = gateway(&square, &user).await;
     let request =
         |stop: &[&str]| json!({"max_tokens": Value::Null, "logit_bias": {"97": 100}, "stop": stop});
-    assert_eq!(until_served(&gateway, "key", request(&["aaaaa"])).await, 200);
-    assert_eq!(
-        until_served(&gateway, "key", request(&[])).await,
-        422,
-        "the short answer is given out as whole"
-    );
+    for _retry in 0..2 {
+        assert_eq!(until_served(&first, "key", request(&["aaaaa"])).await, 200);
+    }
+    let second = if is_at_another_gateway { gateway(&square, &user).await } else { first };
+    until_served(&second, "key", request(&[])).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit() {
+    assert_eq!(reuse_key_without_stop(false).await, 422);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the short answer is given out as whole")]
+async fn a_gateway_with_other_books_refuses_a_key_that_is_reused_without_its_stop_string() {
+    assert_eq!(reuse_key_without_stop(true).await, 422, "the short answer is given out as whole");
 }
 
 #[tokio::test(flavor = "multi_thread")]
