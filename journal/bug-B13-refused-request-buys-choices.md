@@ -6,6 +6,6 @@
 
 **Fix.** Choices that the judge has a claim for go first, and the rest are ordered only if none of those fails. Two different requests that race under one key can still each buy some choices.
 
-**Cost.** A keyed request with several choices reads the judge once more for each.
+**Cost.** A keyed request with several choices reads the judge once more for each. With a short balance, a retry of an audited one can wait two minutes, since its bought choices wait for credits that the others hold.
 
 **Test.** `a_request_that_reuses_an_idempotency_key_buys_none_of_its_choices`.

@@ -23,6 +23,9 @@ const HUNG_AFTER: Duration = Duration::from_secs(30);
 /// The least time between two attempts to open the file, each of which may read all of it.
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
+/// How long a stop waits for a slow disk.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Reports a job's result. If it is dropped instead, the job has failed.
 type Report = Box<dyn FnOnce() + Send>;
 type Work = Box<dyn FnOnce(&Connection) -> rusqlite::Result<Report> + Send>;
@@ -37,6 +40,18 @@ enum Job {
 pub struct Database {
     jobs: mpsc::SyncSender<Job>,
     health: Arc<Mutex<Health>>,
+    /// Dropped after `jobs`.
+    _closing: Closing,
+}
+
+/// Waits for the thread to close the file. A process that ended in the middle of that would leave a file
+/// that is whole only with its write-ahead log.
+struct Closing(Mutex<mpsc::Receiver<()>>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        _ = self.0.get_mut().recv_timeout(CLOSE_TIMEOUT);
+    }
 }
 
 /// The database could not do a job. [`Database::health`] says why.
@@ -63,8 +78,12 @@ impl Database {
         db.execute_batch(rows::SCHEMA).expect("the schema is sound");
         let health = Arc::<Mutex<Health>>::default();
         let worker = Worker { store: Store::Memory(db), health: health.clone() };
-        thread::spawn(move || worker.serve(&waiting));
-        Self { jobs, health }
+        let (open, closed) = mpsc::channel();
+        thread::spawn(move || {
+            worker.serve(&waiting);
+            drop(open);
+        });
+        Self { jobs, health, _closing: Closing(closed.into()) }
     }
 
     /// Later jobs run on the file at `location`, and fail for as long as that cannot be used.
