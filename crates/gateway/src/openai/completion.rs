@@ -56,8 +56,8 @@ pub struct Completion {
     hang_up: HangUp,
     first_token_after: Arc<OnceLock<Duration>>,
     earlier_id: Arc<OnceLock<AnswerId>>,
-    /// The length of the prompt that was bought under that id.
-    earlier_prompt_tokens: usize,
+    /// The prompt that was bought under that id, if it was another.
+    earlier_prompt: Option<Arc<[Token]>>,
     stop_tokens: Vec<Token>,
     decoder: Decoder,
     stops: Stops,
@@ -160,11 +160,7 @@ impl Completion {
         Ok(Self {
             first_token_after: purchase.servers.first_token_after.clone(),
             earlier_id: purchase.servers.earlier_id.clone(),
-            earlier_prompt_tokens: request
-                .earlier_prompt
-                .as_deref()
-                .unwrap_or(&purchase.prompt)
-                .len(),
+            earlier_prompt: request.earlier_prompt.clone(),
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
@@ -247,7 +243,9 @@ impl Completion {
     fn note_earlier_answer(&mut self) {
         if let Some(&id) = self.earlier_id.get() {
             self.reply.heading.id = id;
-            self.reply.heading.prompt_tokens = self.earlier_prompt_tokens;
+            if let Some(prompt) = &self.earlier_prompt {
+                self.reply.heading.prompt_tokens = prompt.len();
+            }
         }
     }
 
