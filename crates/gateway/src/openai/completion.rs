@@ -113,13 +113,7 @@ impl Completion {
         }
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let Request { temperature_q16, top_p_q16, seed, .. } = request;
-        let echo = request.echo.then(|| Echo {
-            text: match &request.prompt {
-                Prompt::Text(text) => text.clone(),
-                _ => model.tokenizer.decode(&prompt).unwrap_or_default(),
-            },
-            tokens: prompt.clone(),
-        });
+        let echo = request.echo.then(|| echo_of(&model, &request, &prompt));
         let (hang_up, is_abandoned) = HangUp::new();
         let requested =
             RequestedStops { strings: request.stop.clone(), tokenizer: model.tokenizer.clone() };
@@ -328,6 +322,16 @@ impl Completion {
         });
         let stop_string = self.stops.found().map(str::to_owned);
         (rest, Ending { is_complete, stop_string, provider, logprobs, bought })
+    }
+}
+
+fn echo_of(model: &Model, request: &Request, prompt: &[Token]) -> Echo {
+    Echo {
+        text: match &request.prompt {
+            Prompt::Text(text) => text.clone(),
+            _ => model.tokenizer.decode(prompt).unwrap_or_default(),
+        },
+        tokens: prompt.to_vec(),
     }
 }
 
