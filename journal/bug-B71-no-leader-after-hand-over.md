@@ -8,8 +8,10 @@
 
 **Fix.** The commands that need a leader ask again for up to 2 s.
 
+That was not enough. On a starved machine, `hashes` and `backup` found a leader whose lease had lapsed by the time that they called it. They now survey and try again, for up to 15 s.
+
 **Rejected.** Having only `hand-over` wait. A leader also changes by itself, and a nightly backup would fail then.
 
-**Cost.** With no leader, those commands take 2 s longer to say so.
+**Cost.** With no leader, those commands take 2 s longer to say so. Any other lasting failure of a hash or a copy takes 15 s to be reported.
 
-**Test.** tollgate `a_command_waits_for_a_majority_to_hear_of_the_new_leader`.
+**Tests.** tollgate `a_command_waits_for_a_majority_to_hear_of_the_new_leader` and `a_command_finds_the_leader_again_if_the_one_that_it_called_no_longer_leads`.

@@ -1,6 +1,7 @@
 //! Copies the state to a file while the judge goes on.
 
 use std::fmt;
+use std::fs::File;
 use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +9,7 @@ use anyhow::Context;
 use tollgate_judge::BackedUp;
 use tollgate_wire::ReplicaId;
 
-use super::{Office, status};
+use super::{Office, retry, status};
 use crate::output::Output;
 
 /// Save all that the judge has acknowledged so far to a file, without stopping a replica
@@ -32,25 +33,36 @@ struct Report {
 
 pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     office.operator()?;
-    let (peers, survey) = (office.peers()?, status::settled_survey(&office.cluster));
-    let leader = survey.leader()?;
-    let followers = survey.serving().filter(|&(replica, _)| replica != leader);
-    let replica = followers
-        .max_by_key(|(_, it)| (!it.refilling, it.applied))
-        .map_or(leader, |(replica, _)| replica);
+    let peers = office.peers()?;
     let dir = file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let draft = tempfile::NamedTempFile::new_in(dir)
         .with_context(|| format!("cannot write in {}", dir.display()))?;
 
-    let history = peers.report(replica).await.context("no backup was made")?.history;
-    let (cluster, writer) = (office.cluster.genesis.cluster, BufWriter::new(draft.as_file()));
-    let BackedUp { position, lost_payloads } =
-        peers.back_up(replica, cluster, writer).await.context("no backup was made")?;
+    let copying = retry::with_leader(&office.cluster, async |survey| {
+        let replica = source(&survey)?;
+        let history = peers.report(replica).await?.history;
+        let writer = BufWriter::new(File::create(draft.path())?);
+        Ok((
+            replica,
+            history,
+            peers.back_up(replica, office.cluster.genesis.cluster, writer).await?,
+        ))
+    });
+    let (replica, history, BackedUp { position, lost_payloads }) =
+        copying.await.context("no backup was made")?;
 
     tollgate_judge::keep_backup(draft.path(), &file, history)
         .with_context(|| format!("cannot save {}", file.display()))?;
     let bytes = draft.keep()?.0.metadata()?.len();
     output.print(&Report { file, replica, index: position.index, bytes, lost_payloads })
+}
+
+/// The follower that is furthest on, which spares the leader.
+fn source(survey: &status::Report) -> anyhow::Result<ReplicaId> {
+    let leader = survey.leader()?;
+    let followers = survey.serving().filter(|&(replica, _)| replica != leader);
+    let best = followers.max_by_key(|(_, it)| (!it.refilling, it.applied));
+    Ok(best.map_or(leader, |(replica, _)| replica))
 }
 
 impl fmt::Display for Report {

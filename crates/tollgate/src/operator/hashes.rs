@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use tollgate_wire::ReplicaId;
 
-use super::{HASHING, Office, replicas, status};
+use super::{HASHING, Office, replicas, retry};
 use crate::output::Output;
 use crate::patience::patiently_as_peer;
 
@@ -24,11 +24,11 @@ struct Report {
 
 pub async fn execute(office: &Office, output: Output) -> anyhow::Result<()> {
     let peers = office.peers()?;
-    let survey = status::settled_survey(&office.cluster);
-    let leader = survey.leader()?;
-    let index = patiently_as_peer(peers.hash_state(leader))
-        .await?
-        .context("the leader failed; try again")?;
+    let ordering = retry::with_leader(&office.cluster, async |survey| {
+        let index = patiently_as_peer(peers.hash_state(survey.leader()?)).await?;
+        Ok((survey, index.context("the leader failed; try again")?))
+    });
+    let (survey, index) = ordering.await?;
     let hash = async |replica: ReplicaId| {
         survey.replicas[replica as usize].status.as_ref()?;
         let hash = tokio::time::timeout(HASHING, peers.state_hash(replica, index)).await;

@@ -16,6 +16,7 @@ mod record;
 mod register;
 mod replace;
 mod restore;
+mod retry;
 mod salvage;
 mod status;
 mod vouch;

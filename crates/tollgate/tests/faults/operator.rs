@@ -288,3 +288,32 @@ async fn a_command_waits_for_a_majority_to_hear_of_the_new_leader() {
     }
     assert_eq!(judges.operate(&["status"]).unwrap()["leader"], 1);
 }
+
+/// Stand-ins first tell of a leader that has lost the lead by the time that it is called, and then the truth.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_finds_the_leader_again_if_the_one_that_it_called_no_longer_leads() {
+    let mut judges = Judges::start().await;
+    let [_, deposed, ..] = judges.by_rank(ALL).await;
+    let mut cluster = judges.cluster();
+    for (replica, at) in cluster.replicas.iter_mut().enumerate() {
+        let real = std::mem::replace(&mut at.http, judges.ports.take_run(1).unwrap().to_string());
+        crate::releases::listen(&at.http, move |call, _, stream| {
+            let Some((_, status)) = get(&real, "/v1/status") else { return };
+            let mut status: serde_json::Value = serde_json::from_str(&status).unwrap();
+            if call == 0 {
+                status["leader"] = deposed.into();
+                status["role"] = if replica == deposed { "leader" } else { "follower" }.into();
+            }
+            let response = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{status}");
+            let _ = std::io::Write::write_all(stream, response.as_bytes());
+        });
+    }
+    let office = tempfile::tempdir().unwrap();
+    cluster.write(&Founding::cluster_path(office.path())).unwrap();
+    let [from, to] = [judges.layout.dir(), office.path()].map(|it| Founding::replica_path(it, 0));
+    std::fs::copy(from, to).unwrap();
+    // On a busy machine a replica may miss the survey, which is reported once the leader has been found.
+    if let Err(why) = operate(office.path(), &["hashes"]) {
+        assert!(why.contains("not every replica gave a hash"), "{why}");
+    }
+}
