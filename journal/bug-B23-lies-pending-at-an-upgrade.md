@@ -16,7 +16,9 @@ Its first report is due one allowance after the upgrade, and log time stands sti
 - An answer whose window had closed, and that is pending only for a game, does not wait. The old rules had closed it to new challenges.
 
 **Cost.** After an upgrade from `4071d756` or earlier, payments wait for the seats, for up to an allowance. A seat that is not back by then is left, and keeps its bond.
-A market that `630d404a` has already converted is not changed.
+
+**Still open.** An independent test of the fix upgraded from `4071d756` to `630d404a`, and on to this release within one window. The ten lies became final, since `630d404a` had already moved the frontier past them.
+To mend that, the step from rules 38 would have to tell imported seats from new ones, and move the frontier back. That has not been tried, and has no test, which needs a fixture made by both programs. A direct upgrade is safe.
 
 **Tests.** `no_answer_that_is_pending_at_an_upgrade_is_behind_the_frontier`. `a_seat_of_a_release_owes_reports_on_every_open_window_with_its_whole_allowance` replaces a test that asserted the bug.
 

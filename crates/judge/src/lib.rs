@@ -45,7 +45,7 @@ pub use halt::Stopped;
 pub use host::Host;
 pub use host::os::OUR_FORMAT;
 pub use host::os::check_binding;
-pub use host::os::is_copy;
+pub use host::os::counts_as_lost;
 pub use local::{LocalJudge, found_judge};
 pub use metrics::Reading;
 pub use position::{Boot, Position};

@@ -4,12 +4,15 @@ use std::path::Path;
 
 use anyhow::ensure;
 use borsh::BorshDeserialize;
-use tollgate_judge::is_copy;
+use tollgate_judge::counts_as_lost;
 use tollgate_judge_state::Position;
 
 use crate::conversion::{Conversion, STRAY_TICKS_MS};
 use crate::directory::OLDEST_FORMAT;
 use crate::old_log::OldLog;
+
+/// The data directory's format since which a replica has noticed copies.
+const KNOWS_COPIES_FORMAT: u32 = 5;
 
 /// A frozen copy of what an old log entry may hold besides acts. Acts fail to decode.
 #[derive(BorshDeserialize)]
@@ -78,7 +81,8 @@ pub fn find_loss(log: &OldLog, backup: Position) -> anyhow::Result<Option<String
 /// Any other may have been put in the place of a disk on which the upgraded judge has served. The same
 /// backup converts it, so nothing else would tell that it lacks all that was acknowledged since.
 pub fn is_whole(data: &Path, format: u32, backup: Position) -> anyhow::Result<bool> {
-    Ok(!is_copy(data)? && OldLog::open(data, format)?.last >= backup)
+    let is_lost = format >= KNOWS_COPIES_FORMAT && counts_as_lost(data)?;
+    Ok(!is_lost && OldLog::open(data, format)?.last >= backup)
 }
 
 /// Writes the new disk in `draft`.

@@ -71,6 +71,14 @@ fn old_binary(fixture: &Fixture, script: &str) -> PathBuf {
     binary
 }
 
+fn change_log(data: &Path, change: impl FnOnce(&FileLog) -> std::io::Result<()>) {
+    let log = FileLog::open(&data.join("log")).unwrap();
+    change(&log).unwrap();
+    let (flushed, flush) = std::sync::mpsc::channel();
+    log.flush(Box::new(move |result| flushed.send(result).unwrap())).unwrap();
+    flush.recv().unwrap().unwrap();
+}
+
 fn assert_all_old(fixture: &Fixture) {
     for node in NODES {
         let refusal = claim_directory(&fixture.path("market/data").join(node)).unwrap_err();
@@ -208,6 +216,32 @@ fn a_copy_of_a_local_market_is_not_converted_by_its_originals_backup_unasked() {
 }
 
 #[test]
+fn a_disk_that_the_old_program_has_marked_as_lost_stays_lost_and_no_other_does() {
+    // It knows of no replica and no order, and calls its disk blank.
+    const RECORD_OF_A_LOST_DISK: &[u8] = &[0; 12];
+    for (release, lost) in [("630d404a", 0), ("630d404a", 3), ("4071d756", 0), ("4071d756", 3)] {
+        let fixture = Fixture::unpack(release);
+        let backup = fixture.path("last.backup");
+        let taken_at = Conversion::open(&backup, &genesis(&fixture)).unwrap().position();
+        for (replica, node) in NODES[..5].iter().enumerate() {
+            let data = fixture.path("market/data").join(node);
+            let mut files = fs::read_dir(&data).unwrap().map(Result::unwrap);
+            let stamp = files.find(|it| it.file_name().as_encoded_bytes().starts_with(b"born-"));
+            fs::remove_file(stamp.unwrap().path()).unwrap();
+            change_log(&data, |log| log.purge(taken_at));
+            if replica < lost {
+                change_log(&data, |log| log.save_record(RECORD_OF_A_LOST_DISK.into()));
+            }
+        }
+        let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
+        match upgrade.run(None, Some(&backup)) {
+            Ok(_) => assert_eq!(lost, 0, "{release}"),
+            Err(why) => assert!(lost > 0 && why.to_string().contains("--accept-loss"), "{why:#}"),
+        }
+    }
+}
+
+#[test]
 fn a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can() {
     let fixture = Fixture::unpack(LAST_RELEASE);
     let mirror = fixture.path("market/data/mirror-0");
@@ -261,12 +295,7 @@ fn a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_it
         ["market", "empty", "sent", "copied.backup"].map(|it| fixture.path(it));
     let taken_at =
         Conversion::open(&fixture.path("last.backup"), &genesis(&fixture)).unwrap().position();
-    let log = FileLog::open(&sent.join("log")).unwrap();
-    log.purge(Position { index: taken_at.index + 1, ..taken_at }).unwrap();
-    let (flushed, flush) = std::sync::mpsc::channel();
-    log.flush(Box::new(move |result| flushed.send(result).unwrap())).unwrap();
-    flush.recv().unwrap().unwrap();
-    drop(log);
+    change_log(&sent, |log| log.purge(Position { index: taken_at.index + 1, ..taken_at }));
     fs::write(sent.join("format-7"), "").unwrap();
     fs::create_dir(&data).unwrap();
     let script = r#"cd "${0%/*}"; mv sent/* empty; mv last.backup copied.backup; exec sleep 600"#;

@@ -11,7 +11,7 @@ use std::io;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use tollgate_judge_state::store::watermark;
+use tollgate_judge_state::store::{FileLog, watermark};
 
 use crate::host::LogDisk;
 use crate::recovery::fencing::Record;
@@ -23,8 +23,14 @@ pub(crate) fn has_been_run(data: &Path) -> io::Result<bool> {
     Ok(!stamps(data)?.is_empty())
 }
 
-/// Whether the replica's data directory `data` is a copy on which no replica has started yet.
-pub fn is_copy(data: &Path) -> io::Result<bool> {
+/// Whether a replica that started on `data` would count its disk as lost. It must be in format 5 or later.
+pub fn counts_as_lost(data: &Path) -> io::Result<bool> {
+    let Some(record) = FileLog::open(&data.join("log"))?.record() else { return Ok(true) };
+    Ok(is_copy(data)? || !Record::is_of_whole_disk(&record)?)
+}
+
+/// Whether `data` is a copy on which no replica has started yet.
+fn is_copy(data: &Path) -> io::Result<bool> {
     let stamps = stamps(data)?;
     let ours = if stamps.is_empty() { None } else { own_stamp(&data.join("log"))? };
     Ok(ours.is_some_and(|ours| stamps.iter().any(|stamp| *stamp != ours)))

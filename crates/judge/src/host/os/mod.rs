@@ -20,7 +20,7 @@ pub(crate) use tollgate_judge_state::{Threads, cores, touch_program};
 
 pub(crate) use self::addresses::AddressBook;
 pub use self::binding::check_binding;
-pub use self::copies::is_copy;
+pub use self::copies::counts_as_lost;
 pub(crate) use self::copies::{count_as_lost, has_been_run, notice_copy};
 pub use self::network::OUR_FORMAT;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};

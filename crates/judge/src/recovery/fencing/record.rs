@@ -68,6 +68,14 @@ impl Record {
         Ok(encode(&copy).into())
     }
 
+    /// Whether the record `saved` calls its disk whole. It reads only the fields with which records have
+    /// begun since the data directory's format 5, so an upgrade can ask too.
+    pub fn is_of_whole_disk(mut saved: &[u8]) -> io::Result<bool> {
+        let (_, _, _, disk) =
+            <(Credentials, Credentials, Option<u64>, Disk)>::deserialize(&mut saved)?;
+        Ok(disk == Disk::Whole)
+    }
+
     pub(super) fn history(&self) -> Option<HistoryStart> {
         self.history.map(|it| it.start)
     }
