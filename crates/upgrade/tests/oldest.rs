@@ -156,3 +156,15 @@ fn the_oldest_cluster_file_is_not_converted_with_a_missing_or_misplaced_key_file
     assert!(refusal().contains("not the key file of this cluster's replica 2"));
     assert!(ClusterFile { dir }.is_old());
 }
+
+#[test]
+#[should_panic(expected = "final inside its window")]
+fn no_answer_of_the_oldest_release_is_final_before_its_window_has_closed() {
+    let fixture = with_new_cluster_file();
+    let rules = converted_rules(&fixture, "last.backup");
+    let id = fixture.facts["answers"]["pending"]["id"].as_str().unwrap().parse().unwrap();
+    let query = Query::Answer { answer: AnswerRef::Id(id), games_from: 0 };
+    let Reply::Answer(Some(view)) = rules.query(&query) else { panic!() };
+    let is_open = rules.now() < view.receipt.window_closes_at;
+    assert!(!is_open || view.status.to_string() != "final", "final inside its window");
+}

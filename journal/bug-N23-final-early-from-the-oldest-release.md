@@ -1,0 +1,12 @@
+# N23: an upgrade from 81b9cd0 makes pending answers final early (open)
+
+**Found** while [writing that upgrade](upgrade-from-the-oldest.md).
+
+**How it shows.** A local market's checked pending answers become final at the upgrade, before their windows close. On five hosts that takes `--close-windows`.
+Also, a watcher of `4071d756` that is left running cannot read an upgraded judge's feed. It says that it is ready, and loses its seat's bond.
+
+**Cause.** No later release can run the oldest release's models, so nobody could challenge those answers afterwards. The old watcher cannot be changed.
+
+**Not yet tried.** Have the local upgrade run the old market until every window has closed, as the guide advises on five hosts. That takes up to a whole window.
+
+**Test,** expected to fail: `no_answer_of_the_oldest_release_is_final_before_its_window_has_closed`.

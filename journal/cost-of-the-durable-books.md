@@ -1,0 +1,17 @@
+# What the durable books and their neighbours cost
+
+`630d404a` against `af794594`, by turns, three times each, on an idle 32-core virtual AMD EPYC. The second has [the flush before each order](the-books.md), [permits](bug-B8-stall-at-a-stop-string.md),
+[the commit mark](bug-B52-commit-forgotten-at-restart.md) and [buffers that are freed](bug-RF1-charge-never-falls.md). None was timed by itself.
+
+| | Before | After |
+|---|---|---|
+| `routes.py`, a short chat: the whole purchase, ms | 10.8, 12.9, 12.9 | 11.6, 13.4, 13.3 |
+| Its first token, ms | 4.6, 4.9, 5.4 | 5.0, 5.7, 5.9 |
+| What the gateway adds to that, ms | 2.5, 3.1, 3.3 | 3.2, 3.6, 3.8 |
+| The same, with 4 KB and 8 tools on `/v1/responses` | 3.9, 3.2, 3.2 | 4.4, 4.6, 4.5 |
+| `storm-brief`: verdict p99, s | 1.52, 1.46, 1.59 | 1.30, 1.72, 1.50 |
+| Its receipts' p99, ms | 67, 75, 69 | 64, 112, 62 |
+| A replica's peak memory, MiB | 391, 383, 383 | 386, 395, 387 |
+
+A purchase and its first token take about half a millisecond more. That machine's flush is fast, and a slower disk adds its own flush time to every purchase. The storm shows no change beyond its spread.
+Its buyers keep no books, and a gateway's throughput under load was not timed.
