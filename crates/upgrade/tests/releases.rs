@@ -26,6 +26,7 @@ use self::fixtures::Fixture;
 
 const RELEASES: [&str; 3] = ["630d404a", "4071d756", "b373414"];
 const RELEASES_WITHOUT_REPORTS: [&str; 2] = ["4071d756", "b373414"];
+const LAST_TWO_RELEASES: [&str; 2] = ["630d404a", "4071d756"];
 const LAST_RELEASE: &str = RELEASES[0];
 const NODES: [&str; 6] = ["judge-0", "judge-1", "judge-2", "judge-3", "judge-4", "mirror-0"];
 
@@ -150,18 +151,19 @@ fn no_answer_that_is_pending_at_an_upgrade_is_behind_the_frontier() {
 
 #[test]
 fn log_time_stands_still_for_one_grace_even_across_a_restart() {
-    let fixture = Fixture::unpack(LAST_RELEASE);
-    let genesis = genesis(&fixture);
-    let mut rules = converted_rules(&fixture, "last.backup");
-    let stopped_at = rules.now();
-    for _ in 0..genesis.settings.allowance_ms / 10 - 1 {
-        rules.tick(10);
+    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+        let genesis = genesis(&fixture);
+        let mut rules = converted_rules(&fixture, "last.backup");
+        let stopped_at = rules.now();
+        for _ in 0..genesis.settings.allowance_ms / 10 - 1 {
+            rules.tick(10);
+        }
+        rules.save();
+        let mut rules = Rules::open(rules.store().clone(), &genesis).unwrap();
+        assert_eq!(rules.now(), stopped_at);
+        rules.tick(13);
+        assert_eq!(rules.now(), stopped_at.after(3));
     }
-    rules.save();
-    let mut rules = Rules::open(rules.store().clone(), &genesis).unwrap();
-    assert_eq!(rules.now(), stopped_at);
-    rules.tick(13);
-    assert_eq!(rules.now(), stopped_at.after(3));
 }
 
 #[test]
@@ -194,20 +196,21 @@ fn an_old_backup_is_restored_as_the_rows_that_an_upgrade_makes_of_it() {
 
 #[test]
 fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
-    let fixture = Fixture::unpack(LAST_RELEASE);
-    let refusal = upgrade(&fixture, "earlier.backup").err().unwrap();
-    assert!(refusal.contains("mirror-0: it has followed the judge on"), "{refusal}");
-    fs::rename(fixture.path("earlier.backup"), fixture.path("last.backup")).unwrap();
-    for (id, node) in (0..5).zip(NODES) {
-        let refusal = upgrade_host(&fixture, node, Some(id)).err().unwrap();
-        assert!(refusal.contains("Nothing has been converted"), "{refusal}");
+    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+        let refusal = upgrade(&fixture, "earlier.backup").err().unwrap();
+        assert!(refusal.contains("mirror-0: it has followed the judge on"), "{refusal}");
+        fs::rename(fixture.path("earlier.backup"), fixture.path("last.backup")).unwrap();
+        for (id, node) in (0..5).zip(NODES) {
+            let refusal = upgrade_host(&fixture, node, Some(id)).err().unwrap();
+            assert!(refusal.contains("Nothing has been converted"), "{refusal}");
+        }
+        assert_all_old(&fixture);
     }
-    assert_all_old(&fixture);
 }
 
 #[test]
 fn a_copy_of_a_local_market_is_not_converted_by_its_originals_backup_unasked() {
-    for fixture in ["630d404a", "4071d756"].map(Fixture::unpack) {
+    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
         let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
         let refusal = upgrade.run(None, Some(&fixture.path("last.backup"))).err().unwrap();
         assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
@@ -243,13 +246,14 @@ fn a_disk_that_the_old_program_has_marked_as_lost_stays_lost_and_no_other_does()
 
 #[test]
 fn a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can() {
-    let fixture = Fixture::unpack(LAST_RELEASE);
-    let mirror = fixture.path("market/data/mirror-0");
-    let upgrade = Upgrade::of_host(&fixture.path("market"), &mirror, None).unwrap();
-    let refusal = upgrade.run(None, Some(&fixture.path("earlier.backup"))).err().unwrap();
-    assert!(refusal.to_string().contains("leave --backup out"), "{refusal}");
-    upgrade.run(None, None).unwrap().unwrap();
-    assert!(mirror.join("archive.sqlite").exists());
+    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+        let mirror = fixture.path("market/data/mirror-0");
+        let upgrade = Upgrade::of_host(&fixture.path("market"), &mirror, None).unwrap();
+        let refusal = upgrade.run(None, Some(&fixture.path("earlier.backup"))).err().unwrap();
+        assert!(refusal.to_string().contains("leave --backup out"), "{refusal}");
+        upgrade.run(None, None).unwrap().unwrap();
+        assert!(mirror.join("archive.sqlite").exists());
+    }
 }
 
 /// The fixture is replica 0's directory after 4071d756 was run, closed to parties, on five empty ones.
@@ -263,27 +267,28 @@ fn a_judge_that_the_old_binary_has_founded_on_empty_directories_is_not_converted
 
 #[test]
 fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
-    let fixture = Fixture::unpack(LAST_RELEASE);
-    let (dir, data) = (fixture.path("market"), fixture.path("market/data/judge-0"));
-    let probes = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut cluster = Cluster::read(&Founding::cluster_path(&dir)).unwrap();
-    cluster.replicas[0].http = probes.local_addr().unwrap().to_string();
-    cluster.write(&Founding::cluster_path(&dir)).unwrap();
-    let old_binary = old_binary(&fixture, "exec sleep 20");
-    std::thread::spawn(move || {
-        for mut probe in probes.incoming().flatten() {
-            BufReader::new(&probe).lines().map_while(Result::ok).find(String::is_empty);
-            let reason = "rejoining: fewer than three disks are whole, so those that are lost";
-            let _ = write!(probe, "HTTP/1.0 503 Service Unavailable\r\n\r\n{reason}");
-        }
-    });
+    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+        let (dir, data) = (fixture.path("market"), fixture.path("market/data/judge-0"));
+        let probes = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut cluster = Cluster::read(&Founding::cluster_path(&dir)).unwrap();
+        cluster.replicas[0].http = probes.local_addr().unwrap().to_string();
+        cluster.write(&Founding::cluster_path(&dir)).unwrap();
+        let old_binary = old_binary(&fixture, "exec sleep 20");
+        std::thread::spawn(move || {
+            for mut probe in probes.incoming().flatten() {
+                BufReader::new(&probe).lines().map_while(Result::ok).find(String::is_empty);
+                let reason = "rejoining: fewer than three disks are whole, so those that are lost";
+                let _ = write!(probe, "HTTP/1.0 503 Service Unavailable\r\n\r\n{reason}");
+            }
+        });
 
-    let secrets = Founding::replica_path(&dir, 0);
-    let replica = Replica { id: 0, secrets, data: data.clone(), bind: None };
-    let upgrade = Upgrade::of_host(&dir, &data, Some(replica)).unwrap();
-    let refusal = upgrade.run(Some(&old_binary), None).err().unwrap();
-    assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
-    assert_all_old(&fixture);
+        let secrets = Founding::replica_path(&dir, 0);
+        let replica = Replica { id: 0, secrets, data: data.clone(), bind: None };
+        let upgrade = Upgrade::of_host(&dir, &data, Some(replica)).unwrap();
+        let refusal = upgrade.run(Some(&old_binary), None).err().unwrap();
+        assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
+        assert_all_old(&fixture);
+    }
 }
 
 /// The old binary stands for a replica that takes a snapshot from its peers, just after the backup.
@@ -346,33 +351,35 @@ fn an_undo_keeps_the_list_of_receipts_only_if_the_old_judge_cannot_outdate_it() 
 
 #[test]
 fn a_damaged_short_or_foreign_backup_is_refused_and_nothing_changes() {
-    let fixture = Fixture::unpack(LAST_RELEASE);
-    let whole = fs::read(fixture.path("last.backup")).unwrap();
-    let flipped = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
-    for (bytes, why) in [
-        (flipped(0), "not a backup"),
-        (flipped(20), "another cluster"),
-        (flipped(56), "damaged"),
-        (flipped(whole.len() / 2), "damaged"),
-        (flipped(whole.len() - 1), "damaged"),
-        (whole[..whole.len() - 1].to_vec(), "cut short"),
-        (vec![], "cut short"),
-    ] {
-        fs::write(fixture.path("bad.backup"), bytes).unwrap();
-        let refusal = upgrade(&fixture, "bad.backup").err().unwrap();
-        assert!(refusal.contains(why), "{refusal}");
+    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+        let whole = fs::read(fixture.path("last.backup")).unwrap();
+        let flipped = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
+        for (bytes, why) in [
+            (flipped(0), "not a backup"),
+            (flipped(20), "another cluster"),
+            (flipped(56), "damaged"),
+            (flipped(whole.len() / 2), "damaged"),
+            (flipped(whole.len() - 1), "damaged"),
+            (whole[..whole.len() - 1].to_vec(), "cut short"),
+            (vec![], "cut short"),
+        ] {
+            fs::write(fixture.path("bad.backup"), bytes).unwrap();
+            let refusal = upgrade(&fixture, "bad.backup").err().unwrap();
+            assert!(refusal.contains(why), "{refusal}");
+        }
+        assert!(upgrade(&fixture, "missing").err().unwrap().contains("--old-binary"));
+        assert_all_old(&fixture);
     }
-    assert!(upgrade(&fixture, "missing").err().unwrap().contains("--old-binary"));
-    assert_all_old(&fixture);
 }
 
 #[test]
 fn a_directory_that_is_in_use_or_of_the_other_role_is_refused() {
-    let fixture = Fixture::unpack(LAST_RELEASE);
-    assert!(upgrade_host(&fixture, "judge-1", None).err().unwrap().contains("--secrets"));
-    assert!(upgrade_host(&fixture, "mirror-0", Some(1)).err().unwrap().contains("a mirror's"));
-    let running = fs::File::open(fixture.path("market/data/judge-3/state")).unwrap();
-    running.lock().unwrap();
-    assert!(upgrade(&fixture, "last.backup").err().unwrap().contains("stop that first"));
-    assert_all_old(&fixture);
+    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+        assert!(upgrade_host(&fixture, "judge-1", None).err().unwrap().contains("--secrets"));
+        assert!(upgrade_host(&fixture, "mirror-0", Some(1)).err().unwrap().contains("a mirror's"));
+        let running = fs::File::open(fixture.path("market/data/judge-3/state")).unwrap();
+        running.lock().unwrap();
+        assert!(upgrade(&fixture, "last.backup").err().unwrap().contains("stop that first"));
+        assert_all_old(&fixture);
+    }
 }
