@@ -138,6 +138,7 @@ and [rejoining](rejoining.md).
 | [cost-of-a-request](cost-of-a-request.md) | What a gateway adds to the first token, and where a saturated one spends its core |
 | [sharing-a-balance](sharing-a-balance.md) | Holding a buyer's credits as its outputs grow |
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
+| [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
 | [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |
@@ -186,7 +187,7 @@ and [rejoining](rejoining.md).
 
 ## Bugs
 
-One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X another broken promise, and T a wrong or weak test. [bugs](bugs.md) has the earlier ones.
+One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X another broken promise, and T a wrong or weak test. B numbers the finds of independent tests since `630d404a`, and N what only this journal had recorded. [bugs](bugs.md) has the earlier ones.
 Each says who found it. *The first survey* is the set of independent reviews of `b373414`, each of one part, with an outside check and a reading of the project's own records.
 A few commits that these files and the benchmarks name, such as `7467c958` and `d5d885da`, were drafts, and are not in the history. Those two lay between `551bab3a` and `321886f3`.
 
@@ -353,16 +354,138 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X40](attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap) | A false volunteer past its cap outlasted the quoted bound | No |
 | [X41](game-tree-simulation.md#two-followers-that-need-a-snapshot) | Log time stands for 5 s while two followers need a snapshot | No |
 | [X42](game-tree-simulation.md#a-standby-that-seemed-to-play-for-a-lie) | The simulator blamed an honest standby for a cheater's moves | No |
-| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | [X44](../docs/guarantees.md#open-bugs) |
-| [S1](fresh-seeds.md) | Log time stands for over 5 s after stalls | [Yes](../docs/guarantees.md#open-bugs) |
+| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | [X44](../README.md#known-issues) |
+| [S1](fresh-seeds.md) | Log time stands for over 5 s after stalls | [Yes](../README.md#known-issues) |
 | [X45](bug-X45-idle-and-full.md) | An idle server refused long or steered orders for good | No |
-| [Y1](real-fleet.md) | At scale, log time stalls and a storm is not settled | [Yes](../docs/guarantees.md#open-bugs) |
-| [Y2](bug-X45-idle-and-full.md#what-is-left) | Three gaps in a server's count of shortfalls | [Yes](../docs/guarantees.md#open-bugs) |
-| [Y3, Y4](last-review.md) | An altered salt verifies; a second publishing reports success | [Yes](../docs/guarantees.md#open-bugs) |
-| [K1 to K4](eighteenth-check.md#still-open) | Four untraced findings of the last outside check | [Yes](../docs/guarantees.md#open-bugs) |
+| [Y1](real-fleet.md) | At scale, log time stalls and a storm is not settled | [Yes](../README.md#known-issues) |
+| [Y2](bug-X45-idle-and-full.md#what-is-left) | Three gaps in a server's count of shortfalls | [Yes](../README.md#known-issues) |
+| [Y3, Y4](last-review.md) | An altered salt verifies; a second publishing reports success | No |
+| [K1 to K4](eighteenth-check.md#still-open) | Four untraced findings of the last outside check | [Yes](../README.md#known-issues) |
 | [X46](gateway-log.md) | A damaged log let a retry pay twice | No |
 | [U1](upgrade-from-the-oldest.md#u1-still-open) | A retry across an upgrade gets a 422 if the new grammar lacks its old output | Yes |
-| [RF1, RF2](real-fleet.md) | With 4,000 servers, log time can crawl without recovering; streamed purchases start late under load | [Yes](../docs/guarantees.md#open-bugs) |
+| [RF1, RF2](real-fleet.md) | With 4,000 servers, log time can crawl without recovering; streamed purchases start late under load | [Yes](../README.md#known-issues) |
+| [B1](bug-B1-full-disk-lifts-limits.md) | A full disk lifted every limit | No |
+| [B2](bug-B2-books-filed-by-address.md) | The books were filed by address, in a cache | No |
+| [B3](bug-B3-damaged-log-resets-spending.md) | A damaged log reset all spending | No |
+| [B4](bug-B4-rebought-answers-not-logged.md) | Answers bought after a failed audit were not logged | No |
+| [B5](bug-B5-retries-cross-api-keys.md) | Retries crossed API keys | No |
+| [B6](bug-B6-answer-of-unknown-owner.md) | A key read and published another's prompt | No |
+| [B7](bug-B7-draining-server-is-deaf.md) | After SIGTERM, a server billed the whole limit | No |
+| [B8](bug-B8-stall-at-a-stop-string.md) | A stall of 5 s billed the whole limit past a stop string | No |
+| [B9](bug-B9-retry-at-a-new-price.md) | After a change of price, a retry could not end its sale | No |
+| [B10](bug-B10-books-keep-undone-history.md) | The books kept a history that a restore had undone | No |
+| [B11](bug-B11-retry-at-a-peer.md) | A prompt retry at a peer paid twice | No |
+| [B12](bug-B12-close-crosses-first-chunk.md) | A close that crossed the first chunk paid twice | No |
+| [B13](bug-B13-refused-request-buys-choices.md) | A request that got a 422 paid for its further choices | No |
+| [B14](bug-B14-limit-passed.md) | A key passed its limit | No |
+| [B15](bug-B15-retry-after-a-faulty-keys-file.md) | A retry after `api_keys_unreadable` got an earlier call's answer | No |
+| [B16](bug-B16-faulty-keys-file.md) | A commented key bought, and one accent suspended all | No |
+| [B17](bug-B17-webhook-starved.md) | Sixteen refused events stopped all later ones | No |
+| [B18](bug-B18-seed-minus-one.md) | A keyed retry with `seed` -1 got a 422 after an upgrade | No |
+| [B19](bug-B19-a-lost-servers-answers-and-the-cap.md) | A lost server's right answers fell at a watcher's cap | [Yes](../README.md#known-issues) |
+| [B20](bug-B20-a-watcher-that-is-admitted-late.md) | A watcher that was admitted late never did what it had heard of before | No |
+| [B21](bug-B21-a-standby-that-is-named-late.md) | A standby that was set up during its server's outage never defended | No |
+| [B22](bug-B22-a-watcher-that-is-admitted-again.md) | A watcher that was removed and admitted again let lies become final | No |
+| [B23](bug-B23-lies-pending-at-an-upgrade.md) | Lies that were pending at an upgrade waited for no seat | [Yes](../README.md#known-issues) |
+| [B24](bug-B24-a-standby-lost-its-stake.md) | A server could make its former standby lose its stake | No |
+| [B25](bug-B25-outbox-claim-deleted.md) | A restarted server deleted a finished run's claim | No |
+| [B26](bug-B26-sighup-ends-roles.md) | SIGHUP ended a server, a watcher or a replica | No |
+| [B27](bug-B27-a-volunteers-allowance.md) | A volunteer lost its bond inside the allowance that it reported | No |
+| [B28](bug-B28-a-restarted-watcher-lost-its-seat.md) | A watcher that was restarted on empty and old disks lost its seat | [Yes](../README.md#known-issues) |
+| [B29](bug-B29-a-restart-staked-again.md) | A restart staked again what had been unstaked | No |
+| [B29](bug-B29-stake-left-by-verify.md) | `verify --challenge` left credits staked, and did not say so | No |
+| [B30](bug-B30-checked-answers-counted-as-missed.md) | A restarted watcher counted answers that it had checked as missed | No |
+| [B31](bug-B31-json-forced-into-a-call.md) | JSON in an ordinary answer was forced into a call | No |
+| [B32](bug-B32-requests-that-exhaust-memory.md) | One small request exhausted a gateway's memory | No |
+| [B33](bug-B33-schema-escapes-its-deadline.md) | A schema escaped the deadline of 2 s | [Yes](../README.md#known-issues) |
+| [B34](bug-B34-loose-arguments-garbled.md) | One strict tool garbled the arguments of the others | [Yes](../README.md#known-issues) |
+| [B35 and Y3](bug-B35-receipts-of-choices.md) | `verify` passed forged receipts of choices, and a changed salt | No |
+| [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | No |
+| [B37](bug-B37-long-integers-rounded.md) | A long integer in a call was rounded | No |
+| [B38](bug-B38-end-token-printed.md) | An end token was printed | No |
+| [B39](bug-B39-damaged-hub-cache.md) | One flipped bit in the hub's cache changed the model | No |
+| [B40](bug-B40-files-read-otherwise.md) | A model's files were read otherwise than `transformers` reads them | [Yes](../README.md#known-issues) |
+| [B41](bug-B41-marks-that-are-control-tokens.md) | Calls and reasoning vanished where their marks are control tokens | [Yes](../README.md#known-issues) |
+| [B42](bug-B42-empty-answer-after-reasoning.md) | A paid answer was empty, by way of its reasoning | No |
+| [B43](bug-B43-prompts-unlike-the-templates.md) | Prompts differed from the template's | No |
+| [B44](bug-B44-supported-requests-refused.md) | Supported requests got a 400 | No |
+| [B45](bug-B45-answer-shows-no-text.md) | `answer --key` showed no text for a model with a `--name` | No |
+| [B45](bug-B45-detokenize-drops-control-tokens.md) | `/detokenize` dropped control tokens | No |
+| [B46](bug-B46-explorer-says-false-things.md) | The explorer says false things | [Yes](../README.md#known-issues) |
+| [B47](bug-B47-smaller-faults-of-text.md) | Smaller faults of requests, schemas and imports | [Yes](../README.md#known-issues) |
+| [B48](bug-B48-batch-deadlocks-on-trust.md) | A batch deadlocked on trust, and its user was shut out | No |
+| [B49](bug-B49-burst-cuts-every-sale.md) | A burst of long prompts cut every sale of a gateway | No |
+| [B50](bug-B50-batch-expires-whole.md) | A slow server admitted a batch that then expired whole | No |
+| [B51](bug-B51-change-of-price.md) | A change of price failed waiting requests, and `/health` | No |
+| [B52](bug-B52-commit-forgotten-at-restart.md) | Five running replicas that never commit again | No |
+| [B53](bug-B53-key-file-reads-prompts.md) | A replica's key file alone read every prompt | No |
+| [B54](bug-B54-slow-disk-keeps-the-lead.md) | A leader whose disk alone was slow kept the lead | No |
+| [B55](bug-B55-sigterm-waits-for-the-disk.md) | SIGTERM waited for a slow disk | No |
+| [B56](bug-B56-tls-repeats-an-answer.md) | Under TLS, a new request got an answer that had been delivered | No |
+| [B57](bug-B57-backup-replaces-the-only-copy.md) | A backup replaced the only copy of other data | No |
+| [B58](bug-B58-leader-on-a-slow-link.md) | A leader on a slow link stopped the judge | No |
+| [B59](bug-B59-mirror-misses-texts-silently.md) | A mirror that was down lost public texts, and did not say so | [Yes](../README.md#known-issues) |
+| [B60](bug-B60-restore-blamed-on-replicas.md) | `verify` blamed honest replicas for a restore | No |
+| [B61](bug-B61-constrained-answer-in-reasoning.md) | A constrained answer came back as reasoning | No |
+| [B62](bug-B62-responses-splits-a-turn.md) | `/v1/responses` made two turns of its own output | No |
+| [B63](bug-B63-relayed-stream-of-choices.md) | OpenAI's Node SDK cannot read a relayed stream of several choices | [Yes](../README.md#known-issues) |
+| [B64](bug-B64-slow-purchase-after-an-upgrade.md) | After an upgrade, a slow purchase failed and was charged | No |
+| [B65](bug-B65-one-unlisted-server.md) | One retired server failed a whole `provider.only` | No |
+| [B66](bug-B66-healthy-with-no-server.md) | An idle gateway stayed healthy with no server | No |
+| [B67](bug-B67-abandoned-answer-kept.md) | Any refusal kept an abandoned answer on offer | No |
+| [B68](bug-B68-upgrade-makes-copies-whole.md) | An upgrade made old copies of disks whole | No |
+| [B69](bug-B69-empty-host-refused-in-an-upgrade.md) | A host that joins an upgrade late, on an empty directory, is refused | [Yes](../README.md#known-issues) |
+| [B70](bug-B70-undo-refused-for-a-started-mirror.md) | `upgrade --undo` refuses a mirror that has merely been started | [Yes](../README.md#known-issues) |
+| [B71](bug-B71-no-leader-after-hand-over.md) | A command just after a hand-over found no leader | No |
+| [B72](bug-B72-stopped-short-and-paid.md) | A server can stop short of any stop string, and be paid | [Yes](../README.md#known-issues) |
+| [B73 to B82](bug-B73-to-B82-after-the-books.md) | What the new books broke | [Yes](../README.md#known-issues) |
+| [B83 and B85](bug-B83-prefill-loses-text.md) | A prefill lost the system prompt, or its own reasoning | No |
+| [B84](bug-B84-text-after-a-result-refused.md) | Ministral refused a user's text after a tool's result | No |
+| [B87 and B88](bug-B87-B88-unfit-heirs.md) | A slow leader chose an unfit heir | No |
+| [K1](bug-K1-refund-missed.md) | Refunds of right answers stayed counted as spent | No |
+| [K3](bug-K3-log-time-while-nothing-answered.md) | Log time gained 4 s while a recorder got no reply | [Yes](../README.md#known-issues) |
+| [K4](bug-K4-mirror-stops-after-salvage.md) | A mirror stopped after a salvage that lost nothing | [Yes](../README.md#known-issues) |
+| [N1](bug-N1-runs-stall-together.md) | Long chats with no limit stalled together | No |
+| [N2](bug-N2-last-credits.md) | A call fails at its user's last credits | [Yes](../README.md#known-issues) |
+| [N3](bug-N3-short-answer-for-a-reused-key.md) | With no length limit, a short answer passes for a whole one | [Yes](../README.md#known-issues) |
+| [N4](bug-N4-retry-of-a-try-that-never-arrived.md) | A retry whose first try never arrived gets another call's answer | [Yes](../README.md#known-issues) |
+| [N6](bug-N6-stop-strings-a-server-misses.md) | Tokens past a stop string that a server does not see, or ignores | [Yes](../README.md#known-issues) |
+| [N7](bug-N7-overloaded-gateway.md) | An overloaded gateway loses goodput, and closes connections unread | [Yes](../README.md#known-issues) |
+| [N8](bug-N8-ten-thousand-streams.md) | Of 11,000 streams, 5,628 ended whole | [Yes](../README.md#known-issues) |
+| [N9](bug-N9-orders-kept-out.md) | What is left of X45 | [Yes](../README.md#known-issues) |
+| [N10](bug-N10-balance-spent-elsewhere.md) | No 402 for a balance that was spent elsewhere | [Yes](../README.md#known-issues) |
+| [N11](bug-N11-held-text-dropped.md) | An answer that ended in `length` lost its last characters | No |
+| [N12](bug-N12-payouts-to-the-wrong-party.md) | A payout can go to a party that did not earn it | [Yes](../README.md#known-issues) |
+| [N13](bug-N13-decoys-tie-up-a-volunteer.md) | Decoys can leave a watcher unable to defend a lost server | [Yes](../README.md#known-issues) |
+| [N14](bug-N14-half-of-the-seats-pass-a-lie.md) | Seats that check nothing can pass a lie | [Yes](../README.md#known-issues) |
+| [N15](bug-N15-payments-wait-for-absent-seats.md) | A payment can wait for seats that have gone | [Yes](../README.md#known-issues) |
+| [N16](bug-N16-all-dial-all.md) | Parties that all dial every replica can slow the clock | [Yes](../README.md#known-issues) |
+| [N17](bug-N17-grace-is-not-handed-over.md) | The grace after an outage does not pass to the next leader | [Yes](../README.md#known-issues) |
+| [N18](bug-N18-a-volunteer-with-no-verdict.md) | A volunteer can have no verdict for a few ticks | [Yes](../README.md#known-issues) |
+| [N19](bug-N19-small-disks-beside-a-large-one.md) | Three small disks could fill beside a large one | No |
+| [N20](bug-N20-mirror-stops-after-two-vouches.md) | A mirror stops after two true vouches | [Yes](../README.md#known-issues) |
+| [N21](bug-N21-salvage-keeps-claims-without-tokens.md) | A salvage can keep claims whose tokens are gone | [Yes](../README.md#known-issues) |
+| [N22](bug-N22-second-founding.md) | An old image of the operator's directory founds a second judge | [Yes](../README.md#known-issues) |
+| [N23](bug-N23-final-early-from-the-oldest-release.md) | An upgrade from 81b9cd0 makes pending answers final early | [Yes](../README.md#known-issues) |
+| [N24](bug-N24-cheating-that-costs-nothing.md) | Two kinds of cheating cost nothing | [Yes](../README.md#known-issues) |
+| [N25](bug-N25-prefixes-shared-by-api-keys.md) | API keys of one user shared cached prefixes | [Yes](../README.md#known-issues) |
+| [N26](bug-N26-hung-file-system.md) | A hung file system holds up a gateway | [Yes](../README.md#known-issues) |
+| [N27](bug-N27-runs-that-are-not-paid.md) | A server can do work that is never paid | [Yes](../README.md#known-issues) |
+| [N28](bug-N28-misleading-messages.md) | Three messages misled | No |
+| [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` has never passed | [Yes](../README.md#known-issues) |
+| [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../README.md#known-issues) |
+| [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | [Yes](../README.md#known-issues) |
+| [P15](bug-P15-vote-before-catching-up.md) | A replica can vote before it has caught up | [Yes](../README.md#known-issues) |
+| [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | [Yes](../README.md#known-issues) |
+| [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | [Yes](../README.md#known-issues) |
+| [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | [Yes](../README.md#known-issues) |
+| [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../README.md#known-issues) |
+| [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../README.md#known-issues) |
+| [Y2](bug-Y2-shortfalls-are-underrated.md) | A server can underrate the work of its defence | [Yes](../README.md#known-issues) |
+| [Y4](bug-Y4-publishing-twice.md) | A second publication reported success after the tokens had expired | No |
+| [B90](bug-default-date.md) | A template is told that it is 2026-01-01 | [Yes](../README.md#known-issues) |
+| [B89](bug-retry-of-a-changed-request.md) | A retry across the upgrade misreported its usage, or is refused | [Yes](../README.md#known-issues) |
+| [Watchers](bug-watchers-unfit-or-on-another-model.md) | Three faults of a watcher that is unfit, or is on another model | No |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
