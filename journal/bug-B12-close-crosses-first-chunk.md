@@ -9,3 +9,6 @@
 **Cost.** Two system calls when a connection ends.
 
 **Test.** `a_stream_whose_first_chunk_crossed_its_clients_close_runs_to_its_end_for_the_retry`.
+
+**The fix first broke something else.** Its look at the closing socket used up a pending reset, which is told only once. The next look saw a close, so a response that its peer had read
+before a reset counted as lost. The old test `only_a_response_that_came_after_its_peers_close_counts_as_lost` caught that, and the first look now acts on the reset.

@@ -71,16 +71,23 @@ impl Connection {
     /// A reset is told only once. After that it would look like a close.
     fn note_reset<T>(&self, polled: Polled<T>) -> Polled<T> {
         if matches!(&polled, Poll::Ready(Err(it)) if it.kind() == io::ErrorKind::ConnectionReset) {
-            self.usage.take_on_loss();
-            self.usage.note_end(None);
+            self.count_as_received();
         }
         polled
+    }
+
+    fn count_as_received(&self) {
+        self.usage.take_on_loss();
+        self.usage.note_end(None);
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.usage.note_end(unreceived::bytes_after_close(&self.stream));
+        match unreceived::bytes_after_close(&self.stream) {
+            Ok(unreceived) => self.usage.note_end(unreceived),
+            Err(_) => self.count_as_received(),
+        }
         self.usage.close();
         if let Some(on_loss) = self.usage.take_on_loss() {
             unreceived::watch(&self.stream, self.trailing_bytes.unwrap_or(0), on_loss);

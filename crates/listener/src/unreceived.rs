@@ -6,12 +6,13 @@
 //!
 //! A reset alone proves nothing: a peer may read everything and reset before it has acknowledged it.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, RawFd};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -64,9 +65,13 @@ pub(crate) fn watch(socket: &impl AsFd, trailing_bytes: usize, on_loss: Callback
 }
 
 /// How many of the bytes written the peer had not acknowledged by its close. None unless that has come.
-pub(crate) fn bytes_after_close(socket: &impl AsFd) -> Option<usize> {
-    let peeked = recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
-    matches!(peeked, Ok((0, _))).then(|| unacknowledged_bytes(socket))
+/// A reset is an error, and the socket does not tell it again.
+pub(crate) fn bytes_after_close(socket: &impl AsFd) -> io::Result<Option<usize>> {
+    match recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT) {
+        Ok((0, _)) => Ok(Some(unacknowledged_bytes(socket))),
+        Ok(_) | Err(Errno::WOULDBLOCK) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Waits for the fates of the connections that have been dropped, and a moment for what is done about them.
