@@ -376,7 +376,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B10](bug-B10-books-keep-undone-history.md) | The books kept a history that a restore had undone | No |
 | [B11](bug-B11-retry-at-a-peer.md) | A prompt retry at a peer paid twice | No |
 | [B12](bug-B12-close-crosses-first-chunk.md) | A close that crossed the first chunk paid twice | No |
-| [B13](bug-B13-refused-request-buys-choices.md) | A request that got a 422 paid for its further choices | No |
+| [B13](bug-B13-refused-request-buys-choices.md) | A request that got a 422 paid for its further choices | [Yes](../README.md#known-issues) |
 | [B14](bug-B14-limit-passed.md) | A key passed its limit | No |
 | [B15](bug-B15-retry-after-a-faulty-keys-file.md) | A retry after `api_keys_unreadable` got an earlier call's answer | No |
 | [B16](bug-B16-faulty-keys-file.md) | A commented key bought, and one accent suspended all | No |

@@ -9,3 +9,5 @@
 **Cost.** A keyed request with several choices reads the judge once more for each. With a short balance, a retry of an audited one can wait two minutes, since its bought choices wait for credits that the others hold.
 
 **Test.** `a_request_that_reuses_an_idempotency_key_buys_none_of_its_choices`.
+
+**Still open.** Taking the claimed choices first made a keyed retry on a short balance wait two minutes for its refusal. That was mended. By reading, a request with `audit` still waits so. It has no test.
