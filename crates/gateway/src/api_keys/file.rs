@@ -153,6 +153,7 @@ pub fn quoted(file: &[u8]) -> Vec<String> {
             "\"" => after.split_once(['"', '\n']),
             "/" if after.starts_with('*') => after[1..].split_once("*/"),
             "/" if after.starts_with('/') => after.split_once('\n'),
+            "#" if start == 0 && kept.ends_with('"') => after.split_once('\n'),
             _ if rest[..start].ends_with([' ', '\t', '\n', ',']) || rest.len() == text.len() => {
                 after.split_once('\n')
             }

@@ -75,6 +75,7 @@ async fn a_mistake_in_the_file_keeps_no_deleted_key_working_and_costs_no_other()
     let cases = [
         (format!(r#"{{"{ANN}": "ann.key",}}"#), Denial::Suspended),
         (BOTH.replace("\"sk-bob", "// \"sk-bob"), Denial::Suspended),
+        (format!("{{\"{ANN}\": \"ann.key\"#, \"{BOB}\": \"bob.key\"\n}}"), Denial::Suspended),
         (format!(r#"{{"sk-new: "/keys/#1.key", "{ANN}": "ann.key"}}"#), Denial::Suspended),
         (BOTH.replace("\n\"sk-bob", " // \"sk-bob"), Denial::Suspended),
         (BOTH.replace("\"sk-bob", "/*\n\"sk-bob").replace('}', "*/}"), Denial::Suspended),

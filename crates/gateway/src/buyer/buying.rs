@@ -18,7 +18,7 @@ use super::queue::Place;
 use super::received::Received;
 use super::silence::{self, JUDGE_PATIENCE, Standstill};
 use super::unclaimed::{Excerpts, Hold, OrderFile};
-use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
+use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service, Unrecorded};
 
 /// How long an order stays good, beyond the time that running it may take.
 const LIFETIME_MS: u64 = 60_000;
@@ -231,9 +231,12 @@ impl<'a, R: Route> Buying<'a, R> {
             {
                 tried.push(listing.server);
                 match self.try_server(&listing).await {
-                    Err(failure @ (Failure::Declined(_) | Failure::Unserved)) => {
-                        failures.push(failure)
-                    }
+                    // A cheaper server's order may fit the limit.
+                    Err(
+                        failure @ (Failure::Declined(_)
+                        | Failure::Unserved
+                        | Failure::Unrecorded(Unrecorded::OverLimit)),
+                    ) => failures.push(failure),
                     result => return result,
                 }
             }

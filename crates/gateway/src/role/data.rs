@@ -1,9 +1,11 @@
 //! Where a gateway with no `--data` keeps its log of purchases.
 //!
 //! A cache that its operator has named or mounted is meant to last, and may be all that does. It also tells one
-//! gateway from another. The account's own cache is neither, and gets cleaned.
+//! gateway from another. The account's own cache is neither, and gets cleaned. It gets a mark instead, so that the
+//! books are still found if it is named or moved later.
 
 use std::ffi::OsString;
+use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,6 +13,9 @@ use std::path::{Path, PathBuf};
 /// Linux's numbers for NFS, CIFS, SMB2, Ceph, Lustre and FUSE.
 const NETWORK_FILE_SYSTEMS: [i128; 6] =
     [0x6969, 0xff53_4d42, 0xfe53_4d42, 0x00c3_6400, 0x0bd0_0bd0, 0x6573_5546];
+
+/// An empty file in a cache whose gateways keep their books in the account's state directory.
+const MARK: &str = "books-are-in-state";
 
 /// For a gateway at `address` with this `cache` and `home`, in an environment with each `variable`.
 pub fn default_data(
@@ -22,6 +27,9 @@ pub fn default_data(
     let variable = |name: &str| variable(name).filter(|value| !value.is_empty());
     // systemd names a unit's state directories, with colons between them.
     let path = |name| std::env::split_paths(&variable(name)?).next().filter(|it| it.is_absolute());
+    if let Some(of_unit) = path("STATE_DIRECTORY") {
+        return Some(of_unit);
+    }
     let is_named = variable("TOLLGATE_CACHE").or(variable("XDG_CACHE_HOME")).is_some();
     let device = |path: &Path| path.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
     let lasts = |cache: &&Path| {
@@ -33,7 +41,16 @@ pub fn default_data(
         false => cache.join("books"),
     });
     let of_user = path("XDG_STATE_HOME").or(home.map(|home| home.join(".local/state")));
-    path("STATE_DIRECTORY").or(in_cache).or(of_user.map(|it| it.join("tollgate/gateway")))
+    let of_user = of_user.map(|it| it.join("tollgate/gateway"));
+    let is_marked = cache.is_some_and(|cache| cache.join(MARK).exists());
+    if in_cache.is_some() && !(is_marked && of_user.as_deref().is_some_and(Path::exists)) {
+        return in_cache;
+    }
+    if let Some(cache) = cache {
+        // A cache that cannot be written stops no sale.
+        _ = fs::create_dir_all(cache).and_then(|()| fs::write(cache.join(MARK), ""));
+    }
+    of_user
 }
 
 fn is_on_a_network(path: &Path) -> bool {
@@ -52,4 +69,8 @@ fn the_books_follow_a_cache_that_was_named_unless_a_unit_has_a_state_directory()
     assert_eq!(with(&[]), home.path().join(".local/state/tollgate/gateway"));
     assert!(with(&["TOLLGATE_CACHE", "XDG_STATE_HOME"]).starts_with(cache.join("books")));
     assert_eq!(with(&["TOLLGATE_CACHE", "STATE_DIRECTORY"]), Path::new("/named"));
+
+    let begun = with(&[]);
+    fs::create_dir_all(&begun).unwrap();
+    assert_eq!(with(&["XDG_CACHE_HOME"]), begun, "the same cache has other books once it is named");
 }

@@ -29,7 +29,8 @@ impl Layout {
         };
         let prompt = render(&history)?;
         let bare = without_tags(&prompt);
-        if !content.trim_start().starts_with(OPEN) {
+        // With no content, trimming would take the end of the turn's header.
+        if !content.trim().is_empty() && !content.trim_start().starts_with(OPEN) {
             if content.contains(CLOSE) {
                 return Ok((Self::Prompt, prompt + &content));
             }
@@ -76,4 +77,17 @@ fn as_message(render: Render, mut chat: Conversation) -> Result<String, TextErro
     let (before, after) = prompt.rsplit_once(END).ok_or_else(lost)?;
     // A template that has trimmed the space would have trimmed the content.
     Ok(if after.starts_with(' ') { before } else { before.trim_end() }.to_owned())
+}
+
+#[test]
+fn an_empty_prefill_leaves_the_header_whole_under_a_template_that_trims() {
+    use crate::Message;
+
+    let render = |chat: &Conversation| {
+        let answer = chat.messages.get(1).map_or("", |message| message.content.trim());
+        Ok(format!("<assistant>\n\n{answer}"))
+    };
+    let messages = vec![Message::new("user", "Hi"), Message::new("assistant", "")];
+    let chat = Conversation { is_continued: true, ..Conversation::new(messages) };
+    assert_eq!(Layout::choose(&render, &chat).unwrap().1, "<assistant>\n\n");
 }
