@@ -443,6 +443,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B84](bug-B84-text-after-a-result-refused.md) | Ministral refused a user's text after a tool's result | No |
 | [B87 and B88](bug-B87-B88-unfit-heirs.md) | A slow leader chose an unfit heir | No |
 | [B91 to B98](bug-B91-to-B98-after-the-later-fixes.md) | What the gateway's later fixes broke | [Yes](../README.md#known-issues) |
+| [B99](bug-B99-refusals-wait-for-the-disk.md) | A gateway's refusals wait for its disk | [Yes](../README.md#known-issues) |
 | [K1](bug-K1-refund-missed.md) | Refunds of right answers stayed counted as spent | No |
 | [K3](bug-K3-log-time-while-nothing-answered.md) | Log time gained 4 s while a recorder got no reply | [Yes](../README.md#known-issues) |
 | [K4](bug-K4-mirror-stops-after-salvage.md) | A mirror stopped after a salvage that lost nothing | [Yes](../README.md#known-issues) |
