@@ -27,6 +27,8 @@ const UPGRADED_BASES_FORMAT: u32 = 7;
 #[derive(Default)]
 struct Base {
     head: Option<Head>,
+    /// Whether it is a snapshot from the judge, and not an upgrade's state.
+    is_signed: bool,
     skipped: u64,
 }
 
@@ -37,7 +39,7 @@ impl Base {
         let upgrade =
             if format >= UPGRADED_BASES_FORMAT { Option::deserialize(&mut bytes)? } else { None };
         let head = signatures.first().map(|it| it.body.head).or(upgrade);
-        Ok(Self { head, skipped: u64::deserialize(&mut bytes)? })
+        Ok(Self { head, is_signed: !signatures.is_empty(), skipped: u64::deserialize(&mut bytes)? })
     }
 }
 
@@ -68,14 +70,31 @@ impl OldMirror<'_> {
 
     /// Fails if it is a replica's, or if the mirror has stopped. It then has a log that the judge has left.
     pub fn check(&self) -> anyhow::Result<()> {
-        let has_log = self.data.join("log").exists();
-        let is_replicas = has_log && OldLog::open(self.data, self.format)?.has_vote;
-        ensure!(!is_replicas, "it is a replica's; name that replica's key file with --secrets");
+        self.check_is_no_replica()?;
         ensure!(
             self.findings()?.is_none_or(|status| !status.stopped),
             "this mirror has stopped, at a deviation or a restore. Move its directory aside, and keep \
              it with the old binary, which reads its archive and checks its evidence"
         );
+        Ok(())
+    }
+
+    /// Fails if the upgraded mirror has verified anything that the new judge has signed.
+    pub fn check_has_followed_nothing(&self) -> anyhow::Result<()> {
+        self.check_is_no_replica()?;
+        let base = self.base()?;
+        ensure!(
+            !base.is_signed && self.last_signed_head()? == base.head,
+            "this mirror has followed the new judge. Move its directory aside, and start the old \
+             program on an empty one"
+        );
+        Ok(())
+    }
+
+    fn check_is_no_replica(&self) -> anyhow::Result<()> {
+        let has_log = self.data.join("log").exists();
+        let is_replicas = has_log && OldLog::open(self.data, self.format)?.has_vote;
+        ensure!(!is_replicas, "it is a replica's; name that replica's key file with --secrets");
         Ok(())
     }
 

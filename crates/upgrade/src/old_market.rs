@@ -1,7 +1,7 @@
 //! Runs a local market of the oldest release once more, so that its own parties end what they began.
 //!
 //! Only that release can replay its answers. Its servers file their last claims, its watchers check every
-//! answer, and all games are played out. It runs in a folder of links, on new ports and with a new API key,
+//! answer, all games are played out, and all windows close. It runs in a folder of links, on new ports and with a new API key,
 //! so nobody buys meanwhile.
 
 use std::fs;
@@ -13,7 +13,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use tollgate_devnet::{Layout, Node, Role, Supervisor};
-use tollgate_protocol::ClusterId;
 use tollgate_wire::Founding;
 
 const UP: &str = "up";
@@ -87,15 +86,6 @@ impl OldMarket {
         }
         Ok(())
     }
-}
-
-/// One watcher of the market in `dir` has replayed every answer before this one, and has seen each
-/// wrong one fall.
-pub fn checked_before(dir: &Path, cluster: ClusterId) -> u64 {
-    let bookmark = |node: PathBuf| {
-        fs::read_to_string(node.join(format!("checked-{cluster:.16}"))).ok()?.trim().parse().ok()
-    };
-    entries(&dir.join("data")).filter_map(bookmark).max().unwrap_or(0)
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

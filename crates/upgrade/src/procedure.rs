@@ -3,6 +3,7 @@
 //! Nothing is changed for good until every directory has been held against the backup. All are then
 //! sealed, and only then converted. A backup on which a seal rests is never replaced.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -11,6 +12,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use serde::Serialize;
 use tollgate_devnet::{Ports, Role};
 use tollgate_evidence::earlier_receipts;
+use tollgate_judge_state::Position;
 use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
 use tollgate_protocol::REPLICAS;
 use tollgate_rules::FORMAT;
@@ -22,7 +24,7 @@ use crate::directory::{DataDirectory, OLDEST_FORMAT, Stage, UNDO_WAS_CUT_SHORT, 
 use crate::mirror::OldMirror;
 use crate::old_judge::{OldJudge, Replica};
 use crate::old_log::OldLog;
-use crate::old_market::{OldMarket, checked_before};
+use crate::old_market::OldMarket;
 use crate::{receipts, replica};
 
 /// The replica whose host takes the backup. If two hosts took one each, the judge would split.
@@ -32,6 +34,9 @@ const TOO_FEW_WHOLE: &str = "fewer than three disks are whole. A copy counts as 
     be of any age. Nothing has been converted. Upgrade the originals if you can. For a copy of a local \
     market, add --accept-loss, which gives up whatever only the originals hold. A judge on five hosts \
     needs the old program's `operator salvage` first";
+
+/// The last entry of a replica's log, by its data directory.
+type LogEnds<'a> = BTreeMap<&'a Path, Position>;
 
 /// What there is to upgrade on this machine.
 pub struct Upgrade {
@@ -146,7 +151,7 @@ impl Upgrade {
         Self { salvage_key: Some(operator_key), ..self }
     }
 
-    /// Pays for the oldest release's pending answers, though no watcher is known to have checked them.
+    /// Pays for the oldest release's pending answers, though their windows are open.
     pub fn close_windows(self) -> Self {
         Self { closes_windows: true, ..self }
     }
@@ -181,7 +186,8 @@ impl Upgrade {
         }
 
         let backup = backup.map_or_else(|| self.work.join(BACKUP), Path::to_owned);
-        let conversion = self.obtain_backup(&backup, old_binary, &due)?;
+        let at_start = self.log_ends()?;
+        let conversion = self.obtain_backup(&backup, old_binary, &due, &at_start)?;
         // The old release founds a judge by itself on five empty directories.
         ensure!(
             conversion.has_served()?,
@@ -195,7 +201,7 @@ impl Upgrade {
         // No old replica or mirror may run between the last look at its log and its seal.
         let locks = due.iter().map(|data| about(data, data.lock_old_state()));
         let _locks = locks.collect::<anyhow::Result<Vec<_>>>()?;
-        if let Some(loss) = self.find_loss(&due, &conversion)? {
+        if let Some(loss) = self.find_loss(&due, &conversion, &at_start)? {
             bail!(
                 "{loss}, and {} is only of {}. Nothing has been converted. {}",
                 backup.display(),
@@ -270,17 +276,14 @@ impl Upgrade {
 
     /// What the oldest release must yet do before its `backup` can be converted, if anything.
     fn find_unsettled(&self, backup: &Path) -> anyhow::Result<Option<String>> {
-        let genesis = &self.cluster.genesis;
-        let Some(left) = unsettled(backup, genesis)? else { return Ok(None) };
+        let Some(left) = unsettled(backup, &self.cluster.genesis)? else { return Ok(None) };
         if left.disputes > 0 {
             return Ok(Some(format!(
                 "answers in dispute: {}. Only the old release's parties can play those games",
                 left.disputes
             )));
         }
-        let is_checked =
-            self.is_local_market && checked_before(&self.home, genesis.cluster) == left.claimed;
-        Ok((left.pending > 0 && !is_checked && !self.closes_windows).then(|| {
+        Ok((left.pending > 0 && !self.closes_windows).then(|| {
             format!(
                 "pending answers: {}. Only the old release's watchers can check those. Their \
                  windows must close first, unless --close-windows pays for them as they are",
@@ -291,7 +294,9 @@ impl Upgrade {
 
     /// Runs the oldest release's local market until nothing is [unsettled](Self::find_unsettled).
     fn play_out(&self, old_binary: &Path) -> anyhow::Result<()> {
-        eprintln!("running the old market once more, closed to buyers, to end its games");
+        eprintln!(
+            "running the old market once more, closed to buyers, to end its games and windows"
+        );
         let mut told = None;
         OldMarket::start(old_binary, &self.home, &self.work)?.play_until(|backup| {
             let left = self.find_unsettled(backup)?;
@@ -312,19 +317,10 @@ impl Upgrade {
         }
         if self.is_replica(data) {
             replica::check(&data.path)?;
-            let log = OldLog::open(&data.path, DIRECTORY_FORMAT)?;
-            ensure!(
-                log.last == log.purged,
-                "the new judge has served, up to {}. To give up all since the upgrade, restore its \
-                 backup with the old program",
-                log.last
-            );
+            replica::check_is_as_written(&data.path)?;
         } else {
-            ensure!(
-                !data.path.join("state").try_exists()?,
-                "if it is a replica's, name its key file with --secrets. If it is a mirror's, the new \
-                 release has run on it: move it aside, and start the old program on an empty one"
-            );
+            OldMirror { data: &data.path, format: DIRECTORY_FORMAT }
+                .check_has_followed_nothing()?;
         }
         Ok(format)
     }
@@ -357,17 +353,33 @@ impl Upgrade {
         self.replicas.iter().any(|replica| replica.data == data.path)
     }
 
+    /// Where the log of each replica that is yet to be converted ends.
+    fn log_ends(&self) -> anyhow::Result<LogEnds<'_>> {
+        let mut ends = LogEnds::new();
+        for data in self.directories.iter().filter(|data| self.is_replica(data)) {
+            let end = match about(data, data.stage())? {
+                Stage::Unused => Position::default(),
+                Stage::Old { format } => about(data, OldLog::open(&data.path, format))?.last,
+                Stage::Sealed { .. } | Stage::Current | Stage::Undoing { .. } => continue,
+            };
+            ends.insert(&data.path, end);
+        }
+        Ok(ends)
+    }
+
     /// What one of the `due` directories holds and the backup lacks, if anything.
     fn find_loss(
         &self,
         due: &[&DataDirectory],
         conversion: &Conversion,
+        at_start: &LogEnds,
     ) -> anyhow::Result<Option<String>> {
         for data in due {
             let Stage::Old { format } = about(data, data.stage())? else { continue };
             let loss = if self.is_replica(data) {
                 let log = OldLog::open(&data.path, format);
-                log.and_then(|log| replica::find_loss(&log, conversion.position()))
+                let at_start = at_start.get(data.path.as_path()).copied();
+                log.and_then(|log| replica::find_loss(&log, conversion.position(), at_start))
             } else {
                 OldMirror { data: &data.path, format }.find_loss(conversion)
             };
@@ -440,6 +452,7 @@ impl Upgrade {
         path: &Path,
         old_binary: Option<&Path>,
         due: &[&DataDirectory],
+        at_start: &LogEnds,
     ) -> anyhow::Result<Conversion> {
         let open = || {
             let conversion = self.open_backup(path);
@@ -458,7 +471,7 @@ impl Upgrade {
         // The old judge may have run again since an earlier try took a backup.
         let mut last_seen = stamp(path);
         match open() {
-            Ok(found) => match self.find_loss(due, &found)? {
+            Ok(found) => match self.find_loss(due, &found, at_start)? {
                 None => return Ok(found),
                 Some(loss) => eprintln!("{} is too old: {loss}", path.display()),
             },

@@ -1,11 +1,14 @@
 //! A replica's disk: whether the backup holds all that it does, and what takes its place.
 
+use std::fs::{self, File};
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
 use tollgate_judge::counts_as_lost;
 use tollgate_judge_state::Position;
+use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
+use tollgate_protocol::encode;
 
 use crate::conversion::{Conversion, STRAY_TICKS_MS};
 use crate::directory::OLDEST_FORMAT;
@@ -13,6 +16,8 @@ use crate::old_log::OldLog;
 
 /// The data directory's format since which a replica has noticed copies.
 const KNOWS_COPIES_FORMAT: u32 = 5;
+/// The file that has the position of the backup from which a disk was converted.
+const UPGRADED_AT: &str = "upgraded-at";
 
 /// A frozen copy of what an old log entry may hold besides acts. Acts fail to decode.
 #[derive(BorshDeserialize)]
@@ -35,7 +40,8 @@ enum Entry {
 
 /// Whether this file or folder is one that the new disk replaces.
 pub fn is_replaced(name: &str) -> bool {
-    ["state", "log", "payloads", "attendance"].contains(&name) || name.starts_with("born-")
+    ["state", "log", "payloads", "attendance", UPGRADED_AT].contains(&name)
+        || name.starts_with("born-")
 }
 
 /// Fails if `data` is a mirror's.
@@ -46,15 +52,24 @@ pub fn check(data: &Path) -> anyhow::Result<()> {
 }
 
 /// Why the backup would lose something that a replica's `log` holds, if it would.
-pub fn find_loss(log: &OldLog, backup: Position) -> anyhow::Result<Option<String>> {
-    if log.purged.index > backup.index {
+///
+/// If the upgrade has run the replica, its log ended `at_start` before that. One that was empty or behind is
+/// then sent a snapshot, which may be of a later idle entry than the backup. No act can be in it, unless another
+/// replica has been open to parties meanwhile, and that one's own upgrade is then refused.
+pub fn find_loss(
+    log: &OldLog,
+    backup: Position,
+    at_start: Option<Position>,
+) -> anyhow::Result<Option<String>> {
+    let was_behind = at_start.is_some_and(|it| it.index <= backup.index && it.term <= backup.term);
+    if log.purged.index > backup.index && !was_behind {
         return Ok(Some(format!("its log has gone on to {}", log.last)));
     }
     if log.last.term > backup.term && log.last.index <= backup.index {
         return Ok(Some(format!("its log ends in a later term, at {}", log.last)));
     }
     let mut ticked_ms = 0;
-    for index in backup.index + 1..=log.last.index {
+    for index in backup.index.max(log.purged.index) + 1..=log.last.index {
         let entry = log.entry(index)?;
         // An entry of an earlier term cannot follow the backup's last, so it was never committed.
         if entry.position.term < backup.term {
@@ -87,14 +102,29 @@ pub fn is_whole(data: &Path, format: u32, backup: Position) -> anyhow::Result<bo
 
 /// Writes the new disk in `draft`.
 pub fn write(draft: &Path, conversion: &Conversion, is_whole: bool) -> anyhow::Result<()> {
-    Ok(tollgate_judge::install_upgrade(draft, conversion.for_replica()?, is_whole)?)
+    tollgate_judge::install_upgrade(draft, conversion.for_replica()?, is_whole)?;
+    let last = OldLog::open(draft, DIRECTORY_FORMAT)?.last;
+    fs::write(draft.join(UPGRADED_AT), encode(&last))?;
+    Ok(File::open(draft.join(UPGRADED_AT))?.sync_all()?)
+}
+
+/// Fails if the new disk in `data` has gained anything since it was [written](write), by entries or by a snapshot.
+pub fn check_is_as_written(data: &Path) -> anyhow::Result<()> {
+    let written = fs::read(data.join(UPGRADED_AT)).and_then(|it| borsh::from_slice(&it));
+    let written: Position = written.with_context(|| format!("cannot read {UPGRADED_AT}"))?;
+    let last = OldLog::open(data, DIRECTORY_FORMAT)?.last;
+    ensure!(
+        last == written,
+        "the new judge has served, up to {last}. To give up all since the upgrade, restore its backup \
+         with the old program"
+    );
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use tollgate_judge_state::host::{LogDisk, LogEntry};
     use tollgate_judge_state::store::FileLog;
-    use tollgate_protocol::encode;
 
     use super::*;
 
@@ -117,7 +147,7 @@ mod tests {
         log.flush(Box::new(move |result| flushed.send(result).unwrap())).unwrap();
         wait.recv().unwrap().unwrap();
         drop(log);
-        find_loss(&OldLog::open(data.path(), 5).unwrap(), BACKUP).unwrap()
+        find_loss(&OldLog::open(data.path(), 5).unwrap(), BACKUP, None).unwrap()
     }
 
     #[test]

@@ -132,7 +132,8 @@ fn the_oldest_program_gets_its_own_cluster_file_for_the_last_backup_and_after_an
     let dir = fixture.path("market");
     let path = Founding::cluster_path(&dir);
     let original = fs::read_to_string(&path).unwrap();
-    let chain = run(Upgrade::of_local_market(&dir), &fixture, "last.backup").unwrap();
+    let market = || Upgrade::of_local_market(&dir).map(Upgrade::close_windows);
+    let chain = run(market(), &fixture, "last.backup").unwrap();
 
     let cluster = tollgate_wire::Cluster::read(&path).unwrap();
     let made = dir.join("made.toml");
@@ -142,7 +143,7 @@ fn the_oldest_program_gets_its_own_cluster_file_for_the_last_backup_and_after_an
 
     assert_eq!(Upgrade::of_local_market(&dir).unwrap().undo().unwrap().len(), 5);
     assert_eq!(fs::read_to_string(&path).unwrap(), original);
-    assert_eq!(run(Upgrade::of_local_market(&dir), &fixture, "last.backup"), Ok(chain));
+    assert_eq!(run(market(), &fixture, "last.backup"), Ok(chain));
 }
 
 #[test]
@@ -158,13 +159,9 @@ fn the_oldest_cluster_file_is_not_converted_with_a_missing_or_misplaced_key_file
 }
 
 #[test]
-#[should_panic(expected = "final inside its window")]
 fn no_answer_of_the_oldest_release_is_final_before_its_window_has_closed() {
-    let fixture = with_new_cluster_file();
-    let rules = converted_rules(&fixture, "last.backup");
-    let id = fixture.facts["answers"]["pending"]["id"].as_str().unwrap().parse().unwrap();
-    let query = Query::Answer { answer: AnswerRef::Id(id), games_from: 0 };
-    let Reply::Answer(Some(view)) = rules.query(&query) else { panic!() };
-    let is_open = rules.now() < view.receipt.window_closes_at;
-    assert!(!is_open || view.status.to_string() != "final", "final inside its window");
+    let fixture = Fixture::unpack(RELEASE);
+    let market = Upgrade::of_local_market(&fixture.path("market"));
+    let refusal = run(market, &fixture, "last.backup").unwrap_err();
+    assert!(refusal.contains("pending answers: 1"), "{refusal}");
 }

@@ -293,7 +293,6 @@ fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
 
 /// The old binary stands for a replica that takes a snapshot from its peers, just after the backup.
 #[test]
-#[should_panic(expected = "its log has gone on")]
 fn a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_its_peers_send() {
     let fixture = Fixture::unpack(LAST_RELEASE);
     let [dir, data, sent, backup] =
@@ -337,6 +336,17 @@ fn an_upgrade_that_is_undone_leaves_the_old_files_in_place_and_is_made_afresh() 
         let second = upgrade(&fixture, "last.backup").unwrap().unwrap();
         assert_eq!(first.backup.unwrap().chain, second.backup.unwrap().chain);
     }
+}
+
+#[test]
+fn an_upgrade_is_not_undone_on_a_replica_that_has_only_a_snapshot_of_what_came_after() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    upgrade(&fixture, "last.backup").unwrap();
+    change_log(&fixture.path("market/data/judge-2"), |log| {
+        let last = log.state().last;
+        log.purge(Position { term: last.term + 1, index: last.index + 100 })
+    });
+    assert!(undo(&fixture).unwrap_err().contains("the new judge has served"));
 }
 
 #[test]

@@ -25,7 +25,7 @@ use crate::restores::restore;
 const NOT_LISTED: &str = "no such purchase at its upgrade";
 
 fn upgrade(fixture: &Fixture) -> Command {
-    let mut command = tollgate(&fixture.path("market"), "upgrade --accept-loss");
+    let mut command = tollgate(&fixture.path("market"), "upgrade --accept-loss --close-windows");
     command.arg("--backup").arg(fixture.path("last.backup"));
     command.stdout(Stdio::null()).stderr(Stdio::null());
     command
@@ -337,7 +337,6 @@ fn nobody_can_vouch_for_copies_from_before_an_upgrade_or_from_just_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "the new release has run on it")]
 fn an_upgrade_can_be_undone_though_its_mirror_has_been_started() {
     let fixture = Fixture::unpack("630d404a");
     let dir = fixture.path("market");

@@ -106,8 +106,6 @@ pub struct Unsettled {
     pub disputes: usize,
     /// How many are neither paid for nor overturned.
     pub pending: u64,
-    /// How many there are in all.
-    pub claimed: u64,
 }
 
 impl Unsettled {
@@ -115,7 +113,7 @@ impl Unsettled {
         let head = read_head(state)?;
         let disputes = table(state, LIVE_DISPUTES)?.process_results(|rows| rows.count())?;
         let pending = head.claimed.saturating_sub(head.paid).saturating_sub(head.overturned);
-        Ok(Self { disputes, pending, claimed: head.claimed })
+        Ok(Self { disputes, pending })
     }
 }
 
