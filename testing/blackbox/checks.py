@@ -89,14 +89,19 @@ class Record:
         return ends
 
     @cached_property
+    def settled_by(self) -> dict[str, int]:
+        """The log time at which the feed told that each answer was settled."""
+        return {settled["id"]: bulletin["now"] for bulletin in self.of["bulletin"] for settled in bulletin["settled"]}
+
+    @cached_property
     def by_number(self):
         return {end["no"]: end for end in self.ends.values()}
 
     @cached_property
     def acts(self):
         """Each act of our own challengers that got an outcome."""
-        return [{"act": act, "outcome": outcome, "key": self.parties[b["by"]]["key"], "sent": b["sent"], "back": b["back"]}
-                for b in self.of["batch"] if b["outcomes"] for act, outcome in zip(b["acts"], b["outcomes"]) if act[0] not in ("stake", "seat", "declare")]
+        return [{"act": act, "outcome": outcome, "backs": backs, "key": self.parties[b["by"]]["key"], "sent": b["sent"], "back": b["back"]}
+                for b in self.of["batch"] if b["outcomes"] for act, outcome, backs in zip(b["acts"], b["outcomes"], b["backs"]) if act[0] not in ("stake", "seat", "declare")]
 
     def role(self, key):
         return self.parties[self.named[key]]["role"]
@@ -213,9 +218,10 @@ def moves_survive(r):
         reads = [read for read in reads if "games" in read]
         facts = [{**game, "back": read["back"]} for read in reads for game in read["games"] + read["defences"]]
         facts += [{"party": a["key"], "side": "challenger", "serial": 0, "moves": a["act"][2] + 2 if a["act"][0] == "pick" else 0,
-                   "winner": None, "by": None, "excused": False, "back": a["back"]} for a in (acknowledged.get(reads[0]["no"], []) if reads else [])]
+                   "newest": a["backs"], "winner": None, "by": None, "excused": False, "back": a["back"]} for a in (acknowledged.get(reads[0]["no"], []) if reads else [])]
         for name, facts in grouped(facts, name_of).items():
             furthest, decided = Best(facts, lambda f: f["moves"]), Best(facts, lambda f: any(verdict_of(f)))
+            newest = Best(facts, lambda f: f.get("newest") or 0)
             for read in reads:
                 if (earlier := furthest.before(read["sent"])) and not read["pruned"]:
                     game, verdict = next((g for g in read["games"] + read["defences"] if name_of(g) == name), None), verdict_of(decided.before(read["sent"]))
@@ -223,6 +229,10 @@ def moves_survive(r):
                     least = min(earlier["moves"], 1) if has_branches(read) else earlier["moves"]
                     yield unless(game and game["moves"] >= least and (not any(verdict) or verdict_of(game) == verdict),
                                  lambda: f"{r.when(read)} showed {r.named[name[0]]}'s game on answer {read['no']} as {game}, after {earlier['moves']} moves and the verdict {verdict}")
+                    # On any branch, that assertion's number only grows. A gateway does not give it.
+                    if game and "newest" in game:
+                        reached = newest.before(read["sent"]).get("newest") or 0
+                        yield unless(game["newest"] >= reached, lambda: f"{r.when(read)} showed {r.named[name[0]]}'s game on answer {read['no']} as {game}, after it had come to assertion {reached}")
 
 
 @check("3")
@@ -667,6 +677,18 @@ def pays_once(r):
         yield unless(claim["n"] in r.purchases, lambda: f"claim {id[:8]} is of no purchase")
 
 
+def held_for_refunds(r: Record, server: str) -> tuple[int, int]:
+    """The prices of a server's final answers whose tokens were surely kept when the accounts were read, and of those that may have been."""
+    retention, least, most = r.of["genesis"][0]["retention"], 0, 0
+    read_after = max((end["now"] for end in r.of["census"]), default=0)
+    for id, end in r.ends.items():
+        if end["server"] == server and end["status"] == "final" and not end["refunded_by"]:
+            final_by = min(r.settled_by.get(id, read_after), *(read["now"] for read in r.reads[id] if read["status"] == "final" and "now" in read))
+            least += end["price"] * (r.ledger["now"] < end["closes"] + retention)
+            most += end["price"] * (read_after < final_by + retention + 1000)
+    return least, most
+
+
 @check("27, 28")
 def money(r):
     """At the end, each account holds what the answers and their verdicts come to, to the credit, and nothing stays locked."""
@@ -677,7 +699,8 @@ def money(r):
     yield unless(sum(gain.values()) + r.ledger["burned"] == 0 and r.ledger["issued"] == len(funds) * r.setup["credits"],
                  lambda: f"the accounts have gained {sum(gain.values())} in all, and {r.ledger['burned']} are burned")
     due, fees, lost_games, burned = Counter(), Counter(), Counter(), 0
-    has_volunteers = False
+    # What the winners of games and audits have gained together, and the most that each server has paid to volunteers.
+    rewards, volunteers_pay = 0, Counter()
     for end in r.ends.values():
         user, server, audit = r.named[end["user"]], r.named[end["server"]], end["audit"]
         if end["status"] == "final":
@@ -689,6 +712,8 @@ def money(r):
             # With no other finder, the user who shows a contradiction has the reward.
             if not (audit and audit["auditor"] and audit["status"] == "failed") and not any(game["winner"] == "challenger" for game in end["games"]) and end["by"] == "contradiction":
                 due[user] += end["collateral"] - burn
+            else:
+                rewards += end["collateral"] - burn - sum(game["fees"] for game in end["games"] if game["winner"] == "challenger")
         if audit and audit["status"] == "passed":
             due[r.named[audit["auditor"]]] += audit["price"]
             payer = r.named[audit["refunded_by"]] if audit.get("refunded_by") else user
@@ -699,8 +724,7 @@ def money(r):
                 due[payer if audit["ordered"] and end["status"] == "final" else server] -= audit["price"]
         # A volunteer's pay is a replay's price, which the record lacks. It is below the answer's.
         if end["status"] == "final" and any(game["moves"] and game["party"] != end["server"] for game in end["defences"]):
-            due[server] -= end["price"]
-            has_volunteers = True
+            volunteers_pay[server] += end["price"]
         for game in end["games"]:
             burned += game["fees"]
             if game["winner"] == "server":
@@ -708,28 +732,31 @@ def money(r):
                 lost_games[server] += 1
     is_whole = not any(end["pruned"] for end in r.ends.values())
     for name, party in r.parties.items():
-        refundable = sum(end["price"] for end in r.ends.values() if end["status"] == "final" and r.named[end["server"]] == name)
-        locked = funds[name]["locked"] - min(refundable, r.ledger["accounts"][name].get("held_for_refunds", 0))
-        held = funds[name]["escrowed"] + locked * (party["role"] != "watcher")
+        for_refunds = r.ledger["accounts"][name].get("held_for_refunds", 0)
+        least, most = held_for_refunds(r, party["key"])
+        yield unless(least <= for_refunds <= most, lambda: f"{name} has {for_refunds} held for refunds, and not {least} to {most}")
+        held = funds[name]["escrowed"] + (funds[name]["locked"] - for_refunds) * (party["role"] != "watcher")
         yield unless(not held, lambda: f"{name} still has {funds[name]}")
         if party["role"] in ("user", "standby") or party["role"] in ("server", "cheater") and is_whole and not lost_games[name]:
             yield unless(gain[name] == due[name], lambda: f"{name} has gained {gain[name]}, and its answers come to {due[name]}")
         elif party["role"] in ("server", "cheater", "watcher"):
-            yield unless(gain[name] >= due[name], lambda: f"{name} has gained {gain[name]}, less than the {due[name]} that its answers come to")
+            yield unless(gain[name] >= due[name] - volunteers_pay[name], lambda: f"{name} has gained {gain[name]}, less than the {due[name]} that its answers come to")
     # The pest plays only honest servers, and loses every game. What it has lost beyond its fees and refunds is bonds, whose unburned part is theirs.
     honest = [name for name, party in r.parties.items() if party["role"] == "server"]
     # A false auditor's seat bonds are theirs too, and the record cannot tell the two apart.
     has_auditor = any(party["role"] == "auditor" for party in r.parties.values())
-    # Nor can it tell a volunteer's share of the bonds from its rewards.
-    if not is_whole or has_volunteers or any(end["status"] == "overturned" and r.role(end["server"]) == "server" for end in r.ends.values()):
+    if not is_whole or any(end["status"] == "overturned" and r.role(end["server"]) == "server" for end in r.ends.values()):
         return
     terms, kept = r.ledger["terms"], 100 - r.ledger["terms"]["burn_percent"]
+    # A volunteer is paid by its server, and gets the bonds that it wins. So the two are counted together.
+    players = [name for name, party in r.parties.items() if party["role"] not in ("user", "server", "cheater", "pest")]
+    volunteers_gain = sum(gain[name] - due[name] for name in players) - rewards if volunteers_pay else 0
     if not has_auditor:
         bonds, games = due["pest"] - gain["pest"] - fees["pest"], sum(lost_games[name] for name in honest)
-        damages = sum(gain[name] - due[name] for name in honest)
+        damages = sum(gain[name] - due[name] for name in honest) + volunteers_gain
         yield unless(bonds >= games * terms["bond"] and abs(damages - bonds * kept / 100) <= games / 2,
                      lambda: f"the pest lost {bonds} in bonds over {games} games, and its opponents got {damages}")
-    damages = sum(gain[name] - due[name] for name, party in r.parties.items() if party["role"] in ("server", "cheater"))
+    damages = sum(gain[name] - due[name] for name, party in r.parties.items() if party["role"] in ("server", "cheater")) + volunteers_gain
     burned += damages * (100 - kept) // kept
     # A lost seat's bond is burned whole, but for the damages of at most one game that it backed. Such a game pays no fees.
     # Its bond is the base and a reserve, and the collateral beyond the price's multiple leaves two reserves after the burn.

@@ -341,7 +341,7 @@ class Clients:
         if not got:
             return self.note("hole", no=no, at=judge.name, sent=judge.sent, back=now())
         assert got["games"]["next"] is None, "more games than one page holds"
-        games = by_side([{**{key: g[key] for key in ("party", "serial", "moves", "fees")}, "side": SIDES[g["side"]], "excused": bool(g["excused"]),
+        games = by_side([{**{key: g[key] for key in ("party", "serial", "moves", "newest", "fees")}, "side": SIDES[g["side"]], "excused": bool(g["excused"]),
                           "by": g["verdict"] and BY[g["verdict"]["by"]], "winner": g["verdict"] and SIDES[g["verdict"]["winner"]]} for g in got["games"]["items"]])
         view = {"at": judge.name, "sent": judge.sent, "back": now(), **got["receipt"], "status": STATUSES[got["status"]],
                 "by": BY.get(got["status"] - 2), **games, "refunded_by": got["refunded_by"], "pruned": bool(got["pruned"]),
@@ -478,6 +478,7 @@ class Challenger:
         while acts:
             batch = self.signer.batch(self.cluster, [wire.act(*act) for act in acts])
             line, sent, outcomes = self.judge.line(), now(), None
+            backs = None
             try:
                 ack = line.submit(batch, 5)
                 reply = ack["refused"] or ("outcomes" if ack["outcomes"] else "elsewhere")
@@ -486,7 +487,9 @@ class Challenger:
             if reply == "outcomes":
                 details = iter(ack["outcomes"]["details"])
                 outcomes = ["done" if code else next(details)["refused"] for code in ack["outcomes"]["codes"]]
-            self.clients.note("batch", by=self.name, at=self.judge.name, sent=sent, back=now(), acts=acts, reply=reply, outcomes=outcomes)
+                assertions = iter(ack["outcomes"]["assertions"])
+                backs = [next(assertions) if code >= 2 else None for code in ack["outcomes"]["codes"]]
+            self.clients.note("batch", by=self.name, at=self.judge.name, sent=sent, back=now(), acts=acts, reply=reply, outcomes=outcomes, backs=backs)
             assert reply in ("outcomes", "elsewhere", "busy", "silence", "broken"), f"a batch was refused: {reply}"
             if not outcomes or extra or self.random.random() < 0.05:
                 self.judge.move_on()

@@ -127,6 +127,20 @@ def _(r, events):
     r.ledger["burned"] += 10_000
 
 
+@spoils("money", "a volunteer's winnings are burned")
+def _(r: checks.Record, events: list) -> None:
+    saved = end_of(r, "server", "final", checks.has_branches)
+    volunteer = next(game["party"] for game in saved["defences"] if game["moves"] and game["party"] != saved["server"])
+    funds(r, r.named[volunteer])["stake"] -= r.ledger["terms"]["bond"]
+    r.ledger["burned"] += r.ledger["terms"]["bond"]
+
+
+@spoils("money", "a price is held for ever")
+def _(r: checks.Record, events: list) -> None:
+    end_of(r, "server", "final", lambda end: end["closes"] + 5000 < r.ledger["now"] < end["closes"] + r.of["genesis"][0]["retention"])
+    r.of["genesis"][0]["retention"] = 0
+
+
 @spoils("money", "a lost seat's bond is kept")
 def _(r, events):
     name = next(name for name, account in r.ledger["accounts"].items() if (account["record"] or {}).get("seats_lost"))
@@ -254,6 +268,7 @@ edit("tokens-survive", "a buyer cannot read its answer", lambda r: r.of["content
 spoils("receipts-signed", "one replica signs twice")(resigned(lambda signed: signed[:-130] + signed[-260:-130]))
 spoils("receipts-signed", "a signature is false")(resigned(lambda signed: signed[:-20] + "0" * 20))
 edit("receipts-signed", "a receipt is unsigned", lambda r: delivered(r)["receipt"], signed=None)
+edit("moves-survive", "a move against a volunteer is undone", lambda r: reread(r, lambda e: checks.has_branches(e) and e["games"][0]["moves"] > 2)["games"][0], moves=1, newest=2)
 edit("receipts-signed", "a receipt states another price", lambda r: delivered(r)["receipt"], price=0)
 edit("listed", "a list has another price", lambda r: r.of["usage"][0]["rows"][0], price="0")
 spoils("listed", "the lists are empty")(lambda r, events: [usage["rows"].clear() for usage in r.of["usage"]])

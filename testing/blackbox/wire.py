@@ -39,7 +39,7 @@ SCHEMA = {
     "Receipt": "1 id hex, 2 no int, 3 root hex, 6 price int, 7 claimed_at int, 8 closes int",
     "Lengths": "1 prompt int, 2 output int",
     "GamePage": "1 items *Game, 2 next ?int",
-    "Game": "1 party hex, 2 moves int, 4 verdict Verdict, 5 fees int, 6 serial int, 7 side int, 8 excused int",
+    "Game": "1 party hex, 2 moves int, 4 verdict Verdict, 5 fees int, 6 serial int, 7 side int, 8 excused int, 9 newest int",
     "Verdict": "1 winner int, 2 by int",
     "Audit": "1 status int, 2 ordered int, 3 price int, 4 auditor ?hex, 7 refunded_by ?hex, 8 forced_by ?hex",
     "StoryReply": "1 story Story",
@@ -63,7 +63,7 @@ SCHEMA = {
     "Dismissed": "1 no int, 2 party hex, 3 by int",
     "Settled": "1 no int, 2 id hex, 4 status int",
     "Ack": "2 outcomes Outcomes, 3 refused refusal, 4 elsewhere Nothing",
-    "Outcomes": "1 codes ints, 2 details *Detail",
+    "Outcomes": "1 codes ints, 2 details *Detail, 4 assertions ints",
     "Detail": "3 refused refusal",
 }
 FIELDS = {name: {int(n): (field, kind) for n, field, kind in (part.split() for part in text.split(",") if part)}

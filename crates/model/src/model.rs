@@ -122,3 +122,36 @@ fn image(shape: &Shape, program: &Program, weights_root: Root) -> Result<Image, 
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_VOCABULARY;
+
+    /// The other limits on a shape keep it short of this one, so the shape here has to break one of them.
+    #[test]
+    fn a_shape_whose_steps_could_need_too_long_a_proof_is_refused() {
+        let deepest = Shape {
+            heads: 512,
+            kv_heads: 512,
+            context: 1 << 15,
+            vocabulary: MAX_VOCABULARY,
+            ..Shape::LLAMA_2_7B
+        };
+        assert_eq!(depth_for(CacheLayout::new(&deepest).bytes), tollgate_merkle::MAX_DEPTH);
+        assert_eq!(Model::check_shape(&deepest), Ok(()));
+
+        let (program, _) = routines::assemble(&deepest);
+        let proof_bytes = |vocabulary| {
+            image(&Shape { vocabulary, width: 64, ..deepest }, &program, Root::from([0; 32]))
+                .map(|image| image.max_proof_bytes())
+        };
+        let limit = MAX_PROOF_BYTES;
+        assert_eq!(proof_bytes(MAX_VOCABULARY << 7), Ok(limit));
+        let bytes = limit + size_of::<Root>();
+        assert_eq!(
+            proof_bytes(MAX_VOCABULARY << 8),
+            Err(ShapeError::ProofTooLong { bytes, limit })
+        );
+    }
+}

@@ -396,6 +396,8 @@ pub struct GameView {
     pub serial: u32,
     /// How many moves of either side lead to the newest assertion that it has come to.
     pub moves: u8,
+    /// That assertion's number. It never falls, though `moves` can when a volunteer opens a new branch.
+    pub newest: AssertionNo,
     /// That assertion's.
     pub interval: Interval,
     /// None while it is open, and for a volunteer that was excused. It never changes.

@@ -51,6 +51,11 @@ fn every_promise_holds_under_every_kind_of_fault() {
 }
 
 #[test]
+fn a_challenger_that_plays_again_leaves_its_first_verdict_as_it_was() {
+    assert_holds_through(&conduct(Kind::Rematches, 12, cores()), &["second games", "crashes"]);
+}
+
+#[test]
 fn the_keys_of_two_replicas_get_no_unclaimed_answer_delivered() {
     let events = ["changes of leader", "forged receipts", "right answers"];
     assert_holds_through(&conduct(Kind::Forgeries, 12, cores()), &events);

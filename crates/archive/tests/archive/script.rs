@@ -451,6 +451,7 @@ impl<'a> Mirror<'a> {
         );
         assert_eq!(rounds.last().unwrap().span.interval, told.interval);
         assert_eq!(rounds.len(), usize::from(told.moves) + 1);
+        self.assert_branch_agrees(no, told.newest, &branch);
         let query = Query::GameHistory { answer: no, challenger: told.party };
         let Reply::GameHistory(history) = self.rules.query(&query) else { panic!() };
         if let Some(history) = history.filter(|it| it.game == *told) {
@@ -460,6 +461,32 @@ impl<'a> Mirror<'a> {
                 history.proof.map(|it| (history.start_root, it.to_vec()))
             );
         }
+    }
+
+    /// Every assertion on the way to `newest`, and its proof.
+    fn assert_branch_agrees(&self, answer: AnswerNo, newest: AssertionNo, branch: &Branch) {
+        let mut no = newest;
+        for kept in branch.assertions.iter().rev() {
+            let told = self.rules.assertion(answer, no).unwrap();
+            assert_eq!(
+                (
+                    kept.no,
+                    Some((kept.parent, kept.segment)),
+                    kept.moves,
+                    kept.round,
+                    kept.poster.key
+                ),
+                (no, told.reply, told.moves, told.round, told.poster)
+            );
+            // The rules drop the dissections of an answer that is settled.
+            assert!(told.dissection.is_empty() || *told.dissection == kept.dissection);
+            no = kept.parent;
+        }
+        let proof = self.rules.assertion(answer, newest).unwrap().proof;
+        assert_eq!(
+            branch.proof.as_ref().map(|it| (it.start_root, &it.bytes[..])),
+            proof.as_ref().map(|(start_root, bytes)| (*start_root, &bytes[..]))
+        );
     }
 
     fn assert_turn_agrees(&self, archive: &Archive, view: &AnswerView) {

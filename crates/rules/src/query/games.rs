@@ -57,6 +57,8 @@ impl<S: Store> Rules<S> {
             side,
             serial: player.id.serial,
             moves: moves(newest).saturating_add(imported.map_or(0, moves)),
+            // A volunteer that has not been called backs only the claim, and is at the challenge.
+            newest: newest.no.max(AssertionNo(player.contest.0 + 1)),
             interval: newest.span.interval,
             verdict,
             is_excused: standing == Standing::Ended(Ending::Excused),

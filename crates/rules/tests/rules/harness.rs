@@ -327,11 +327,22 @@ impl<S: Store> Harness<S> {
         assert_eq!(held + self.overview().burned, self.overview().issued);
     }
 
+    /// The prices of a server's final answers that can still be contradicted, since their tokens are kept.
+    fn refundable(&self, server: PartyKey) -> Credits {
+        let live = self.rules.live_answers();
+        let kept = (live.recent.start.0..live.recent.end.0).map(AnswerNo).chain(live.late);
+        kept.map(|no| self.answer(no))
+            .filter(|it| (it.server, it.status, it.refunded_by) == (server, Status::Final, None))
+            .map(|it| it.receipt.price)
+            .sum()
+    }
+
     /// Nothing is at risk, in escrow or owed any more.
     pub fn assert_at_rest(&self) {
         self.assert_conserved();
         assert_eq!(self.overview().counts.open_games, 0);
         for account in (1..self.parties).map(|party| self.account(Party(party))) {
+            assert_eq!(account.held_for_refunds, self.refundable(account.key), "{account:?}");
             let at_risk = account.funds.locked - account.held_for_refunds;
             let left = [at_risk.0, account.funds.escrowed.0, account.owed_work.0];
             assert_eq!(account.recent.challenged, 0);

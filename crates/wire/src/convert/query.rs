@@ -72,7 +72,7 @@ messages! {
     }
     PurchaseView => PurchaseView { balance, spent_on }
     Lengths => Lengths { prompt, steering, output }
-    GameView => GameView { party, side, serial, moves, interval, verdict, is_excused, fees }
+    GameView => GameView { party, side, serial, moves, newest, interval, verdict, is_excused, fees }
     Verdict => Verdict { winner, by }
     GameHistory => Story { game, start_root, rounds, proof }
     HistoryRound => StoryRound { side, span, end_asserted_by, roots }

@@ -2,6 +2,7 @@
 //! anyone. Cheaters have the same rights, and it is they who put this to the test.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use crate::dossier::{Attempt, Dossier};
 use crate::evidence::Evidence;
@@ -30,8 +31,16 @@ struct Clocks<'a> {
 
 pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
     let by_cursor = evidence.feed_times();
-    let gaps = evidence.log.event_batches.iter().filter(|it| it.gap && it.after.is_some());
-    let skipped = BTreeSet::from_iter(gaps.map(|it| &it.client));
+    let mut gaps = BTreeMap::<_, Vec<_>>::new();
+    for batch in &evidence.log.event_batches {
+        if let Some(after) = batch.after
+            && batch.gap
+            && batch.topics.iter().any(|topic| topic != "claims")
+        {
+            let from_ms = by_cursor.before(after.saturating_add(1)).unwrap_or(0);
+            gaps.entry(&batch.client).or_default().push(from_ms..=batch.log_time_ms);
+        }
+    }
     for (&answer, dossier) in &evidence.answers {
         let clocks = Clocks::new(evidence, answer, dossier);
         let ends = dossier.news.iter().filter(|(_, news)| matches!(news, News::Settled { .. }));
@@ -51,8 +60,8 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
                 }
                 News::Dismissed { game, by: By::Timeout } => {
                     clocks.had_a_window(finding, game, now);
-                    // A client that fell off the feed may have missed the demand.
-                    if !skipped.contains(&heard.client) {
+                    let mut gaps = gaps.get(&heard.client).into_iter().flatten();
+                    if !gaps.any(|gap| clocks.may_hide_demand(gap, game, now)) {
                         clocks.was_overdue(finding, game.party, &heard.client, now);
                     }
                 }
@@ -112,11 +121,24 @@ impl<'a> Clocks<'a> {
         Some((if is_standby { self.dossier.server()? } else { signer }, is_standby))
     }
 
-    /// A challenger has a window from its last move. With several opponents, it has one from its first.
-    fn had_a_window(&self, finding: &mut Finding, game: &GameId, now: LogTime) {
+    /// A move that a challenger leaves unmade is demanded after its last one, or with several opponents
+    /// after its first.
+    fn earliest_demand(&self, game: &GameId) -> Option<LogTime> {
         let active = self.active.get(&game.party).filter(|_| game.side == Side::Challenger);
-        let Some(&(first_ms, last_ms)) = active else { return };
-        let given = now.saturating_sub(if self.tree.has_volunteers { first_ms } else { last_ms });
+        active.map(|&(first_ms, last_ms)| if self.tree.has_volunteers { first_ms } else { last_ms })
+    }
+
+    /// Whether a move that was demanded during a `gap` in a client's feed could be overdue by `now`.
+    fn may_hide_demand(&self, gap: &RangeInclusive<LogTime>, game: &GameId, now: LogTime) -> bool {
+        let claimed_ms = self.dossier.receipt().map_or(0, |receipt| receipt.claimed_at_ms);
+        let demanded_ms = self.earliest_demand(game).unwrap_or(claimed_ms).max(*gap.start());
+        demanded_ms <= *gap.end()
+            && now.saturating_sub(demanded_ms) >= self.evidence.settings.response_window_ms
+    }
+
+    fn had_a_window(&self, finding: &mut Finding, game: &GameId, now: LogTime) {
+        let Some(demanded_ms) = self.earliest_demand(game) else { return };
+        let given = now.saturating_sub(demanded_ms);
         let holds = given >= self.evidence.settings.response_window_ms;
         require!(finding, holds, "{game} on answer {} timed out in {given} ms", self.answer);
     }

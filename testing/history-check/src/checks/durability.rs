@@ -99,6 +99,8 @@ struct Fact {
     told_us: Micros,
     /// The fewest moves that a read may show from then on.
     moves: u32,
+    /// An assertion that it has come to. On any branch, the number of its newest only grows.
+    reached: Option<AssertionNo>,
     verdict: Option<Verdict>,
 }
 
@@ -113,7 +115,16 @@ pub fn moves_survive(evidence: &Evidence, finding: &mut Finding) {
             for id in due {
                 let seen = games.get(id).map(|game| (game.moves, game.verdict()));
                 let earlier = facts[id].iter().filter(|fact| fact.told_us < read_us);
-                for Fact { told_us, moves, verdict } in earlier {
+                let newest = games.get(id).and_then(|game| game.newest);
+                for Fact { told_us, moves, reached, verdict } in earlier {
+                    if let Some((newest, reached)) = newest.zip(*reached) {
+                        require!(
+                            finding,
+                            newest >= reached,
+                            "{id} on answer {answer} was at assertion {reached} at {told_us} us, \
+                             and back at {newest} at {read_us} us"
+                        );
+                    }
                     require!(
                         finding,
                         seen.is_some_and(
@@ -150,8 +161,8 @@ fn facts(evidence: &Evidence, dossier: &Dossier) -> BTreeMap<GameId, Vec<Fact>> 
         _ => moves.min(1),
     };
     let mut facts = BTreeMap::<_, Vec<_>>::new();
-    let mut add = |game, told_us, moves, verdict| {
-        facts.entry(game).or_default().push(Fact { told_us, moves, verdict });
+    let mut add = |game, told_us, moves, reached, verdict| {
+        facts.entry(game).or_default().push(Fact { told_us, moves, reached, verdict });
     };
     for attempt in dossier.attempts.iter().filter(|attempt| attempt.is_acknowledged()) {
         if let Some(game) = tree.game_of(attempt).filter(|game| !tree.may_be_the_servers(game)) {
@@ -162,7 +173,7 @@ fn facts(evidence: &Evidence, dossier: &Dossier) -> BTreeMap<GameId, Vec<Fact>> 
                 ),
                 _ => 0,
             };
-            add(game, attempt.batch.span.returned_us, moves, None);
+            add(game, attempt.batch.span.returned_us, moves, attempt.transaction.backs, None);
         }
     }
     for (event_batch, news) in &dossier.news {
@@ -170,18 +181,19 @@ fn facts(evidence: &Evidence, dossier: &Dossier) -> BTreeMap<GameId, Vec<Fact>> 
             && !tree.may_be_the_servers(game)
         {
             let verdict = Verdict::WonBy(game.side.opponent(), Some(*by));
-            add(*game, event_batch.returned_us, 0, Some(verdict));
+            add(*game, event_batch.returned_us, 0, None, Some(verdict));
         }
     }
     for (span, view) in &dossier.views {
         for game in &view.games {
-            add(game.id, span.returned_us, least_from(game.moves, None), game.verdict());
+            let moves = least_from(game.moves, None);
+            add(game.id, span.returned_us, moves, game.newest, game.verdict());
         }
     }
     // An answer can be read thousands of times; only the first telling of each fact matters.
     for facts in facts.values_mut() {
         facts.sort_by_key(|fact| fact.told_us);
-        facts.dedup_by(|later, kept| (later.moves, later.verdict) == (kept.moves, kept.verdict));
+        facts.dedup_by_key(|fact| (fact.moves, fact.reached, fact.verdict));
     }
     facts
 }

@@ -6,6 +6,7 @@ use crate::dossier::Dossier;
 use crate::evidence::Evidence;
 use crate::finding::{Finding, require};
 use crate::line::{Account, AuditStatus, By, Deed, Game, Overview, Role, Sale, Side, Status, View};
+use crate::time::LogTime;
 
 /// The tokens that were delivered are the ones that can be challenged.
 pub fn delivery(evidence: &Evidence, finding: &mut Finding) {
@@ -54,6 +55,7 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
     let (multiple, end_us) =
         (evidence.history.run.genesis.terms.collateral_multiple, evidence.history.end_us);
     let mut volunteers_pay = BTreeMap::<_, i128>::new();
+    let mut refundable = BTreeMap::<_, [i128; 2]>::new();
     let mut sales = BTreeMap::<_, Vec<_>>::new();
     for (answer, dossier) in &evidence.answers {
         let Some(view) = dossier.last_views(end_us).last() else { continue };
@@ -68,6 +70,10 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
         });
         require!(finding, holds, "answer {answer}'s collateral changed, or is under {least}");
         *volunteers_pay.entry(view.server).or_default() += i128::from(pay);
+        let sums = refundable.entry(view.server).or_default();
+        for (sum, is_held) in sums.iter_mut().zip(is_price_held(evidence, dossier, view)) {
+            *sum += if is_held { view.receipt.price.into() } else { 0 };
+        }
         let has_won = dossier.games().any(|game| game.winner == Some(Side::Server));
         sales.entry(view.server).or_default().push((view, has_won));
     }
@@ -92,7 +98,10 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
         };
         let paid =
             sum(Status::Final, |it| if it.is_refunded_late() { 0 } else { it.receipt.price });
-        let held = paid.min(account.held_for_refunds.into());
+        let held = i128::from(account.held_for_refunds);
+        let [least, most] = refundable[key];
+        let holds = (least..=most).contains(&held);
+        require!(finding, holds, "{key} has {held} held for refunds, and not {least} to {most}");
         let at_risk = sum(Status::Pending, |it| it.collateral) + held;
         require!(
             finding,
@@ -109,6 +118,24 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
             gained == earned || (gained > earned && sales.iter().any(|(_, has_won)| *has_won));
         require!(finding, holds, "{key} gained {gained}, and its answers come to {earned}");
     }
+}
+
+/// A final answer's price stays locked until its retention ends, and is released within a response window of
+/// that. Says whether it was surely locked when the accounts were read, and whether it may have been.
+fn is_price_held(evidence: &Evidence, dossier: &Dossier, last: &View) -> [bool; 2] {
+    let is_refundable = last.status == Status::Final && last.refunded_by.is_none();
+    let (Some(settlement), [before, after], true) =
+        (dossier.settlement(), &evidence.log.overviews[..], is_refundable)
+    else {
+        return [false; 2];
+    };
+    let ends_after = |from_ms: LogTime| from_ms.saturating_add(evidence.settings.retention_ms);
+    let released_ms = ends_after(evidence.latest_at(settlement.told_us))
+        .saturating_add(evidence.settings.response_window_ms);
+    [
+        after.log_time_ms < ends_after(last.receipt.window_closes_at_ms),
+        before.log_time_ms < released_ms,
+    ]
 }
 
 /// A bonded volunteer that has beaten a challenger gets the price of a replay, once the answer is final.

@@ -41,6 +41,7 @@ pub struct GameParams {
     pub challenge_window_ms: LogTime,
     pub response_window_ms: LogTime,
     pub max_tick_ms: LogTime,
+    pub retention_ms: LogTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -107,6 +108,7 @@ pub struct Measures {
 #[derive(Deserialize)]
 pub struct Overview {
     pub at_us: Micros,
+    pub log_time_ms: LogTime,
     pub claimed: u64,
     pub paid: u64,
     pub overturned: u64,

@@ -102,6 +102,8 @@ pub struct Game {
     pub id: GameId,
     /// How many lead to the newest assertion that it has come to.
     pub moves: u32,
+    /// That assertion. The histories of earlier releases lack it.
+    pub newest: Option<AssertionNo>,
     pub winner: Option<Side>,
     pub by: Option<By>,
     pub excused: bool,

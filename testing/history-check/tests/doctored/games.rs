@@ -78,11 +78,23 @@ fn a_move_that_is_accepted_after_its_deadline_is_caught() {
 
 #[test]
 fn a_challengers_timeout_needs_an_overdue_demand_unless_its_feed_had_a_gap() {
-    let feed = json!({ "kind": "bulletin", "client": "challengers-0" });
     let demand = json!({ "client": "challengers-0", "events": { "event": "demanded" } });
     let undemanded = || History::real().without(demand.clone());
     undemanded().breaks("deadlines");
-    assert!(undemanded().change(feed, json!({ "gap": true })).keeps("deadlines"));
+
+    // A gap hides nothing if it is over before any game begins, or is in the feed of claims.
+    let gap = |topic: &str, until_ms: u64| {
+        let mut history = undemanded();
+        history.0.push(json!({
+            "kind": "bulletin", "client": "challengers-0", "topics": [topic], "after": 0,
+            "cursor": 1_000_000, "gap": true, "log_time_ms": until_ms, "events": [],
+            "returned_us": 99_000_000,
+        }));
+        history
+    };
+    assert!(gap("games", 10_000).keeps("deadlines"));
+    gap("games", 100).breaks("deadlines");
+    gap("claims", 10_000).breaks("deadlines");
 }
 
 #[test]

@@ -51,6 +51,13 @@ fn collateral_that_is_too_small_or_was_never_at_risk_is_caught() {
 }
 
 #[test]
+fn a_price_that_is_held_past_its_retention_is_caught() {
+    let retention = |ms: u64| json!({ "genesis": { "settings": { "retention_ms": ms } } });
+    assert!(change(kind("run"), retention(60_000)).keeps("collateral"));
+    change(kind("run"), retention(0)).breaks("collateral");
+}
+
+#[test]
 fn an_overcharge_is_caught_though_the_backlog_was_only_sampled() {
     let claimed = field(kind("overview"), "/claimed").as_u64().unwrap();
     let sampled = || {

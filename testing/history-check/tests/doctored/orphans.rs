@@ -59,6 +59,13 @@ fn a_volunteer_that_loses_or_is_forgotten_is_caught() {
 }
 
 #[test]
+fn a_game_against_volunteers_that_is_back_at_an_older_assertion_is_caught() {
+    let at = |newest: u32| orphaned().change(saved(), json!({ "games": { "newest": newest } }));
+    assert!(at(1000).keeps("moves-survive"));
+    at(2).breaks("moves-survive");
+}
+
+#[test]
 fn an_answer_that_falls_by_timeout_with_a_volunteer_in_play_is_caught() {
     let mut volunteer = orphaned().field(saved(), "/games/0");
     let mut fallen = |winner: Value| {

@@ -260,6 +260,7 @@ fn game(game: &GameView) -> Value {
         "side": game.side.to_string(),
         "serial": game.serial,
         "moves": game.moves,
+        "newest": game.newest.0,
         "fees": game.fees,
         "excused": game.is_excused,
         "winner": game.verdict.map(|verdict| verdict.winner.to_string()),

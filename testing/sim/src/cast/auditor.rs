@@ -210,6 +210,11 @@ impl Actor {
         let parties = self.world.scenario.parties().iter();
         let accounts = join_all(parties.map(|(_, party)| client.account(party.key()))).await;
         let accounts = Vec::from_iter(accounts.into_iter().flatten());
+        // A price that is never released keeps the run from ending.
+        let is_held = accounts.iter().any(|it| it.held_for_refunds.0 > 0);
+        if is_held && self.world.scenario.outlasts_retention() {
+            return false;
+        }
         let is_still = client.overview().await.counts == overview.counts;
         if is_still {
             check_books(&self.world, &overview, &answers, &accounts);

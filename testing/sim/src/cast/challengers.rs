@@ -9,12 +9,15 @@ use futures::{StreamExt, stream};
 use tollgate_adversary::Mob;
 use tollgate_client::{News, Party};
 use tollgate_player_runtime::{PartyNo, PlayerRuntime, Setup};
-use tollgate_protocol::{AnswerNo, Batch, Event, Side, Speed, Topics, Transcript, encode};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, Batch, By, Event, GameView, Side, Speed, Status, Topics, Transaction,
+    Transcript, encode,
+};
 use tollgate_watcher::{Checked, Config, Watcher};
 use tollgate_wire::{MIN_CREDIT, Submission};
 
 use super::{Actor, sleep_ms};
-use crate::scenario::Junk;
+use crate::scenario::{Junk, Kind};
 use crate::world::Node;
 
 /// How many batches a flood sends at once, five times a second.
@@ -93,6 +96,9 @@ impl Actor {
                     let window_ms = scenario.genesis.settings.challenge_window_ms;
                     let delay_ms =
                         if has_orphans || rng.one_in(4) { rng.within(0..=window_ms) } else { 0 };
+                    if scenario.kind == Kind::Rematches {
+                        tokio::spawn(self.clone().play_again(party.clone(), claim.answer));
+                    }
                     let (player_runtime, fetched) = (player_runtime.clone(), fetched.clone());
                     tokio::spawn(async move {
                         if let (Some(transcript), ()) = join(fetched, sleep_ms(delay_ms)).await {
@@ -101,6 +107,24 @@ impl Actor {
                     });
                 }
             }
+        }
+    }
+
+    /// Begins a second game once the party's first has timed out, if the window is still open.
+    async fn play_again(self, party: Party, answer: AnswerNo) {
+        let is_timeout = |game: &GameView| {
+            game.party == party.key() && game.verdict.is_some_and(|it| it.by == By::Timeout)
+        };
+        let read = || party.client().answer_in_full(AnswerRef::No(answer));
+        while let Some(view) = read().await.filter(|it| it.status == Status::Pending) {
+            if view.games.items.iter().any(is_timeout) {
+                let again = Transaction::ChallengeAgain { answer, refunds: false, serial: 1 };
+                if party.transact(again).await.is_ok() {
+                    self.world.history.lock().story.count("second games");
+                }
+                return;
+            }
+            sleep_ms(1000).await;
         }
     }
 

@@ -1,7 +1,7 @@
 //! What must hold of any answer that anyone reads.
 
 use tollgate_protocol::{
-    AnswerView, By, GameView, PartyKey, PendingMove, Receipt, Side, Status, Turn, Verdict,
+    AnswerView, By, GameView, LogTime, PartyKey, PendingMove, Receipt, Side, Status, Turn, Verdict,
 };
 
 use super::record::Moment;
@@ -15,6 +15,7 @@ impl History {
         self.learn_status(view.receipt.answer, view.status);
         self.check_nothing_is_forgotten(asked, view);
         view.games.items.iter().for_each(|game| self.check_game(scenario, view, game));
+        self.check_servers_game(scenario, view);
         self.check_standby(scenario, view);
         self.check_refund(view);
         self.check_frontier(scenario, view);
@@ -42,6 +43,23 @@ impl History {
         require!(story, Linearizability, is_settled || !was_settled, "{no} is pending again");
         let checked = known.games.check_view(moments, standby, view);
         self.require_durable(no, checked);
+    }
+
+    /// Volunteers can save the answer of a server that has lost, so its status would not show the loss.
+    fn check_servers_game(&mut self, scenario: &Scenario, view: &AnswerView) {
+        let Receipt { answer: no, claimed_at, .. } = view.receipt;
+        let Some(by) = self.answers[&no].games.servers_loss(view) else { return };
+        let settings = scenario.genesis.settings;
+        let away_ms = self.away_since(Node::SERVER, claimed_at);
+        let is_lost_for_good = self.away_since(Node::SERVER, LogTime(u64::MAX)) > 0;
+        let spare_ms = settings.allowance_ms.max(settings.response_window_ms / 4);
+        let is_excused = by == By::Timeout && (is_lost_for_good || away_ms > spare_ms);
+        require!(
+            self.story,
+            Fairness,
+            is_excused || self.hosts[&view.server] != Node::SERVER,
+            "the server has lost its own game on {no} by {by}, after being cut off for {away_ms} ms"
+        );
     }
 
     /// An honest standby sends no move for a wrong answer.
@@ -115,7 +133,12 @@ impl History {
         let is_live = |&&node: &&Node| self.away_since(node, claimed_at) <= spare_ms;
         // A volunteer is given the time of one replay, so it needs a core to spare.
         let has_time = scenario.party_machine.is_none() || scenario.kind == Kind::Orphans;
-        if let Some(watcher) = scenario.watchers.iter().find(is_live).filter(|_| has_time) {
+        if let Some(watcher) = scenario
+            .watchers
+            .iter()
+            .find(is_live)
+            .filter(|_| has_time && scenario.watchers_volunteer())
+        {
             let is_right = self.is_right(&view.receipt);
             require!(
                 self.story,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::iter;
 
 use tollgate_protocol::{
-    AnswerView, AssertionNo, AssertionView, Dissection, DissectionHash, Effect, GameView, Outcome,
-    PartyKey, PendingMove, Refusal, Side, Transaction, Turn, Verdict,
+    AnswerView, AssertionNo, AssertionView, By, Dissection, DissectionHash, Effect, GameView,
+    Outcome, PartyKey, PendingMove, Refusal, Side, Transaction, Turn, Verdict,
 };
 
 use super::record::Moment;
@@ -55,13 +55,17 @@ impl Games {
                 backed.len() <= self.most_games(by, has_standby)
             }
             (_, &Err(Refusal::TimedOut { next_serial })) => {
-                let timeouts = self.timeouts.entry(by).or_default();
-                *timeouts = next_serial.max(*timeouts);
+                self.learn_timeouts(by, next_serial);
                 true
             }
             _ => true,
         };
         ensure(is_new, || format!("{transaction:?} has been accepted twice"))
+    }
+
+    fn learn_timeouts(&mut self, challenger: PartyKey, count: u32) {
+        let timeouts = self.timeouts.entry(challenger).or_default();
+        *timeouts = count.max(*timeouts);
     }
 
     fn most_games(&self, party: PartyKey, has_standby: bool) -> usize {
@@ -83,8 +87,24 @@ impl Games {
     }
 
     pub fn learn_verdict(&mut self, now: Moment, game: GameId, verdict: Verdict) -> Check {
+        if let ((party, Side::Challenger, serial), Side::Server, By::Timeout) =
+            (game, verdict.winner, verdict.by)
+        {
+            self.learn_timeouts(party, serial + 1);
+        }
         let (known, _) = *self.verdicts.entry(game).or_insert((verdict, now));
         ensure(known == verdict, || format!("{game:?} ended in {known:?}, and now in {verdict:?}"))
+    }
+
+    /// How the server has lost a game of its own, if the feed has told of that. No view lists such a game.
+    pub fn servers_loss(&self, view: &AnswerView) -> Option<By> {
+        let is_listed = |serial| {
+            view.games.items.iter().any(|it| (it.party, it.serial) == (view.server, serial))
+        };
+        let is_own = |&(party, side, serial): &GameId| {
+            (party, side) == (view.server, Side::Server) && !is_listed(serial)
+        };
+        self.verdicts.iter().find(|(game, _)| is_own(game)).map(|(_, (verdict, _))| verdict.by)
     }
 
     /// No page is too short for the games of a simulated answer. The game of the `standby` is listed
@@ -114,17 +134,18 @@ impl Games {
             let is_it = |game| id(game) == known || (is_standbys && game.party == view.server);
             ensure(games().any(is_it), || format!("the game {known:?} is gone"))?;
         }
-        // With volunteers a game has several branches, and the view shows only the newest.
-        if games().any(|game| game.side == Side::Server && game.moves > 0) {
-            return Ok(());
-        }
+        // With volunteers a game has several branches, and its newest assertion may be on a shorter one.
+        let has_branches = games().any(|game| game.side == Side::Server && game.moves > 0);
         for (&(party, _), backed) in &self.replies {
             for &(assertion, _) in backed.iter().filter(|&&(_, at)| at <= asked) {
                 let moves = self.least_moves_to(assertion);
-                let is_defender =
-                    !games().any(|it| (it.party, it.side) == (party, Side::Challenger));
-                let shows = |game: &GameView| game.party == party && moves <= game.moves.into();
-                ensure(is_defender || games().any(shows), || {
+                let listed = if Some(party) == standby { view.server } else { party };
+                let shows = |game: &GameView| {
+                    (game.party == party || game.party == listed)
+                        && assertion <= game.newest
+                        && (has_branches || moves <= game.moves.into())
+                };
+                ensure(party == view.server || games().any(shows), || {
                     format!("{party}'s move {moves} is gone")
                 })?;
             }

@@ -28,7 +28,10 @@ pub fn check_books(
         let seated = account.seats.iter().filter(|seat| seat.is_taken).map(|seat| seat.bond).sum();
         let is_refundable = |it: &&AnswerView| it.server == account.key && !it.is_refunded();
         let refundable = answers.iter().filter(is_refundable).map(|it| it.receipt.price).sum();
-        let locked = funds.locked - account.held_for_refunds.min(refundable);
+        let held = if world.scenario.outlasts_retention() { Credits::ZERO } else { refundable };
+        let is_held = account.held_for_refunds == held;
+        require!(history.story, Conservation, is_held, "{node} should hold {held}: {account:?}");
+        let locked = funds.locked - account.held_for_refunds;
         let is_free = (funds.escrowed, locked, account.owed_moves) == (Credits::ZERO, seated, 0);
         require!(history.story, Conservation, is_free, "{node} is still bound: {account:?}");
         if node == Node::GATEWAY {

@@ -187,9 +187,12 @@ impl Nemesis {
             Kind::Restores | Kind::Salvages => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
             Kind::Tokens => (&FOR_TOKENS[..], [1500, 3000, 6000]),
             Kind::Vouches => (&FOR_VOUCHES[..], [3000, 6000, 12_000]),
-            Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened | Kind::Forgeries => {
-                (&EPISODES[..], [1500, 3000, 6000])
-            }
+            Kind::Faults
+            | Kind::Rematches
+            | Kind::Audits
+            | Kind::Steered
+            | Kind::Shortened
+            | Kind::Forgeries => (&EPISODES[..], [1500, 3000, 6000]),
             Kind::Standby if scenario.party_machine.is_none() => {
                 (&EPISODES[..], [3000, 6000, 12_000])
             }

@@ -24,8 +24,6 @@ const SURVEY_MS: u64 = 20;
 const BACKUP_MS: u64 = 1000;
 /// How long after a replica stops of its own accord it is started again.
 const RESTART_MS: u64 = 300;
-/// How long a standby is down when its disk is wiped.
-const WIPING_MS: u64 = 200;
 /// How long the mirror goes between kills, on average.
 const MIRROR_LIFE_MS: u64 = 8000;
 /// How long the replicas are down for a restore. All that they had sent arrives meanwhile.
@@ -467,7 +465,7 @@ impl Run {
                     self.coming.push(Spell { from_ms, until_ms, fault: Fault::Flood });
                 }
                 if self.nemesis.is_none()
-                    && let Some(Standby::Honest { server_lost_at_ms, wiped_at_ms }) =
+                    && let Some(Standby::Honest { server_lost_at_ms, wiped_at_ms, down_ms }) =
                         world.scenario.standby
                 {
                     let spell = |after_ms, for_ms, fault| {
@@ -476,7 +474,7 @@ impl Run {
                     };
                     let wipe = Fault::Crash(Node::STANDBY, Outage::Killed, Loss::Everything);
                     self.coming.push(spell(server_lost_at_ms, 0, Fault::Lose(Node::SERVER)));
-                    self.coming.push(spell(wiped_at_ms, WIPING_MS, wipe));
+                    self.coming.push(spell(wiped_at_ms, down_ms, wipe));
                 }
                 self.nemesis.get_or_insert_with(|| Nemesis::new(&world.scenario, now_ms));
                 if self.is_recovering() { world.scenario.settling_ms() } else { u64::MAX }

@@ -37,10 +37,13 @@ impl Scenario {
         self.server_lost_at_ms = Some(rng.within(self.trouble_ms / 6..=self.trouble_ms * 3 / 4));
     }
 
-    /// A replay takes longer than half an allowance. A watcher has a core for each answer.
+    /// A replay takes longer than half an allowance, or than that and a whole window. A watcher has a core for each answer.
     fn slow_the_replays(&mut self, rng: &SharedRng) {
         self.slow_the_model();
+        let slowness = SharedRng::new(self.seed, "replays").choose(&[1, 5]);
+        self.manifest.floor.decode_ns *= slowness;
         self.manifest.floor.prefill_ns = self.manifest.floor.decode_ns;
+        self.genesis.settings.challenge_window_ms += (slowness - 1) * 2000;
         self.errands.truncate(6);
         self.lengthen_prompts(rng);
         self.genesis.settings.response_window_ms = 2000;

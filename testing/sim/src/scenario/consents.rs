@@ -7,6 +7,7 @@ use tollgate_adversary::Play;
 use tollgate_protocol::{Identity, MILLION};
 use tollgate_rules::seat_bond;
 
+use super::kinds::WIPING_MS;
 use super::{Auditing, Scenario, Standby};
 use crate::rng::SharedRng;
 use crate::world::Node;
@@ -60,7 +61,8 @@ impl Scenario {
             Consent::Naming { .. } => {
                 // While its servers are late, or while it plays for them.
                 let wiped_at_ms = rng.within(called_at_ms - ALLOWANCE_MS / 4..=self.trouble_ms);
-                self.standby = Some(Standby::Honest { server_lost_at_ms, wiped_at_ms });
+                self.standby =
+                    Some(Standby::Honest { server_lost_at_ms, wiped_at_ms, down_ms: WIPING_MS });
                 self.identities.push((Node::STANDBY, Identity::from_secret(rng.bytes())));
             }
         }
@@ -71,8 +73,12 @@ impl Scenario {
         self.consents = Some(Consents { consent, spells_ms });
     }
 
-    /// Whether honest watchers defend the answers of late servers.
+    /// Whether honest watchers defend the answers of late servers. They would cover for a standby's mistakes,
+    /// so in half of the runs with an honest one they do not.
     pub fn watchers_volunteer(&self) -> bool {
-        !matches!(self.consents, Some(Consents { consent: Consent::Naming { .. }, .. }))
+        let is_naming =
+            matches!(self.consents, Some(Consents { consent: Consent::Naming { .. }, .. }));
+        let has_standby = matches!(self.standby, Some(Standby::Honest { .. }));
+        !(is_naming || (has_standby && SharedRng::new(self.seed, "volunteers").one_in(2)))
     }
 }

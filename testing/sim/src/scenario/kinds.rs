@@ -23,6 +23,8 @@ const SLOW_FLOOR: FloorSpeed = FloorSpeed {
 };
 
 pub const SLOWEST_READ_MS: u64 = 16_000;
+/// How long a standby is down when its disk is wiped, at least.
+pub(super) const WIPING_MS: u64 = 200;
 
 const LONGEST_DECOY: Lengths = Lengths::plain(DECOY_TOKENS as u32 - 1, 1);
 
@@ -86,13 +88,15 @@ pub enum Kind {
     /// The honest server is lost. Its standby is named, or the watchers are admitted or permitted, only
     /// late, and that is taken back and given again. Only when asked for.
     Consents,
+    /// Windows are so long that members of the mob time out in them, and then play again. Only when asked for.
+    Rematches,
 }
 
 /// What the servers' standby is like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standby {
     /// The times count from when the market is open.
-    Honest { server_lost_at_ms: u64, wiped_at_ms: u64 },
+    Honest { server_lost_at_ms: u64, wiped_at_ms: u64, down_ms: u64 },
     /// It volunteers, and sends made-up moves for every demand, ahead of the server if it can.
     Lying,
 }
@@ -118,7 +122,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 23] = [
+    const ALL: [Self; 24] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -142,6 +146,7 @@ impl Kind {
         Self::Salvages,
         Self::Tokens,
         Self::Consents,
+        Self::Rematches,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -178,7 +183,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, tokens, consents, orphans and finality",
+             vouches, salvages, tokens, consents, rematches, orphans and finality",
         )
     }
 }
@@ -201,7 +206,12 @@ impl Scenario {
             settings.allowance_ms = rng.choose(&[0, 0, 1000]);
         }
 
-        let scheme = Scheme::draw(rng);
+        let mut scheme = Scheme::draw(rng);
+        let ambushes = SharedRng::new(self.seed, "ambushes");
+        let is_ambush = self.kind == Kind::Deadlines && ambushes.one_in(6);
+        if is_ambush {
+            scheme = Scheme::ambush(&ambushes);
+        }
         let check_ms = |lengths| SLOW_FLOOR.work(Side::Challenger, lengths, 0).ms();
         settings.challenge_window_ms += scheme.answers().map(check_ms).sum::<u64>();
         self.trouble_ms += settings.challenge_window_ms;
@@ -211,13 +221,13 @@ impl Scenario {
         self.lengthen_prompts(rng);
 
         let dearest = self.deposit(LONGEST_DECOY);
-        if !rng.one_in(3) {
+        if !rng.one_in(3) && !is_ambush {
             self.watcher_stake = dearest.times(rng.within(1..=6)) + Credits(rng.within(0..=999));
             let spare = rng.choose(&[Credits::ZERO, Credits::ZERO, dearest.percent(50)]);
             self.genesis.terms.min_stake = self.watcher_stake - spare;
         }
         let rng = SharedRng::new(self.seed, "speeds");
-        if rng.one_in(2) {
+        if rng.one_in(2) && !is_ambush {
             self.declare_speeds(&rng);
         }
 
@@ -298,11 +308,22 @@ impl Scenario {
         let honest = Standby::Honest {
             server_lost_at_ms: rng.within(self.trouble_ms / 6..=self.trouble_ms),
             wiped_at_ms: rng.within(0..=self.trouble_ms),
+            down_ms: WIPING_MS,
         };
         self.standby = Some(rng.choose(&[honest, honest, Standby::Lying]));
         self.identities.push((Node::STANDBY, Identity::from_secret(rng.bytes())));
         if rng.one_in(4) {
             self.tighten_deadlines(rng);
+        } else if !self.watchers_volunteer()
+            && let Some(Standby::Honest { server_lost_at_ms, wiped_at_ms, down_ms }) =
+                &mut self.standby
+        {
+            // It is down when the judge calls its server late for the moves that it owed when it was lost.
+            let settings = self.genesis.settings;
+            let deadline_ms =
+                *server_lost_at_ms + settings.response_window_ms + settings.allowance_ms;
+            *down_ms = settings.standby_allowance_ms() * 2 / 3;
+            *wiped_at_ms = deadline_ms - settings.late_warning_ms() - WIPING_MS;
         }
     }
 
@@ -314,6 +335,13 @@ impl Scenario {
         self.step_ms = 20;
         self.plays.retain(|&play| play != Play::LastMoment);
         self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
+    }
+
+    pub(super) fn allow_for_second_games(&mut self) {
+        self.genesis.settings.challenge_window_ms *= 3;
+        self.trouble_ms *= 2;
+        self.step_ms = 20;
+        self.plays = vec![Play::Silent, Play::Silent, Play::Prompt];
     }
 
     /// Short ticks make the checks sharp. Purchases go on through three faults or so.

@@ -193,6 +193,7 @@ impl Scenario {
             Kind::Orphans => scenario.lose_the_server(&rng),
             Kind::Finality => scenario.send_the_watchers_away(&rng),
             Kind::Consents => scenario.withhold_consents(&rng),
+            Kind::Rematches => scenario.allow_for_second_games(),
             Kind::Standby => scenario.name_a_standby(&rng),
         }
         scenario
@@ -245,6 +246,11 @@ impl Scenario {
     /// Whether honest parties declare all their speed, and the whole mob challenges every answer.
     pub fn is_siege(&self) -> bool {
         self.party_machine.is_some_and(|machine| machine.declares)
+    }
+
+    /// Whether the run goes on until no answer's tokens are kept. Otherwise it ends before any are dropped.
+    pub fn outlasts_retention(&self) -> bool {
+        self.genesis.settings.retention_ms < TROUBLE_MS
     }
 
     pub fn bisection(&self) -> Bisection<'_> {

@@ -82,6 +82,25 @@ impl Scheme {
         }
     }
 
+    /// A short lie is filed after many decoys, and is dissected just before them, in one batch. So its
+    /// deadline allows for none of them.
+    pub fn ambush(rng: &SharedRng) -> Self {
+        let group = |count, tokens: u64| Group {
+            after_ms: 0,
+            count,
+            lengths: Lengths::plain(1, tokens as u32 - 1),
+            has_accomplice: false,
+            rounds: 3,
+            ending: Ending::Silence,
+        };
+        Self {
+            groups: vec![group(rng.within(8..=12), DECOY_TOKENS), group(1, 2)],
+            lull_ms: 5000,
+            order: MoveOrder::ShortestFirst,
+            pause_ms: 0,
+        }
+    }
+
     /// The lengths of every answer.
     pub fn answers(&self) -> impl Iterator<Item = Lengths> {
         self.groups.iter().flat_map(|it| std::iter::repeat_n(it.lengths, it.count as usize))
