@@ -3,7 +3,7 @@
 //! Each method takes the state that follows a piece of text, and returns the state before that piece.
 //! So a list loops back to its one item, where a regular expression would have to spell the item twice.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
 use regex_automata::nfa::thompson::{BuildError, Builder, NFA, Transition};
@@ -15,6 +15,11 @@ use crate::error::Error;
 
 pub const MAX_NFA_BYTES: usize = 2 << 20;
 
+enum Exit {
+    Byte(RangeInclusive<u8>, State),
+    Options(Vec<State>),
+}
+
 pub struct Nfa {
     builder: Builder,
     /// The state from which no text is accepted.
@@ -24,6 +29,8 @@ pub struct Nfa {
     /// Equal states are made once.
     ranges: HashMap<(RangeInclusive<u8>, State), State>,
     unions: HashMap<Vec<State>, State>,
+    /// Where each state leads, which the builder does not tell.
+    exits: HashMap<State, Exit>,
     /// Whether strings may leave their lengths to the counter.
     pub has_counter: bool,
     /// Whether some string would have, and has states for each character instead.
@@ -41,13 +48,14 @@ impl Nfa {
         builder.set_size_limit(Some(MAX_NFA_BYTES)).map_err(too_large)?;
         let dead = builder.add_fail().map_err(too_large)?;
         let end = end_of_new_pattern(&mut builder)?;
-        let (ranges, unions, marks, mark_states) = Default::default();
+        let (ranges, unions, exits, marks, mark_states) = Default::default();
         Ok(Self {
             builder,
             dead,
             end,
             ranges,
             unions,
+            exits,
             has_counter,
             misses_counter: false,
             is_revised: false,
@@ -82,6 +90,7 @@ impl Nfa {
             return Ok(state);
         }
         let state = self.builder.add_range(transition).map_err(too_large)?;
+        self.exits.insert(state, Exit::Byte(key.0.clone(), next));
         self.ranges.insert(key, state);
         Ok(state)
     }
@@ -115,6 +124,7 @@ impl Nfa {
             return Ok(state);
         }
         let state = self.builder.add_union(options.clone()).map_err(too_large)?;
+        self.exits.insert(state, Exit::Options(options.clone()));
         self.unions.insert(options, state);
         Ok(state)
     }
@@ -126,7 +136,33 @@ impl Nfa {
     }
 
     pub fn link(&mut self, junction: State, option: State) -> Result<(), Error> {
+        if let Exit::Options(options) = self.exits.entry(junction).or_insert(Exit::Options(vec![]))
+        {
+            options.push(option);
+        }
         self.builder.patch(junction, option).map_err(too_large)
+    }
+
+    /// The bytes that `state` takes and the state after them, unless it takes no text.
+    pub fn transition(&self, state: State) -> Option<(RangeInclusive<u8>, State)> {
+        match self.exits.get(&state)? {
+            Exit::Byte(range, next) => Some((range.clone(), *next)),
+            Exit::Options(_) => None,
+        }
+    }
+
+    /// The states that `unvisited` stand for, with every union and junction spelt out.
+    pub fn options_of(&self, mut unvisited: Vec<State>) -> BTreeSet<State> {
+        let mut visited = BTreeSet::new();
+        while let Some(state) = unvisited.pop() {
+            if let (true, Some(Exit::Options(options))) =
+                (visited.insert(state), self.exits.get(&state))
+            {
+                unvisited.extend(options);
+            }
+        }
+        visited.retain(|state| !matches!(self.exits.get(state), Some(Exit::Options(_))));
+        visited
     }
 
     pub fn finish(&self, start: State) -> Result<NFA, Error> {

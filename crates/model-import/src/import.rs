@@ -14,7 +14,7 @@ use crate::cache::Entry;
 use crate::folder::config::Config;
 use crate::folder::files::{Files, Local};
 use crate::folder::shards::Shards;
-use crate::gguf::Gguf;
+use crate::gguf::{Element, Gguf};
 use crate::hub::snapshot::Snapshot;
 use crate::reader::{ImportFailure, Outline, Reader};
 use crate::refusal::Refusal;
@@ -73,6 +73,25 @@ pub(crate) fn gguf_tokenizer(path: &Path, precision: Precision) -> Result<Tokeni
         )
     };
     read().map_err(|cause| Error::in_file(path, cause))
+}
+
+/// Refuses a file in which only Ollama's list says that some token ends an answer. That list is not read.
+pub(crate) fn check_gguf_meaning(path: &Path, precision: Precision) -> Result<(), Error> {
+    const ENDS: &str = "tokenizer.ggml.eos_token_ids";
+    let tokenizer = gguf_tokenizer(path, precision)?;
+    let check = || {
+        let gguf = Gguf::open(path)?;
+        let is_signed = gguf.metadata().array_len(ENDS, Element::I32).is_ok();
+        let ends = gguf.words(ENDS, if is_signed { Element::I32 } else { Element::U32 })?;
+        let unread = ends.into_iter().flatten().find(|it| !tokenizer.stop_tokens().contains(it));
+        unread.map_or(Ok(()), |token| {
+            Err(Refusal::Unsupported {
+                what: format!("the end token {token}, which only {ENDS} names,"),
+                advice: "name it in tokenizer.ggml.eot_token_id too, or use the model's original files",
+            })
+        })
+    };
+    check().map_err(|cause| Error::in_file(path, cause))
 }
 
 fn read_gguf<'a>(gguf: &'a Gguf, path: &Path, precision: Precision) -> Result<Reader<'a>, Refusal> {

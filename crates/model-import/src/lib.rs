@@ -126,7 +126,7 @@ impl Catalog {
         })
     }
 
-    /// Refuses a model whose files mean something else to `transformers` than they do here. It must pass
+    /// Refuses a model whose files mean something else to their makers' programs than they do here. It must pass
     /// before it is registered. Opening it does not ask, since an earlier release may have registered it, and
     /// its answers must still be defended with that root and tokenizer.
     pub fn check_meaning(&self, name: &ModelName) -> Result<(), Error> {
@@ -134,7 +134,8 @@ impl Catalog {
             return Ok(());
         }
         match self.origin(name)? {
-            Origin::Seeded(_) | Origin::Gguf(_) => Ok(()),
+            Origin::Seeded(_) => Ok(()),
+            Origin::Gguf(path) => import::check_gguf_meaning(&path, name.precision()),
             Origin::Folder(path) => import::check_meaning(&Local(path), name.precision()),
             Origin::Hub(snapshot) => import::check_meaning(&snapshot, name.precision()),
         }

@@ -3,11 +3,13 @@
 
 mod free_text;
 mod leads;
+mod unlike;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use self::free_text::{FreeText, Spot};
 use self::leads::{Leads, Watch};
+use self::unlike::unlike_calls;
 use crate::error::{Deadline, Error};
 use crate::json::{self, Limits};
 use crate::nfa::{Nfa, State};
@@ -45,7 +47,7 @@ pub enum Otherwise {
         /// Whether the prompt has opened the reasoning.
         is_reasoning: bool,
     },
-    /// JSON that is valid under this schema.
+    /// JSON that is valid under this schema, and does not begin exactly as a call does.
     Schema(Value),
 }
 
@@ -73,6 +75,13 @@ impl Calls {
             && leads::later_opening(self).is_none()
     }
 
+    /// Whether a call is one JSON object, and the output may be any such.
+    fn is_every_call_an_answer(&self) -> bool {
+        let call = format!("{}f{}{{}}{}", self.open, self.middle, self.close);
+        self.otherwise == Otherwise::Schema(json!({"type": "object"}))
+            && call.parse().is_ok_and(|it: Value| it.is_object())
+    }
+
     pub(crate) fn write(
         &self,
         nfa: &mut Nfa,
@@ -87,18 +96,27 @@ impl Calls {
         let leads = Leads::new(self, watch, names, &arguments);
         let is_among_text = matches!(self.otherwise, Otherwise::Text { .. });
         let mut free = FreeText::new(leads, (!is_among_text).then_some(rest));
+        // Each byte of a name takes a whole row, so the smallest automaton leaves free calls to the schema if it can.
+        let leaves_free_calls = watch == Watch::Initials && self.is_every_call_an_answer();
+        let has_branch = |(_, schema): &(_, Option<_>)| schema.is_some() || !leaves_free_calls;
         let start = match &self.otherwise {
             Otherwise::Nothing => nfa.text(&self.open, names)?,
             Otherwise::Text { is_reasoning } => free.write(nfa, Spot::first(*is_reasoning))?,
             Otherwise::Schema(schema) => {
                 let calls = nfa.text(&self.open, names)?;
                 let instead = json::write(nfa, schema, false, limits, deadline, nfa.end)?;
+                let lead =
+                    |(name, _): &(String, _)| format!("{}{name}{}{{", self.open, self.middle);
+                let leads = Vec::from_iter(self.tools.iter().filter(|it| has_branch(it)).map(lead));
+                let instead = unlike_calls(nfa, &leads, deadline, instead)?;
                 nfa.either([calls, instead])?
             }
         };
         let after =
             if is_among_text && self.is_parallel { free.write(nfa, Spot::TEXT)? } else { rest };
-        for ((name, schema), junction) in self.tools.iter().zip(arguments) {
+        for ((name, schema), junction) in
+            self.tools.iter().zip(arguments).filter(|it| has_branch(it.0))
+        {
             let arguments = match schema {
                 Some(schema) => held(nfa, name, schema, limits, deadline, after)?,
                 None => {

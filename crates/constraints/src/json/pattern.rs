@@ -35,11 +35,16 @@ impl Pattern {
         while !anchor.is_empty()
             && patterns.len() < MAX_PATTERNS
             && (rest.starts_with("(?!") || rest.starts_with("(?="))
-            && let Some(end) = group_end(rest)
+            && let Some((end, _)) = outer_marks(rest).next()
         {
             patterns.push(Self::new(&format!("^(?:{})", &rest[3..end]), rest.starts_with("(?!"))?);
             rest = &rest[end + 1..];
             deadline.check()?;
+        }
+        if !patterns.is_empty() && outer_marks(rest).any(|(_, mark)| mark == b'|') {
+            return Err(Error::schema(
+                "a pattern with a look-ahead in only one of its alternatives",
+            ));
         }
         patterns.push(Self::new(&format!("{anchor}(?:){rest}"), false)?);
         Ok(patterns)
@@ -166,22 +171,24 @@ fn to_rust_syntax(source: &str) -> Result<String, Error> {
     Ok(rust)
 }
 
-/// Where the group that `source` starts with is closed.
-fn group_end(source: &str) -> Option<usize> {
+/// Each `|` that is in no group, and each `)` that closes an outermost one, with its place.
+fn outer_marks(source: &str) -> impl Iterator<Item = (usize, u8)> {
     let (mut groups, mut classes) = (0, 0);
-    let mut bytes = source.bytes().enumerate();
-    while let Some((at, byte)) = bytes.next() {
+    let mut is_escaped = false;
+    source.bytes().enumerate().filter(move |&(_, byte)| {
+        if std::mem::take(&mut is_escaped) {
+            return false;
+        }
         match byte {
-            b'\\' => _ = bytes.next(),
+            b'\\' => is_escaped = true,
             b'[' => classes += 1,
             b']' if classes > 0 => classes -= 1,
             b'(' if classes == 0 => groups += 1,
-            b')' if classes == 0 && groups == 1 => return Some(at),
             b')' if classes == 0 => groups -= 1,
             _ => {}
         }
-    }
-    None
+        (groups, classes) == (0, 0) && matches!(byte, b')' | b'|')
+    })
 }
 
 /// The pattern for a `format`. One that JSON Schema does not define asserts nothing.
@@ -243,4 +250,12 @@ pub fn of_format(format: &str) -> Result<Option<String>, Error> {
         _ => return Ok(None),
     };
     Ok(Some(format!("^(?:{pattern})$")))
+}
+
+#[test]
+fn a_look_ahead_is_never_applied_to_another_alternative_than_its_own() {
+    let count = |source| Pattern::of_ecmascript(source, Deadline::start()).map(|it| it.len()).ok();
+    assert_eq!(count("^(?!_)[a-z]+$|^_id$"), None);
+    assert_eq!(count(r"^(?!_|-)(?:a|b)[|]\|$"), Some(2));
+    assert_eq!(count("^a$|^b$"), Some(1));
 }

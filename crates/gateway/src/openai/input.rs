@@ -130,20 +130,23 @@ fn chat_tokens(
     let joined = joined(chat, request.endpoint);
     let chat = joined.as_ref().unwrap_or(chat);
     let is_constrained = request.needs_automaton();
-    let encode = |is_plain| {
+    let encode = |chat: &Conversation, is_plain| {
         let adapted = chat.speaks_of_tools().then(|| tokenizer.adapt_tools(chat.clone(), is_plain));
         let (adapted, format) = adapted.transpose()?.unzip();
         Ok((tokenizer.encode_conversation(adapted.as_ref().unwrap_or(chat))?, format))
     };
-    let (tokens, format) = match encode(is_constrained) {
-        // A template that refuses some order of calls and results may take them as plain turns.
-        Err(TextError::Refused(_) | TextError::TemplateFailed(_))
-            if !is_constrained && chat.speaks_of_tools() =>
-        {
-            encode(true)?
-        }
-        encoded => encoded?,
+    let is_refused = |encoded: &Result<_, _>| {
+        matches!(encoded, Err(TextError::Refused(_) | TextError::TemplateFailed(_)))
     };
+    let mut encoded = encode(chat, is_constrained);
+    // A template that refuses some order of calls and results may take them as plain turns.
+    if is_refused(&encoded) && !is_constrained && chat.speaks_of_tools() {
+        encoded = encode(chat, true);
+    }
+    if is_refused(&encoded) && chat.messages.iter().any(|it| it.tool_calls.len() > 1) {
+        encoded = encode(&chat.with_one_call_a_turn(), is_constrained);
+    }
+    let (tokens, format) = encoded?;
     request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer, is_constrained)?;
     if let Some(format) = format {
         request.use_format(format);

@@ -26,6 +26,7 @@ pub(crate) enum Value {
 #[derive(Clone, Copy)]
 #[repr(u32)]
 pub(crate) enum Element {
+    U32 = 4,
     I32 = 5,
     F32 = 6,
     Text = 8,

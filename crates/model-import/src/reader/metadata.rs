@@ -86,7 +86,8 @@ fn known_of_tokenizer(name: &str) -> Option<Known> {
         | "padding_token_id" | "prefix_token_id" | "seperator_token_id" | "suffix_token_id" => {
             Known::Harmless
         }
-        // Ollama's list of the tokens that end a turn, which are found here by their texts.
+        // Ollama's list of the tokens that end a turn, which are found here by their texts. A model
+        // is registered only if those are all.
         "eos_token_ids" => Known::Harmless,
         "add_eos_token"
         | "add_mask_token"

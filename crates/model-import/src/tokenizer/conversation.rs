@@ -69,6 +69,28 @@ impl Conversation {
         "raise_exception",
     ];
 
+    /// The same with a turn for each call, and each result after its call. Some templates take no other.
+    pub fn with_one_call_a_turn(&self) -> Self {
+        let mut messages = Vec::new();
+        for exchange in self.messages.chunk_by(|_, next| next.role == "tool") {
+            let mut turn = exchange[0].clone();
+            let calls = std::mem::take(&mut turn.tool_calls);
+            let places = BTreeMap::from_iter(calls.iter().map(|call| call.id.clone()).zip(0..));
+            let place = |result: &Message| places.get(result.tool_call_id.as_ref()?).copied();
+            let mut placed = Vec::from_iter(calls.is_empty().then(|| (0, turn.clone())));
+            for (place, call) in calls.into_iter().enumerate() {
+                let words = std::mem::replace(&mut turn, Message::new("assistant", ""));
+                placed.push((place, Message { tool_calls: vec![call], ..words }));
+            }
+            placed.extend(
+                exchange[1..].iter().map(|it| (place(it).unwrap_or(usize::MAX), it.clone())),
+            );
+            placed.sort_by_key(|&(place, _)| place);
+            messages.extend(placed.into_iter().map(|(_, message)| message));
+        }
+        Self { messages, ..self.clone() }
+    }
+
     /// These turns, with no tools, on the default date.
     pub fn new(messages: Vec<Message>) -> Self {
         let (tools, settings) = Default::default();
@@ -158,4 +180,24 @@ mod date_as_text {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Date, D::Error> {
         String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
     }
+}
+
+#[test]
+fn a_turn_of_two_calls_can_be_written_as_two_turns_that_each_have_their_result() {
+    let calls = |words, ids: &[&str]| {
+        let call = |id: &&str| ToolCall {
+            id: id.to_string(),
+            name: "f".into(),
+            arguments: serde_json::from_str("{}").unwrap(),
+        };
+        Message { tool_calls: ids.iter().map(call).collect(), ..Message::new("assistant", words) }
+    };
+    let result = |id: &str| Message { tool_call_id: Some(id.into()), ..Message::new("tool", id) };
+    let user = || Message::new("user", "Go");
+    let chat =
+        Conversation::new(vec![user(), calls("So", &["a", "b"]), result("b"), result("a"), user()]);
+    assert_eq!(
+        chat.with_one_call_a_turn().messages,
+        [user(), calls("So", &["a"]), result("a"), calls("", &["b"]), result("b"), user()]
+    );
 }

@@ -20,7 +20,7 @@ const KEYWORDS: &str = "type function name description parameters properties req
 const PRIVATE: u32 = 0xf_0000;
 
 impl Tokenizer {
-    /// Fails if any text of `chat` has become a control token in its `prompt`.
+    /// Fails if any text of `chat`, which has been escaped, has become a control token in its `prompt`.
     pub(super) fn refuse_forgery(
         &self,
         chat: &Conversation,
@@ -28,16 +28,18 @@ impl Tokenizer {
         prompt: &str,
         escape: Option<char>,
     ) -> Result<(), TextError> {
-        let is_escaped = |start: usize| escape.is_some_and(|it| prompt[..start].ends_with(it));
-        let found = self.control_tokens_in(prompt).filter(|&(start, _)| !is_escaped(start));
-        let found = Vec::from_iter(found.map(|(_, token)| token));
+        let control_tokens = |prompt: &str| {
+            let is_escaped = |start: usize| escape.is_some_and(|it| prompt[..start].ends_with(it));
+            let found = self.control_tokens_in(prompt).filter(|&(start, _)| !is_escaped(start));
+            Vec::from_iter(found.map(|(_, token)| token))
+        };
+        let found = control_tokens(prompt);
         let decoy = Parts::of(self, &found).decoy(chat)?;
         if decoy == *chat {
             return Ok(());
         }
         let own = layout.render(&|chat| self.render(chat), &decoy)?;
-        let is_same = self.control_tokens_in(&own).map(|(_, token)| token).eq(found);
-        if is_same { Ok(()) } else { Err(TextError::Forged) }
+        if control_tokens(&own) == found { Ok(()) } else { Err(TextError::Forged) }
     }
 }
 

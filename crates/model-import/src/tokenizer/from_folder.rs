@@ -3,12 +3,13 @@
 //! That file spells out a pipeline for Hugging Face's `tokenizers`. It is accepted only if the whole
 //! pipeline is one that `scheme` knows.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use tollgate_vm::Token;
 
+use super::declared::misread_token;
 use super::scheme::{Algorithm, PRE_TOKENIZERS, Scheme, SpacePrefix, unsupported};
 use super::trained::Description;
 use super::vocabulary::{Kind, TURN_ENDS, Vocabulary, damaged};
@@ -99,35 +100,21 @@ pub(super) fn describe(files: &dyn Files, config: &Config) -> Result<Description
     })
 }
 
-/// Refuses a token that `tokenizer_config.json` adds or marks as special, and `tokenizer.json` does not.
-/// `transformers` honours both files, but only the second is read here.
+/// Refuses a token that another file adds or marks as special, and `tokenizer.json` does not.
+/// `transformers` honours them all, but only that one is read here.
 pub(crate) fn check_declared_tokens(files: &dyn Files, config: &Config) -> Result<(), Error> {
-    let Vocabulary { texts, kinds, .. } = describe(files, config)?.vocabulary;
-    let settings: Json = files.json("tokenizer_config.json")?.unwrap_or_default();
-    let misread = |(id, added): (&String, &Json)| {
-        let token = id.parse().ok().filter(|&token: &usize| token < texts.len())?;
-        let is_alike = match kinds[token] {
-            Kind::Control => true,
-            Kind::Literal | Kind::Byte => added["special"] != true,
-            Kind::Normal => false,
-        };
-        added["content"]
-            .as_str()
-            .filter(|&text| !is_alike || text != texts[token])
-            .map(str::to_owned)
-    };
-    let listed = settings["additional_special_tokens"].as_array().into_iter().flatten();
-    let special: HashSet<_> =
-        listed.filter_map(|it| it.as_str().or(it["content"].as_str())).collect();
-    let is_unmarked =
-        |&(text, &kind): &(&String, &Kind)| kind != Kind::Control && special.contains(&**text);
-    let unmarked = || Some(texts.iter().zip(&kinds).find(is_unmarked)?.0.clone());
-    let mut declared = settings["added_tokens_decoder"].as_object().into_iter().flatten();
-    let Some(text) = declared.find_map(misread).or_else(unmarked) else { return Ok(()) };
-    Err(files.refuse(Refusal::Unsupported {
-        what: format!("the token {:.64}, as only tokenizer_config.json declares it,", text.escape_debug().to_string()),
-        advice: "declare it alike in tokenizer.json, as saving the tokenizer with transformers does",
-    }))
+    let description = describe(files, config)?;
+    for file in ["tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"] {
+        let declared = files.json(file)?.unwrap_or_default();
+        if let Some(text) = misread_token(&description, &declared) {
+            let text = text.escape_debug().to_string();
+            return Err(files.refuse(Refusal::Unsupported {
+                what: format!("the token {text:.64}, as only {file} declares it,"),
+                advice: "declare it alike in tokenizer.json, as saving the tokenizer with transformers does",
+            }));
+        }
+    }
+    Ok(())
 }
 
 /// The chat template, and the one for conversations with tools. A file of its own takes precedence.

@@ -3,6 +3,7 @@
 mod call_format;
 mod chat;
 mod conversation;
+mod declared;
 mod decoder;
 mod digest;
 mod earlier;
@@ -237,8 +238,8 @@ impl Tokenizer {
     /// make out of its parts is refused.
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
         let (escaped, escape) = self.escape(chat)?.unzip();
-        let (layout, prompt) =
-            Layout::choose(&|chat| self.render(chat), escaped.as_ref().unwrap_or(chat))?;
+        let chat = escaped.as_ref().unwrap_or(chat);
+        let (layout, prompt) = Layout::choose(&|chat| self.render(chat), chat)?;
         self.refuse_forgery(chat, layout, &prompt, escape)?;
         let tokens = self.encode_escaped(&prompt, escape)?;
         Ok(if self.starts_chats { self.with_start(tokens) } else { tokens })

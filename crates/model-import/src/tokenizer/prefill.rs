@@ -29,8 +29,7 @@ impl Layout {
         };
         let prompt = render(&history)?;
         let bare = without_tags(&prompt);
-        // With no content, trimming would take the end of the turn's header.
-        if !content.trim().is_empty() && !content.trim_start().starts_with(OPEN) {
+        if !content.trim_start().starts_with(OPEN) {
             if content.contains(CLOSE) {
                 return Ok((Self::Prompt, prompt + &content));
             }
@@ -69,14 +68,15 @@ fn without_tags(prompt: &str) -> &str {
 
 fn as_message(render: Render, mut chat: Conversation) -> Result<String, TextError> {
     const END: &str = "CONTINUE_FINAL_MESSAGE_TAG";
+    let is_blank = chat.messages.last().is_some_and(|last| last.content.trim().is_empty());
     if let Some(last) = chat.messages.last_mut() {
         last.content += &format!("{END} ");
     }
     let prompt = render(&chat)?;
     let lost = || TextError::Refused("it leaves out the one that is to be continued".into());
     let (before, after) = prompt.rsplit_once(END).ok_or_else(lost)?;
-    // A template that has trimmed the space would have trimmed the content.
-    Ok(if after.starts_with(' ') { before } else { before.trim_end() }.to_owned())
+    // A template that has trimmed the space would have trimmed the content, but not the turn's header.
+    Ok(if after.starts_with(' ') || is_blank { before } else { before.trim_end() }.to_owned())
 }
 
 #[test]
@@ -90,4 +90,18 @@ fn an_empty_prefill_leaves_the_header_whole_under_a_template_that_trims() {
     let messages = vec![Message::new("user", "Hi"), Message::new("assistant", "")];
     let chat = Conversation { is_continued: true, ..Conversation::new(messages) };
     assert_eq!(Layout::choose(&render, &chat).unwrap().1, "<assistant>\n\n");
+}
+
+#[test]
+fn an_empty_prefill_keeps_the_reasoning_that_the_template_writes_before_it() {
+    use crate::Message;
+
+    let render = |chat: &Conversation| {
+        let write = |it: &Message| format!("<think>{}</think>{}<end>", it.reasoning, it.content);
+        Ok(format!("<assistant>{}", chat.messages.get(1).map(write).unwrap_or_default()))
+    };
+    let last = Message { reasoning: "Plan".into(), ..Message::new("assistant", "") };
+    let messages = vec![Message::new("user", "Hi"), last];
+    let chat = Conversation { is_continued: true, ..Conversation::new(messages) };
+    assert_eq!(Layout::choose(&render, &chat).unwrap().1, "<assistant><think>Plan</think>");
 }

@@ -48,6 +48,18 @@ fn a_key_that_is_unknown_or_asks_for_something_else_is_refused_by_name() {
 }
 
 #[test]
+fn an_end_token_that_only_ollamas_list_names_makes_no_new_model() {
+    let check = |token| {
+        let file = with("tokenizer.ggml.eos_token_ids", array([count(2), count(token)]));
+        file.tokenizer().unwrap();
+        let (catalog, name) = file.named("");
+        catalog.check_meaning(&name)
+    };
+    check(2).unwrap();
+    assert_fails(check(4), "the end token 4");
+}
+
+#[test]
 fn keys_that_ask_for_nothing_change_nothing() {
     let wordy = (Specimen::new(Q8_0).with("general.license", text("mit")))
         .with("llama.attention.causal", flag(true))

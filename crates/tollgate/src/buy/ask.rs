@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tollgate_devnet::{Layout, Roster};
@@ -57,6 +57,8 @@ pub struct Question {
 pub struct Answer {
     pub id: AnswerId,
     pub text: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    reasoning: String,
     finish_reason: Value,
     server: String,
     usage: Value,
@@ -67,10 +69,12 @@ pub struct Answer {
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let roster = Roster::read(&Layout::roster_path(&args.place.dir))?;
+    args.save_receipt.as_deref().map_or(Ok(()), evidence::check_is_replaceable)?;
     let answer = args.question.ask(&roster, output)?;
     output.print(&answer)?;
     if let Some(path) = &args.save_receipt {
-        evidence::save(path, &serde_json::to_string_pretty(&answer)?)?;
+        evidence::save(path, &serde_json::to_string_pretty(&answer)?)
+            .with_context(|| format!("it is bought, as {}", answer.id))?;
     }
     if args.publish {
         let advice =
@@ -91,14 +95,21 @@ impl Question {
     /// Buys the answer, showing a person its text as it comes.
     pub fn ask(&self, roster: &Roster, output: Output) -> anyhow::Result<Answer> {
         let (mut text, mut ending, mut usage) = (String::new(), Value::Null, Value::Null);
+        let mut reasoning = String::new();
         for line in self.send(roster)?.lines().map_while(Result::ok) {
             let chunk: Value = match line.strip_prefix("data: ") {
                 None => continue,
-                Some("[DONE]") => return Answer::new(text, ending, usage),
+                Some("[DONE]") => return Answer::new(text, reasoning, ending, usage),
                 Some(data) => checked(data)?,
             };
             let choice = &chunk["choices"][0];
             let more = choice["delta"]["content"].as_str().unwrap_or_default();
+            let thought = choice["delta"]["reasoning_content"].as_str().unwrap_or_default();
+            reasoning += thought;
+            if output == Output::Text {
+                let is_over = !reasoning.is_empty() && text.is_empty() && !more.is_empty();
+                eprint!("{}{}", harmless(thought), if is_over { "\n\n" } else { "" });
+            }
             text += more;
             // It is paid for whether or not anyone reads on, so wait for its receipt.
             let _ = output.stream(more);
@@ -113,6 +124,8 @@ impl Question {
     }
 
     fn send(&self, roster: &Roster) -> anyhow::Result<impl BufRead> {
+        // JSON would have such a number as null, which means the default.
+        ensure!(self.temperature.is_finite(), "--temperature must be from 0 to 2");
         let request = json!({
             "model": roster.model,
             "messages": [{"role": "user", "content": self.prompt}],
@@ -151,7 +164,12 @@ fn checked(data: &str) -> anyhow::Result<Value> {
 }
 
 impl Answer {
-    fn new(text: String, mut ending: Value, usage: Value) -> anyhow::Result<Self> {
+    fn new(
+        text: String,
+        reasoning: String,
+        mut ending: Value,
+        usage: Value,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             id: serde_json::from_value(ending["id"].take())?,
             finish_reason: ending["choices"][0]["finish_reason"].clone(),
@@ -159,6 +177,7 @@ impl Answer {
             receipt: ending["receipt"].take(),
             audit: ending["audit"].take(),
             text,
+            reasoning,
             usage,
         })
     }
@@ -178,6 +197,9 @@ impl fmt::Display for Answer {
             usage["completion_tokens"],
             rough_span(ms("window_closes_at_ms").saturating_sub(ms("claimed_at_ms"))),
         )?;
+        if self.finish_reason == "length" && self.text.is_empty() && !self.reasoning.is_empty() {
+            write!(f, "\nThe model was still reasoning at its limit; raise --max-tokens.")?;
+        }
         audit["auditor"].as_str().map_or(Ok(()), |auditor| {
             write!(
                 f,

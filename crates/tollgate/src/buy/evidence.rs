@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -92,9 +92,25 @@ fn is_step_proof(saved: &str) -> anyhow::Result<bool> {
 
 /// Only its owner can read a new file, since a receipt has the answer's tokens and salt.
 pub fn save(path: &Path, json: &str) -> anyhow::Result<()> {
+    check_is_replaceable(path)?;
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
     file.and_then(|mut file| file.write_all(json.as_bytes()))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Fails if `path` has anything but a receipt or a step proof, such as a key.
+pub fn check_is_replaceable(path: &Path) -> anyhow::Result<()> {
+    if !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+        return Ok(());
+    }
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let fields = serde_json::from_reader::<_, BTreeMap<String, IgnoredAny>>(BufReader::new(file));
+    ensure!(
+        fields.is_ok_and(|it| it.contains_key("receipt") || it.contains_key("proof")),
+        "{} holds something else than a receipt or a step proof; name another file",
+        path.display()
+    );
+    Ok(())
 }
 
 fn step(saved: &str) -> anyhow::Result<Finding> {
@@ -216,4 +232,14 @@ fn write_unchecked(f: &mut fmt::Formatter<'_>, fields: &[&str]) -> fmt::Result {
 
 fn one_line(from_file: &str) -> String {
     harmless(from_file).replace('\n', " ")
+}
+
+#[test]
+fn evidence_replaces_only_other_evidence() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for json in [r#"{"receipt": {}}"#, r#"{"proof": ""}"#, "0123abcd"] {
+        save(file.path(), json).unwrap();
+    }
+    assert!(save(file.path(), "{}").is_err());
+    assert_eq!(std::fs::read_to_string(file.path()).unwrap(), "0123abcd");
 }

@@ -69,9 +69,9 @@ fn started(heading: &Heading) -> Value {
         "content": [], "stop_reason": null, "stop_sequence": null, "usage": usage})
 }
 
-/// Clients require a signature, which the gateway never reads.
+/// Clients require a signature, which the gateway never reads. Some take an empty one for none.
 fn thinking(text: &str) -> Value {
-    json!({"type": "thinking", "thinking": text, "signature": ""})
+    json!({"type": "thinking", "thinking": text, "signature": "unsigned"})
 }
 
 fn tool_use(heading: &Heading, place: usize, name: &str, input: Value) -> Value {

@@ -23,6 +23,8 @@ type Lead = (String, String);
 /// White space within the format is ignored, since a model that no automaton holds may vary it.
 pub struct CallParser {
     marker: String,
+    /// The first leads as an automaton writes them.
+    exact_leads: Vec<String>,
     first_leads: Vec<Lead>,
     later_leads: Vec<Lead>,
     close: String,
@@ -36,6 +38,10 @@ pub struct CallParser {
 
 #[derive(Clone, Copy)]
 enum State {
+    /// The answer is either calls or JSON, and has yet to show which.
+    Undecided,
+    /// It is JSON, whatever that holds.
+    Json,
     Text,
     /// The marker has been read.
     Lead,
@@ -60,6 +66,9 @@ impl CallParser {
         };
         Self {
             marker: format.marker().to_owned(),
+            exact_leads: Vec::from_iter(
+                names.iter().map(|name| format!("{}{name}{}{{", format.open, format.middle)),
+            ),
             first_leads: leads(&format.open),
             later_leads: format.between.as_ref().map(leads).unwrap_or_default(),
             close: compact(&format.close),
@@ -69,6 +78,11 @@ impl CallParser {
             compact: String::new(),
             pieces: Vec::new(),
         }
+    }
+
+    /// For an answer that an automaton holds to calls or to a schema. It has calls only if it begins with one.
+    pub fn without_free_text(self) -> Self {
+        Self { state: State::Undecided, ..self }
     }
 
     /// The pieces that `text` completes. They never depend on how the text was split.
@@ -93,6 +107,17 @@ impl CallParser {
     fn read(&mut self, character: char) -> String {
         match self.state {
             State::Done => {}
+            State::Json => self.emit(Piece::Text, character),
+            State::Undecided => {
+                self.held.push(character);
+                if self.exact_leads.contains(&self.held) {
+                    self.state = State::Text;
+                    return std::mem::take(&mut self.held);
+                }
+                if !self.exact_leads.iter().any(|lead| lead.starts_with(&self.held)) {
+                    return self.give_up();
+                }
+            }
             State::Arguments { depth, is_in_string, is_escaped } => {
                 self.emit(Piece::Arguments, character);
                 let depth = match character {
@@ -154,6 +179,10 @@ impl CallParser {
     /// The held text begins no call. Returns the part of it in which another might begin.
     fn give_up(&mut self) -> String {
         let held = std::mem::take(&mut self.held);
+        if let State::Undecided = self.state {
+            self.state = State::Json;
+            return held;
+        }
         let compact = std::mem::take(&mut self.compact);
         let mut rest = held.chars();
         if let State::AfterCall = std::mem::replace(&mut self.state, State::Text) {

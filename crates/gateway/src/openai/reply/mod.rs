@@ -36,7 +36,9 @@ impl Reply {
         let calls = request.tools.as_ref().zip(request.call_format.as_ref());
         let parser = calls.map(|(tools, format)| {
             let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
-            CallParser::new(format, &names, tools.is_parallel)
+            let parser = CallParser::new(format, &names, tools.is_parallel);
+            let has_free_text = !request.is_constrained || request.has_free_text;
+            if has_free_text { parser } else { parser.without_free_text() }
         });
         let heading = Heading {
             endpoint: request.endpoint,

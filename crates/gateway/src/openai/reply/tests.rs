@@ -56,6 +56,7 @@ impl Asked {
         request.starts_in_reasoning = is_reasoning;
         request.use_format(format.clone());
         let steering = request.steering(&SteeringCache::new(), 288, Revision::LATEST).unwrap();
+        request.shed_schemas();
         Self { request, steering }
     }
 
@@ -161,11 +162,54 @@ fn the_arguments_of_a_tool_that_is_not_strict_are_free_beside_a_strict_one_or_a_
 }
 
 #[test]
+fn json_that_begins_as_a_strict_call_is_held_to_its_schema_and_other_json_is_no_call() {
+    [0, 2].into_iter().for_each(assert_json_and_calls_are_told_apart);
+}
+
+#[test]
+fn any_number_of_tools_that_are_not_strict_fit_beside_json_mode() {
+    let tool = |no| json!({"type": "function", "function": {"name": format!("{no}_tool_{no}")}});
+    let tools = Vec::from_iter((0..100).map(tool));
+    let extra = json!({"tools": tools, "response_format": {"type": "json_object"}});
+    assert!(Asked::new(&bare(), 0, false, extra).allows(&call(&bare(), "7_tool_7", VALID)));
+}
+
+fn assert_json_and_calls_are_told_apart(more_tools: usize) {
+    let asked =
+        Asked::new(&bare(), more_tools, false, json!({"response_format": {"type": "json_object"}}));
+    let [valid, invalid] = [VALID, r#"{"n": 2}"#].map(|it| call(&bare(), "drop", it));
+    assert!(asked.allows(&valid) && !asked.allows(&invalid));
+    assert_eq!(asked.strict_calls(Section::Answer, &valid), [VALID]);
+    for json in [
+        format!(r#"{{"proposal": {invalid}}}"#),
+        invalid.replacen(": ", ":", 1),
+        r#"{"name": "drop", "parameters": 3}"#.to_owned(),
+        r#"{"name": "dro"}"#.to_owned(),
+    ] {
+        assert!(asked.allows(&json), "{json}");
+        let mut blocks = Reply::new(&asked.request, AnswerId([0; 32]), 0, Section::Answer).blocks;
+        blocks.push(&json, Some(true));
+        assert_eq!(
+            Vec::from_iter(blocks.all.iter().map(|it| (it.tool(), &it.body))),
+            [(None, &json)]
+        );
+    }
+}
+
+#[test]
 fn reasoning_may_speak_of_a_call() {
     let format = CallFormat::fallback();
     let text =
         format!("<think>No <tool_call>, nor {}.</think>It is 4.", call(&format, "drop", "{}"));
     assert!(Asked::plainly(&format).allows(&text));
+}
+
+#[test]
+fn thinking_has_a_signature_that_no_client_takes_for_none() {
+    let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
+    let mut reply = Reply::new(&request, AnswerId([0; 32]), 0, Section::Reasoning);
+    let start: Value = reply.events("Plan", None)[1].data.parse().unwrap();
+    assert!(!start["content_block"]["signature"].as_str().unwrap().is_empty());
 }
 
 #[test]

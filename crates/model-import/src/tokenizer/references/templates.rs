@@ -155,6 +155,14 @@ fn tokenizer_for(template: String) -> Tokenizer {
 }
 
 #[test]
+fn a_message_may_quote_a_control_token_that_its_template_does_not_write() {
+    let tokenizer = tokenizer_for("{# [INST] #}<|user|>{{ messages[0].content }}".to_owned());
+    let text = "What does [INST] mean? Answer in <20 words.";
+    let prompt = tokenizer.encode_chat(&[Message::new("user", text)]).unwrap();
+    assert!(tokenizer.decode(&prompt).unwrap().contains("[INST]"));
+}
+
+#[test]
 fn real_templates_are_refused_for_forgery_only_where_they_would_make_a_control_token() {
     let Some(folder) = llama_cpp_models() else { return };
     let cases: Cases = cases();
