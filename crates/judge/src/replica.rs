@@ -156,7 +156,7 @@ impl Replica {
         let rejoin = Arc::new(rejoin);
         let in_flight_ms = most_in_flight_ms(config.genesis.settings.max_tick_ms);
         let undone_entries =
-            UndoneEntries::new(id, &host, raft.clone(), machine.clone(), in_flight_ms, &halt);
+            UndoneEntries::new(id, &host, raft.clone(), &payloads, in_flight_ms, &halt);
         let clock = ClockDriver::start(id, host.boot, machine.clone(), leadership.clone(), &halt);
         let admission = Arc::new(Admission::new(
             &config,

@@ -46,20 +46,19 @@ const RESTORE_PATIENCE: Duration = Duration::from_secs(8);
 /// What has been heard since the log last grew.
 #[derive(Default)]
 struct DeadEnd {
-    /// Those that have other entries after the tip than were signed, or no longer any.
+    /// Those that have other entries after the tip than were signed.
     replicas: BTreeSet<usize>,
     /// Since when that has looked like a restore.
     since: Option<Instant>,
 }
 
 impl DeadEnd {
-    fn is_restore(&mut self, parts: &Parts, sources: &Sources) -> bool {
+    fn is_restore(&mut self, parts: &Parts) -> bool {
         let tip = parts.tip();
         let seems_so = self.replicas.len() >= QUORUM
             && tip.index > 0
             && parts.log_replayer.applied() >= tip.index
-            && parts.tally.borrow().has_epoch_after(&tip)
-            && sources.epoch_that_keeps(parts, &tip).is_none();
+            && parts.tally.borrow().has_epoch_after(&tip);
         self.since = seems_so.then(|| self.since.unwrap_or_else(Instant::now));
         self.since.is_some_and(|since| since.elapsed() >= RESTORE_PATIENCE)
     }
@@ -99,10 +98,10 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
             (misses, is_compacted) = (0, false);
         }
         let is_from_replica = !sources.has_upstream || (turn > 0 && !fell_back);
-        if is_from_replica && matches!(miss, Some(Miss::Compacted | Miss::Wrong)) {
+        if is_from_replica && miss == Some(Miss::Wrong) {
             dead_end.replicas.insert(turn);
         }
-        if dead_end.is_restore(parts, sources) {
+        if dead_end.is_restore(parts) {
             return accusing::stop_for_restore(parts).await;
         }
         misses += 1;
@@ -120,7 +119,10 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
             );
         }
         if is_compacted && dead_end.since.is_none() && misses >= ROUNDS_BEFORE_SNAPSHOT * count {
-            snapshots::join(parts, sources).await?;
+            if snapshots::join(parts, sources).await?.is_err() {
+                sleep(RESTORE_PATIENCE).await;
+                return accusing::stop_for_restore(parts).await;
+            }
             (misses, is_compacted) = (0, false);
         } else if misses.is_multiple_of(count) {
             sleep(ROUND_PAUSE).await;

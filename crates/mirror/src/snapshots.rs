@@ -9,8 +9,9 @@ use futures::future::ready;
 use futures::stream::select_all;
 use tokio::time::{Instant, sleep};
 use tollgate_judge_state::host::Export;
+use tollgate_judge_state::state::Lineage;
 use tollgate_protocol::{Head, RowHasher, Signed, Snapshot};
-use tollgate_wire::{LogPart, LogRequest};
+use tollgate_wire::{LogPart, LogRequest, Position};
 
 use crate::base::Base;
 use crate::evidence::is_fork;
@@ -88,8 +89,11 @@ async fn rebase(
     parts.log.trim(index)
 }
 
+/// Three replicas have signed a state that does not go on from the mirror's log.
+pub struct Undone;
+
 /// Takes a snapshot from the first source that has a good one, if any does.
-pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
+pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Undone>> {
     // The entries that it has are checked first.
     let tip = parts.tip();
     let mut status = parts.status.subscribe();
@@ -111,17 +115,26 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
         if is_upstream && downloaded.is_some() {
             ask_for_epoch(parts, sources).await;
         }
-        if let Some((rows, signatures)) = downloaded
+        let mut is_undone = false;
+        if let Some(Download { rows, signatures, lineage }) = downloaded
             && is_of_present_epoch(parts, sources, source, &signatures[0].body.head)
         {
             let head = signatures[0].body.head;
-            replace(parts, &mut base, rows, signatures, head.index - tip.index).await?;
-            return Ok(());
+            let entry = |Head { term, index, .. }| Position { term, index };
+            if lineage.continues(entry(tip), entry(head)) {
+                let skipped = head.index - tip.index;
+                return replace(parts, &mut base, rows, signatures, skipped).await.map(Ok);
+            }
+            // An upstream may have kept one from a history that was given up.
+            is_undone = !is_upstream;
         }
         let (base, folder) = (base.clone(), parts.folder.clone());
         parts.on_disk(move || base.discard_next(&*folder)).await?;
+        if is_undone {
+            return Ok(Err(Undone));
+        }
     }
-    Ok(())
+    Ok(Ok(()))
 }
 
 /// An upstream's snapshot must be of the epoch that the replicas have named, if that is not the first.
@@ -130,7 +143,12 @@ fn is_of_present_epoch(parts: &Parts, sources: &Sources, source: &Source, head: 
     !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch
 }
 
-type Download = (Box<dyn Draft>, Vec<Signed<Snapshot>>);
+struct Download {
+    rows: Box<dyn Draft>,
+    signatures: Vec<Signed<Snapshot>>,
+    /// It is one of the rows, so the signatures cover it.
+    lineage: Lineage,
+}
 
 /// None unless three replicas have signed just what `source` sends, and that is within `most_bytes`.
 async fn download(
@@ -142,14 +160,7 @@ async fn download(
 ) -> io::Result<Option<Download>> {
     let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(TIMEOUT));
     let tip = parts.tip();
-    // A later epoch may have undone entries that the mirror has, and a snapshot would not show it.
-    let may_follow = |head: &Head| {
-        tip.index == 0
-            || head.epoch() == tip.epoch()
-            || sources.epoch_that_keeps(parts, &tip) == Some(head.epoch())
-    };
-    let is_later =
-        |head: &Head| head.number > tip.number && !is_fork(&tip, head) && may_follow(head);
+    let is_later = |head: &Head| head.number > tip.number && !is_fork(&tip, head);
     let head = match patience.next(&mut stream).await {
         Some(LogPart::Start(head))
             if is_later(&head) && is_of_present_epoch(parts, sources, source, &head) =>
@@ -162,6 +173,7 @@ async fn download(
     let began_at = Instant::now();
     let mut signatures = 0;
     let mut taken_bytes = 0;
+    let mut lineage = Lineage::default();
     patience.add(TIMEOUT);
     loop {
         match patience.next(&mut stream).await {
@@ -176,6 +188,7 @@ async fn download(
                     );
                     return Ok(None);
                 }
+                lineage = rows.iter().find_map(Lineage::in_row).unwrap_or(lineage);
                 let write = move || {
                     rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
                     frames::write_rows(&mut draft, &rows).map(|()| (draft, hasher))
@@ -196,7 +209,9 @@ async fn download(
     }
     tokio::select! {
         biased;
-        signatures = signatures_on(parts, snapshot) => return Ok(Some((draft, signatures))),
+        signatures = signatures_on(parts, snapshot) => {
+            return Ok(Some(Download { rows: draft, signatures, lineage }));
+        }
         () = until_passed_over(parts, sources, snapshot) => {}
         () = ask_for_later(sources, head, OVERDUE.max(began_at.elapsed())) => {}
         () = sleep(TIMEOUT) => {}

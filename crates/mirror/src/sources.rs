@@ -13,9 +13,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Head, Query, Reply, Signed, Snapshot, TERMS_PER_EPOCH};
-use tollgate_wire::{
-    Backoff, Dial, Heartbeat, Judge, LogPart, LogRequest, Pace, Position, ReplicaId,
-};
+use tollgate_wire::{Backoff, Dial, Heartbeat, Judge, LogPart, LogRequest, Pace, ReplicaId};
 
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
@@ -42,9 +40,7 @@ pub struct Source {
     network: Arc<dyn Dial>,
     replica: ReplicaId,
     line: watch::Sender<Option<Arc<dyn Judge>>>,
-    /// The latest on that line.
-    heartbeat: watch::Sender<Option<Heartbeat>>,
-    /// The epoch of the latest on any line. A replica that is rejoining has heartbeats but serves
+    /// The epoch of the latest heartbeat on any line. A replica that is rejoining has heartbeats but serves
     /// no heads, so no line to it lasts.
     named_epoch: watch::Sender<Option<u64>>,
 }
@@ -83,7 +79,6 @@ impl Sources {
             network,
             replica,
             line: <_>::default(),
-            heartbeat: <_>::default(),
             named_epoch: <_>::default(),
         };
         Self { all: all.map(source).collect(), has_upstream }
@@ -146,30 +141,9 @@ impl Sources {
         counted.filter_map(|it| *it.named_epoch.borrow()).max()
     }
 
-    /// The latest heartbeat of each replica that is connected, and still counts.
-    fn heartbeats(&self, parts: &Parts) -> Vec<Heartbeat> {
-        let tally = parts.tally.borrow();
-        let counted = self.replicas().iter().filter(|it| !tally.is_shunned(it.replica as usize));
-        counted.filter_map(|it| *it.heartbeat.borrow()).collect()
-    }
-
     /// Whether any replica's heartbeats name a later epoch than `head`'s.
     pub fn hears_of_epoch_after(&self, parts: &Parts, head: &Head) -> bool {
         self.highest_named_epoch(parts).is_some_and(|it| it > head.epoch())
-    }
-
-    /// The present epoch, if three replicas say that it began after `tip`, and so has undone none of it.
-    ///
-    /// The last entry before it must be of `tip`'s own term. One leader made both, so its log holds `tip`.
-    pub fn epoch_that_keeps(&self, parts: &Parts, tip: &Head) -> Option<u64> {
-        let keeps = |last: Position| last.term == tip.term && last.index >= tip.index;
-        let histories = self.heartbeats(parts).into_iter().filter_map(|it| it.history);
-        let keeping = histories.filter(|it| it.before_epoch.is_some_and(keeps));
-        let epochs = Vec::from_iter(keeping.map(|it| it.applied.epoch()));
-        epochs
-            .iter()
-            .copied()
-            .find(|epoch| epochs.iter().filter(|&it| it == epoch).count() >= QUORUM)
     }
 
     pub fn reaches_quorum(&self) -> bool {
@@ -274,13 +248,11 @@ impl Source {
                 });
             if let Some(judge) = &judge {
                 self.line.send_replace(Some(judge.clone()));
-                let note = |heartbeat| self.heartbeat.send_replace(Some(heartbeat));
                 tokio::select! {
                     biased;
-                    _ = heartbeats.by_ref().map(note).count() => {}
+                    _ = heartbeats.by_ref().count() => {}
                     _ = self.hear(&**judge, parts, sources, &mut undone) => {}
                 }
-                self.heartbeat.send_replace(None);
                 self.line.send_replace(None);
             }
             match began.elapsed() >= SILENCE {

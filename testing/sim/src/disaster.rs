@@ -21,8 +21,11 @@ pub enum Event {
     Faults(Vec<Spell>),
     /// Stop these replicas, and give them these disks.
     Disks(Vec<(Node, Disk)>),
-    /// Have the operator salvage. All but this may be forgotten.
-    Salvage(Knowledge),
+    /// Have the operator salvage. All but what is `known`, and the entries up to `kept`, may be forgotten.
+    Salvage {
+        known: Knowledge,
+        kept: u64,
+    },
 }
 
 pub struct Disaster {
@@ -98,8 +101,8 @@ impl Disaster {
             Stage::Replicating(entry)
                 if self.survivors.first().is_none_or(|&it| flushed(it) >= entry) =>
             {
-                if !self.survivors.first().is_none_or(has_tokens) {
-                    self.known.as_mut()?.forget_tokens();
+                if let Some(&survivor) = self.survivors.first().filter(|it| !has_tokens(it)) {
+                    self.known.as_mut()?.forget_tokens_not_on(survivor, world);
                     world.history.lock().story.count("survivors that may lack tokens");
                 }
                 Some(Event::Faults(self.fail(now_ms)))
@@ -147,6 +150,8 @@ impl Disaster {
     }
 
     fn respond(&mut self, world: &World) -> Event {
+        let running = self.survivors.iter().filter_map(|&it| world.network.service::<Replica>(it));
+        let kept = running.map(|survivor| survivor.status().applied).max().unwrap_or(0);
         let story = &mut world.history.lock().story;
         if self.survivors.is_empty() || self.rng.one_in(4) {
             self.stage = Stage::Over;
@@ -162,6 +167,7 @@ impl Disaster {
         }
         self.stage = Stage::Salvaging;
         story.tell(format_args!("the operator gives the lost disks up"));
-        Event::Salvage(self.known.take().expect("it was noted before the loss"))
+        let known = self.known.take().expect("it was noted before the loss");
+        Event::Salvage { known, kept }
     }
 }

@@ -65,6 +65,7 @@ fn the_keys_of_two_replicas_get_no_unclaimed_answer_delivered() {
 fn every_acknowledged_token_is_read_back_through_refills_in_a_row_and_flipped_bits() {
     let events = [
         "disks lost during a refill",
+        "tokens found on a refilled disk",
         "flipped bits",
         "payloads refilled",
         "pushed bytes",
@@ -262,6 +263,7 @@ fn most_disks_are_lost_and_the_judge_gives_up_nothing_but_what_a_salvage_does() 
         "overturned by a step",
         "restarts in a new epoch",
         "salvages",
+        "mirrors that follow a salvage",
     ];
     assert_holds_through(&conduct(Kind::Salvages, 32, cores()), &events);
 }

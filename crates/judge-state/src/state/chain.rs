@@ -13,6 +13,7 @@ use tollgate_protocol::{ClusterId, Event, Genesis, Head, Identity, Root, Signed,
 use tollgate_rules::{FORMAT, Rules, Store, Table};
 use tollgate_wire::Cursor;
 
+use super::lineage::{LINEAGE_ROW, Lineage};
 use super::{ENTRY_OVERHEAD_BYTES, Effects};
 use crate::Position;
 use crate::feed::KEPT_MILESTONES;
@@ -39,12 +40,26 @@ pub(super) struct Chain {
     /// The index and the log's hash at the 1st, 2nd, 4th, 8th... entry of each term. A log that goes back
     /// begins a term, so these show it however long ago that was. A term that is used again may begin alike.
     milestones: VecDeque<(u64, u32)>,
+    /// It has a row of its own, which changes only with the term.
+    #[borsh(skip)]
+    pub(super) lineage: Lineage,
 }
 
 impl Chain {
     pub fn open(store: &impl Store, genesis: &Genesis) -> Self {
-        let (end, milestones) = (Head::first(genesis, FORMAT), VecDeque::new());
-        read(store, CHAIN_ROW).unwrap_or(Self { end, stretch_bytes: 0, term_start: 0, milestones })
+        let chain = read(store, CHAIN_ROW).unwrap_or_else(|| Self {
+            end: Head::first(genesis, FORMAT),
+            stretch_bytes: 0,
+            term_start: 0,
+            milestones: VecDeque::new(),
+            lineage: Lineage::default(),
+        });
+        Self { lineage: read(store, LINEAGE_ROW).unwrap_or_default(), ..chain }
+    }
+
+    /// The last entry.
+    pub fn last(&self) -> Position {
+        Position { term: self.end.term, index: self.end.index }
     }
 
     pub fn save(&self, store: &mut impl Store) {
@@ -60,6 +75,10 @@ impl Chain {
         rules: &mut Rules<impl Store>,
         is_wanted: bool,
     ) -> Option<Head> {
+        if self.end.term != entry.position.term {
+            self.lineage.end_term(self.last(), entry.position);
+            rules.store_mut().put(Table::Singles, LINEAGE_ROW, encode(&self.lineage).into());
+        }
         self.link(entry);
         let end = &mut self.end;
         let has_ticked_over = rules.now().0 / HEAD_PERIOD_MS > end.now.0 / HEAD_PERIOD_MS;
@@ -96,7 +115,7 @@ impl Chain {
 
     /// The last entry, and the milestones up to it.
     pub fn into_milestones(self) -> (Position, Milestones) {
-        (Position { term: self.end.term, index: self.end.index }, Milestones(self.milestones))
+        (self.last(), Milestones(self.milestones))
     }
 
     /// Links the entries of `log` up to `index` without applying them, as far as it holds them.

@@ -177,11 +177,12 @@ impl Machine {
             }
             machine.heads.send_replace(heads);
             machine.feed.recall(chain.milestones());
+            let history = chain.lineage.history(position);
             *machine.chain.lock() = chain;
             machine.schedule.lock().handle_checkpoint();
             machine.hints.reset_bonds(rules.bonded_parties());
             machine.hints.reset_accounts(&rules);
-            *machine.history.lock() = tollgate_wire::History::at(position);
+            *machine.history.lock() = history;
             machine.feed.restart(machine.chain.lock().cursor(position.index), rules.now());
             machine.progress.send_replace(Progress::of(&rules, position));
             machine.durable.send_replace(position);

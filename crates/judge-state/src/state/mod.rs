@@ -13,6 +13,7 @@ mod command;
 mod hashing;
 mod hints;
 mod leases;
+mod lineage;
 mod origin;
 mod replay;
 mod schedule;
@@ -46,6 +47,7 @@ pub use self::command::Command;
 use self::hashing::Hashes;
 use self::hints::Hints;
 pub use self::leases::Lease;
+pub use self::lineage::{Fate, Lineage};
 pub use self::replay::{Change, with_changes};
 pub use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
@@ -181,7 +183,7 @@ impl Machine {
         Ok(Self {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
-            history: History::at(position).into(),
+            history: chain.lineage.history(position).into(),
             durable: watch::Sender::new(position),
             rewriting: <_>::default(),
             schedule: Mutex::new(schedule),
@@ -217,6 +219,12 @@ impl Machine {
     /// What a heartbeat tells parties of the log so far.
     pub fn history(&self) -> History {
         *self.history.lock()
+    }
+
+    /// What has become of `entry`, by the log as far as it has been applied.
+    pub fn fate_of(&self, entry: Position) -> Fate {
+        let chain = self.chain.lock();
+        chain.lineage.fate(entry, chain.last())
     }
 
     /// Follows how far the state has come.

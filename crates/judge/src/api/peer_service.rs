@@ -313,7 +313,7 @@ impl Replica {
         tracing::info!("too far behind for the log; receiving a snapshot");
         let peers = Peers::new(self.host.network.clone());
         let mut inquiry = Inquiry::new(peers, &self.witness, self.id, sender, entry);
-        let Received { staged, end, last_head, hash } = tokio::select! {
+        let Received { staged, end, last_head, lineage, hash } = tokio::select! {
             biased;
             received = snapshot::receive(parts, &self.host, &self.halt) => received?,
             never = inquiry.gather() => match never {},
@@ -333,9 +333,7 @@ impl Replica {
         }
         let last_log_id = Some(raft::log_id(position));
         let term = end.vote.map_or(0, |vote| vote.term);
-        self.undone_entries
-            .check_snapshot(term, last_log_id.map(raft::position).unwrap_or_default())
-            .await?;
+        self.undone_entries.check_snapshot(term, position, lineage).await?;
         let meta = SnapshotMeta { last_log_id, last_membership: raft::members() };
         let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(staged) };
         let installed = self.raft.install_full_snapshot(Wire::required(end.vote)?, snapshot).await;

@@ -19,6 +19,7 @@ use tollgate_segments::Id;
 
 use super::commit_check::{CommitCheck, CommitMark};
 use super::disk::{Held, PayloadDisk};
+use super::dropped_entries::DroppedEntries;
 use super::export::Export;
 use super::fetch::{self, Fetcher};
 use super::push::{self, PushQueue};
@@ -47,6 +48,7 @@ pub(crate) struct Payloads {
     pub repair: Arc<Repair>,
     pub commit_mark: Arc<dyn CommitMark>,
     pub short_peers: Arc<ShortPeers>,
+    pub dropped_entries: DroppedEntries,
     disk: Arc<PayloadDisk>,
     fetcher: Arc<Fetcher>,
     pushes: Vec<Arc<PushQueue>>,
@@ -85,6 +87,7 @@ impl Payloads {
             repair: Repair::start(disk.clone(), fetcher.clone(), commit_mark.clone(), halt),
             commit_mark,
             short_peers,
+            dropped_entries: DroppedEntries::new(host, halt),
             disk,
             fetcher,
             pushes: others(id).map(start_pushes).collect(),

@@ -24,6 +24,7 @@
 mod carrier;
 mod commit_check;
 mod disk;
+mod dropped_entries;
 mod export;
 mod fetch;
 mod prefixes;
@@ -37,6 +38,7 @@ mod verified;
 pub(crate) use self::carrier::{Appended, Payloads};
 pub(crate) use self::commit_check::CommitMark;
 pub(crate) use self::disk::Held;
+pub(crate) use self::dropped_entries::DroppedEntries;
 pub(crate) use self::prefixes::expanded_len;
 pub(crate) use self::push::PUSHES_AT_ONCE;
 pub(crate) use self::repair::Repair;

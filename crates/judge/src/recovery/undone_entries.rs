@@ -20,7 +20,8 @@ use crate::consensus::peer::{Made, Peers, QUORUM, Wanted, others};
 use crate::consensus::raft::{self, Raft};
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogDisk, Pool};
-use crate::state::{Command, Machine};
+use crate::payloads::{DroppedEntries, Payloads};
+use crate::state::{Command, Fate, Lineage, Machine};
 use crate::{Host, Position, ReplicaId};
 
 /// How many peers must contradict a committed entry for this replica to stop.
@@ -32,6 +33,7 @@ pub(crate) struct UndoneEntries {
     raft: Raft,
     peers: Peers,
     machine: Arc<Machine>,
+    dropped: DroppedEntries,
     host: Host,
     halt: Halt,
     /// See [`shown_committed`]. It is read when a later epoch first calls.
@@ -45,7 +47,7 @@ impl UndoneEntries {
         id: ReplicaId,
         host: &Host,
         raft: Raft,
-        machine: Arc<Machine>,
+        payloads: &Payloads,
         in_flight_ms: u64,
         halt: &Halt,
     ) -> Self {
@@ -54,7 +56,8 @@ impl UndoneEntries {
             id,
             raft,
             peers,
-            machine,
+            machine: payloads.machine().clone(),
+            dropped: payloads.dropped_entries.clone(),
             host: host.clone(),
             halt: halt.clone(),
             shown: Arc::default(),
@@ -73,20 +76,35 @@ impl UndoneEntries {
         Err(io::Error::other(lacks(committed)))
     }
 
-    /// Fails if a snapshot at `last` would replace entries that have been undone. A snapshot of a later
-    /// epoch contradicts nothing by itself, but would take the place of the only record of what that epoch has undone.
-    pub async fn check_snapshot(&self, term: u64, last: Position) -> io::Result<()> {
+    /// Fails if a snapshot at `last`, with this `lineage`, would take the place of the only record of committed
+    /// entries that have been undone. Saves those that it drops and that may have been committed.
+    pub async fn check_snapshot(
+        &self,
+        term: u64,
+        last: Position,
+        lineage: Lineage,
+    ) -> io::Result<()> {
         self.check(term, &[last]).await?;
-        let (_, committed) = self.term_and_committed(term).await?;
-        if committed != Position::default() && committed.epoch() < last.epoch() {
+        let (current_term, committed) = self.term_and_committed(term).await?;
+        // Peers have borne witness to its rows, and so to the lineage.
+        if term >= current_term && lineage.fate(committed, last) == Fate::Undone {
+            self.halt.stop(Stopped::Undone(lacks(committed)));
+        } else if committed != Position::default() && committed.epoch() < last.epoch() {
+            // Old images may have used a term again, which only hashes show.
             let (by_logs, by_heads) =
                 join(self.reason_to_stop(committed), self.reason_from_heads()).await;
             if let Some(why) = by_logs.or(by_heads) {
                 self.halt.stop(why);
             }
-            self.halt.check()?;
         }
-        Ok(())
+        self.halt.check()?;
+        let is_dropped = move |entry: Position| {
+            let is_beyond = entry > last && !entry.is_at_odds_with(last);
+            entry.epoch() < term / TERMS_PER_EPOCH
+                && !is_beyond
+                && lineage.fate(entry, last) != Fate::Kept
+        };
+        self.dropped.save_before_snapshot(committed.index + 1, is_dropped).await
     }
 
     /// The reason to stop, if a later epoch has replaced the last head here. Peers that send a snapshot
@@ -162,7 +180,7 @@ impl UndoneEntries {
             let known = [committed, in_its_place, state.log_ids.purged().copied()];
             known.into_iter().flatten().any(|it| raft::position(it).is_at_odds_with(entry))
         });
-        Ok(answer.await.map_err(io::Error::other)? || self.machine.history().rules_out(entry))
+        Ok(answer.await.map_err(io::Error::other)? || self.machine.fate_of(entry) == Fate::Undone)
     }
 }
 

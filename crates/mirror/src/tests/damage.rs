@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 use tollgate_archive::Archive;
 use tollgate_protocol::{Head, RowHasher, TERMS_PER_EPOCH, encode};
-use tollgate_wire::{Dial, History, Judge, LogPart, Position};
+use tollgate_wire::{Dial, Judge, LogPart};
 
 use super::judge::{Script, Scripted, filler, issue, issue_to, issue_to_each, party, sign};
 use super::{Running, copy_of};
@@ -426,37 +426,43 @@ async fn a_backlog_of_any_length_leads_a_mirror_into_a_new_epoch() {
     }
 }
 
-/// The mirror ends at entry 2 of term 1, and the entries that follow are gone.
+/// The mirror has two seconds of term 1. The entries that follow are gone, and so are the heads that would prove a fork.
 #[tokio::test]
-async fn a_snapshot_leads_a_mirror_into_a_new_epoch_only_if_three_replicas_have_kept_its_log() {
-    let goes_on_after = async |term, index| {
-        let (data, judge) = (early(None).await.1.kill().await, restored().await);
-        let last = judge.last_index();
-        let applied = Position { term: judge.term, index: last };
-        let history =
-            History { before_epoch: Some(Position { term, index }), ..History::at(applied) };
-        judge.edit(|script| {
-            script.compacted = last;
-            (script.pulsed_term, script.history) = (Some(judge.term), Some(history));
-        });
+async fn a_snapshot_leads_a_mirror_on_only_if_three_replicas_have_kept_its_log() {
+    let goes_on_after = async |kept_seconds, terms: &[u64]| {
+        let seen = Scripted::after(2).await;
+        let mirror = Running::start(&seen).await;
+        mirror.until_level_with(&seen).await;
+        let data = mirror.kill().await;
+        let mut judge = Scripted::after(kept_seconds).await;
+        for &term in terms {
+            judge.term = term;
+            judge.second(issue(200)).await;
+            judge.second(issue(201)).await;
+        }
+        judge.edit(|script| script.signed = Default::default());
+        let last = judge.snapshot().await.head.index;
+        judge.edit(|script| script.compacted = last);
         let mirror = Running::start_in(data, &judge, None).await;
         let status = mirror.until(|it| it.stopped || it.verified == last).await;
-        !status.stopped && status.skipped == last - 2
+        assert_eq!(status.skipped, if status.restored { 0 } else { last - seen.last_index() });
+        !status.restored
     };
-    let outcomes = tokio::join!(goes_on_after(1, 2), goes_on_after(1, 1), goes_on_after(2, 2));
-    assert_eq!(outcomes, (true, false, false));
+    let outcomes = tokio::join!(
+        goes_on_after(2, &[TERMS_PER_EPOCH]),
+        goes_on_after(1, &[TERMS_PER_EPOCH]),
+        goes_on_after(1, &[2, TERMS_PER_EPOCH]),
+        goes_on_after(1, &[2]),
+    );
+    assert_eq!(outcomes, (true, false, false, false));
 }
 
-/// Known issue K4. Nothing that the replicas keep of purged entries says where an earlier term ended.
 #[tokio::test]
-#[should_panic(expected = "it has stopped, though nothing was undone")]
 async fn a_mirror_that_is_a_change_of_leader_behind_a_purged_log_goes_on_into_a_new_epoch() {
     assert_goes_on_after_missing(2).await;
 }
 
-/// Known issue N20. Replicas tell only where their last epoch began.
 #[tokio::test]
-#[should_panic(expected = "it has stopped, though nothing was undone")]
 async fn a_mirror_that_is_two_vouches_behind_a_purged_log_goes_on() {
     assert_goes_on_after_missing(TERMS_PER_EPOCH).await;
 }
@@ -466,15 +472,12 @@ async fn assert_goes_on_after_missing(term: u64) {
     let (mut judge, mirror) = based().await;
     let data = mirror.kill().await;
     judge.term = term;
-    let index = judge.second(issue(200)).await.index;
+    judge.second(issue(200)).await;
     judge.term = (term + 1).next_multiple_of(TERMS_PER_EPOCH);
     let last = judge.snapshot().await.head.index;
-    let applied = Position { term: judge.term, index: last };
-    let history = History { before_epoch: Some(Position { term, index }), ..History::at(applied) };
     judge.edit(|script| {
         script.compacted = last;
         script.pulsed_term = Some(judge.term);
-        script.history = Some(history);
     });
     let mirror = Running::start_in(data, &judge, None).await;
     let status = mirror.until(|it| it.stopped || it.verified == last).await;

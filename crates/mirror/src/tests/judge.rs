@@ -97,8 +97,6 @@ pub struct Script {
     pub pulsed_term: Option<u64>,
     /// The leader that they name.
     pub leader: Option<ReplicaId>,
-    /// The history that they tell.
-    pub history: Option<History>,
     /// These replicas' heartbeats name the next epoch.
     pub boasting: Range<usize>,
 }
@@ -335,10 +333,11 @@ impl Judge for Replica {
             }
             let is_new = |it: &Script| it.pulsed_term.is_some() && it.pulsed_term != last;
             let found = script.wait_for(is_new).await.ok()?;
-            let Script { pulsed_term, leader, history, .. } = *found;
+            let Script { pulsed_term, leader, .. } = *found;
             let term = pulsed_term? + TERMS_PER_EPOCH * u64::from(found.boasting.contains(&no));
             drop(found);
-            let heartbeat = Heartbeat { term, leader, now: <_>::default(), lag_ms: 0, history };
+            let heartbeat =
+                Heartbeat { term, leader, now: <_>::default(), lag_ms: 0, history: None };
             Some((heartbeat, (script, pulsed_term)))
         };
         stream::unfold((self.script.subscribe(), None), next).boxed()

@@ -40,18 +40,13 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
 
     let copying = retry::with_leader(&office.cluster, async |survey| {
         let replica = source(&survey)?;
-        let history = peers.report(replica).await?.history;
         let writer = BufWriter::new(File::create(draft.path())?);
-        Ok((
-            replica,
-            history,
-            peers.back_up(replica, office.cluster.genesis.cluster, writer).await?,
-        ))
+        Ok((replica, peers.back_up(replica, office.cluster.genesis.cluster, writer).await?))
     });
-    let (replica, history, BackedUp { position, lost_payloads }) =
+    let (replica, BackedUp { position, lost_payloads }) =
         copying.await.context("no backup was made")?;
 
-    tollgate_judge::keep_backup(draft.path(), &file, history)
+    tollgate_judge::keep_backup(draft.path(), &file)
         .with_context(|| format!("cannot save {}", file.display()))?;
     let bytes = draft.keep()?.0.metadata()?.len();
     output.print(&Report { file, replica, index: position.index, bytes, lost_payloads })

@@ -37,10 +37,13 @@ impl Actor {
         let mut skipped = status.borrow().skipped;
         while status.changed().await.is_ok() {
             let status = status.borrow_and_update().clone();
-            self.milestones.lock().mirrored = status.verified;
-            self.milestones.lock().has_mirror_stopped = status.restored;
+            let mut milestones = self.milestones.lock();
+            milestones.mirrored = status.verified;
+            milestones.mirror_has_heard_of = milestones.mirror_has_heard_of.max(status.signed);
+            drop(milestones);
             let story = &mut self.world.history.lock().story;
             require!(story, Verifiability, status.deviation.is_none(), "{:?}", status.deviation);
+            require!(story, Verifiability, !status.restored, "the mirror has stopped for no loss");
             if std::mem::replace(&mut skipped, status.skipped) < status.skipped {
                 story.count("snapshots that the mirror took");
             }

@@ -62,8 +62,8 @@ pub struct Milestones {
     pub has_attack_ended: bool,
     /// The last entry that the mirror has verified.
     pub mirrored: u64,
-    /// Whether it has stopped, since its log may not lead to the judge's epoch.
-    pub has_mirror_stopped: bool,
+    /// The last entry that the mirror has ever heard three replicas sign.
+    pub mirror_has_heard_of: u64,
     /// The entry at which all five replicas had the same state, in the end.
     pub hashed_at: u64,
     /// What the auditor is waiting for.

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_model::Engine;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, LogTime, Outcome, PartyKey, Prefix,
-    Query, Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Token, Transaction,
-    Verdict,
+    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, LogTime, Outcome, PartyKey, PayloadId,
+    Prefix, Query, Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Token,
+    Transaction, Verdict,
 };
 use tollgate_wire::EventBatch;
 
@@ -61,6 +61,7 @@ pub(super) struct Answer {
     pub settled: Option<(Status, Moment)>,
     /// The prompt and the output that were acknowledged.
     pub tokens: Option<[Vec<Token>; 2]>,
+    pub payload_id: Option<PayloadId>,
     pub games: Games,
     /// Each audit that has been owed on it.
     pub draws: BTreeMap<SequenceNo, AuditView>,
@@ -73,17 +74,10 @@ pub(super) struct Answer {
 
 /// All that was known of the log when a backup was begun. The backup must hold at least that.
 pub struct Knowledge {
-    answers: BTreeMap<AnswerNo, Answer>,
+    pub(super) answers: BTreeMap<AnswerNo, Answer>,
     numbers: BTreeMap<Prefix, AnswerNo>,
     times: BTreeMap<u64, LogTime>,
     horizon: Horizon,
-}
-
-impl Knowledge {
-    /// The claims must still be kept, but their tokens may be lost.
-    pub fn forget_tokens(&mut self) {
-        self.answers.values_mut().for_each(|answer| answer.tokens = None);
-    }
 }
 
 impl History {

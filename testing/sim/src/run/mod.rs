@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod staged;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -44,6 +44,8 @@ struct Run {
     in_force: Vec<Spell>,
     /// The replicas whose disks have failed them, and that have yet to say that they are whole again.
     bereft: BTreeSet<Node>,
+    /// What had been acknowledged when each of those was given an empty disk.
+    owed: BTreeMap<Node, Knowledge>,
     /// Whether the run is to have a restore, which has yet to begin.
     awaits_restore: bool,
     /// From when the market is open, in the runs that have one.
@@ -80,6 +82,7 @@ impl Run {
             coming: vec![],
             in_force: vec![],
             bereft: BTreeSet::new(),
+            owed: BTreeMap::new(),
             awaits_restore: kind == Kind::Restores,
             disaster: None,
             survey: Survey::default(),
@@ -129,7 +132,6 @@ impl Run {
         let now_ms = self.world.now_ms();
         self.update_faults(now_ms);
         self.trouble_mirror(now_ms);
-        self.replace_stranded_mirror();
         Node::all().for_each(|node| self.take_turn(node));
         self.bury_stopped_replicas();
         self.restart_outlived_parties();
@@ -152,21 +154,20 @@ impl Run {
         }
     }
 
-    /// A mirror that has missed both a vouch and the entries around it cannot tell that from a restore.
-    /// It stops, and its keeper starts a new one.
-    fn replace_stranded_mirror(&mut self) {
-        if self.world.scenario.kind == Kind::Vouches && self.milestones.lock().has_mirror_stopped {
-            self.replace_mirror();
-            self.world.history.lock().story.count("mirrors that a vouch stopped");
+    /// A salvage has kept the entries up to `kept`. A mirror that has no others must go on by itself.
+    fn replace_mirror_if_past(&mut self, kept: u64) {
+        self.kill(Node::MIRROR, Outage::Killed);
+        let stored = self.world.disks[Node::MIRROR.index()].lock().last_flushed().index;
+        if stored.max(self.milestones.lock().mirror_has_heard_of) > kept {
+            return self.replace_mirror();
         }
+        self.world.history.lock().story.count("mirrors that follow a salvage");
     }
 
     fn replace_mirror(&mut self) {
         self.kill(Node::MIRROR, Outage::Killed);
         self.swap_disk(Node::MIRROR, Loss::Everything);
-        let mut milestones = self.milestones.lock();
-        milestones.mirrored = 0;
-        milestones.has_mirror_stopped = false;
+        self.milestones.lock().mirrored = 0;
     }
 
     fn take_turn(&mut self, node: Node) {
@@ -260,13 +261,14 @@ impl Run {
             self.swap_disk(node, Loss::Everything);
         }
         self.milestones.lock().restoring = Some((self.rng.choose(&Node::REPLICAS), file));
+        self.replace_mirror();
         self.go_back_to(known);
     }
 
-    /// From here on the judge need only hold what was `known`. The old mirror may have got further.
+    /// From here on the judge need only hold what was `known`.
     fn go_back_to(&mut self, known: Knowledge) {
-        self.replace_mirror();
         self.world.history.lock().go_back_to(known);
+        self.owed.clear();
         self.survey.handle_restore();
     }
 
@@ -294,7 +296,8 @@ impl Run {
                     std::mem::swap(&mut *self.world.disks[node.index()].lock(), disk);
                 }
             }
-            Some(Event::Salvage(known)) => {
+            Some(Event::Salvage { known, kept }) => {
+                self.replace_mirror_if_past(kept);
                 self.go_back_to(known);
                 self.milestones.lock().is_salvage_due = true;
             }
@@ -437,6 +440,11 @@ impl Run {
     }
 
     fn swap_disk(&mut self, node: Node, loss: Loss) {
+        // An old disk may have flipped bits, which only a later scrub finds.
+        self.owed.remove(&node);
+        if loss == Loss::Everything && self.bereft.contains(&node) {
+            self.owed.insert(node, self.world.history.lock().knowledge());
+        }
         let backups = &self.machines[node.index()].backups;
         let backup = backups.get(self.rng.within(0..=backups.len() as u64) as usize);
         let mut disk = backup.filter(|_| loss == Loss::Recent).cloned().unwrap_or_default();
@@ -450,6 +458,9 @@ impl Run {
         self.survey.take(world, milestones.healed_at_ms, given_up);
         let is_damaged = |node: Node| world.disks[node.index()].lock().is_damaged;
         self.bereft.retain(|&node| is_damaged(node) || !self.survey.is_whole(node));
+        for (node, owed) in self.owed.extract_if(.., |node, _| !self.bereft.contains(node)) {
+            owed.require_tokens_on(node, world);
+        }
         if now_ms.is_multiple_of(BACKUP_MS) && milestones.healed_at_ms.is_none() {
             for node in Node::REPLICAS.into_iter().filter(|&node| !is_damaged(node)) {
                 self.machines[node.index()].backups.push(world.disks[node.index()].lock().clone());

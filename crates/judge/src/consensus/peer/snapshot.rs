@@ -10,7 +10,7 @@ use crate::halt::Halt;
 use crate::host::{Cpu, Export, Key, Pool, Row, Staged};
 use crate::proto::SnapshotPart;
 use crate::proto::snapshot_part::{self, End};
-use crate::state::{TABLES, head_in};
+use crate::state::{Lineage, TABLES, head_in};
 use crate::{Host, Position};
 
 const PART_BYTES: usize = 256 << 10;
@@ -72,6 +72,7 @@ pub struct Received {
     pub staged: Box<dyn Staged>,
     pub end: End,
     pub last_head: Option<Head>,
+    pub lineage: Lineage,
     pub hash: Root,
 }
 
@@ -83,6 +84,7 @@ pub async fn receive(
     let disk = host.state.clone();
     let mut staged = halt.disk(host.cpu.run(Pool::Disk, move || disk.stage()).await?)?;
     let (mut last_head, mut last_place) = (None, None);
+    let mut lineage = Lineage::default();
     let mut hasher = RowHasher::default();
     while let Some(SnapshotPart { rows, end, .. }) = parts.next().await {
         let Some(rows): Option<Vec<_>> = rows.into_iter().map(row).collect() else { break };
@@ -96,13 +98,14 @@ pub async fn receive(
             break;
         }
         last_head = rows.iter().filter_map(head_in).chain(last_head).max_by_key(|it| it.number);
+        lineage = rows.iter().find_map(Lineage::in_row).unwrap_or(lineage);
         let write = move || {
             rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
             staged.extend(rows).map(|()| (staged, hasher))
         };
         (staged, hasher) = halt.disk(host.cpu.run(Pool::Disk, write).await?)?;
         if let Some(end) = end {
-            return Ok(Received { staged, end, last_head, hash: hasher.finish() });
+            return Ok(Received { staged, end, last_head, lineage, hash: hasher.finish() });
         }
     }
     discard(staged, host);

@@ -168,7 +168,9 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn truncate_after(&mut self, last: Option<LogIdOf<Types>>) -> io::Result<()> {
-        let truncated = self.disk.truncate(last.map_or(0, |last| last.index + 1));
+        let first = last.map_or(0, |last| last.index + 1);
+        self.payloads.dropped_entries.save_before_truncation(first).await?;
+        let truncated = self.disk.truncate(first);
         let lower_mark = |()| self.payloads.commit_mark.lower(last.map_or(0, |last| last.index));
         self.durably(truncated.and_then(lower_mark)).await
     }

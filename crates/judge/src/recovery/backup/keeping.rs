@@ -8,16 +8,15 @@ use tollgate_protocol::ClusterId;
 use tollgate_rules::Table;
 
 use super::file::{ANY_MAGIC, BackupReader, damaged};
+use crate::Position;
 use crate::consensus::peer::snapshot;
-use crate::state::Milestones;
-use crate::{HistoryStart, Position};
+use crate::state::{Lineage, Milestones};
 
 /// Gives the whole backup in `draft` the name `file`, unless that would replace a later one,
-/// one of another judge, one of a log that this judge may have lost, or a file that is no backup. The
-/// judge is in `history`.
+/// one of another judge, one of a log that this judge may have lost, or a file that is no backup.
 ///
 /// A backup may stall for any length of time, and another may be confirmed meanwhile.
-pub fn keep_backup(draft: &Path, file: &Path, history: Option<HistoryStart>) -> io::Result<()> {
+pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
     File::open(draft)?.sync_all()?;
     let file = &std::path::absolute(file)?;
     let directory = File::open(file.parent().unwrap_or(file))?;
@@ -27,7 +26,7 @@ pub fn keep_backup(draft: &Path, file: &Path, history: Option<HistoryStart>) -> 
     (0..500)
         .take_while(|_| is_held())
         .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
-    Successor::check(draft, file, history)?.replace(file)?;
+    Successor::check(draft, file)?.replace(file)?;
     directory.sync_all()
 }
 
@@ -38,11 +37,7 @@ pub fn keep_backup(draft: &Path, file: &Path, history: Option<HistoryStart>) -> 
 pub(super) struct Successor(PathBuf);
 
 impl Successor {
-    pub(super) fn check(
-        draft: &Path,
-        file: &Path,
-        history: Option<HistoryStart>,
-    ) -> io::Result<Self> {
+    pub(super) fn check(draft: &Path, file: &Path) -> io::Result<Self> {
         let name = blake3::hash(file.file_name().unwrap_or_default().as_encoded_bytes());
         let prefix = format!(".replacing-{}-", &name.to_hex()[..16]);
         let own = format!("{prefix}{:x}", u128::from_le_bytes(tollgate_wire::random()));
@@ -71,7 +66,7 @@ impl Successor {
                  founded anew on empty disks, or has gone back. Keep that file",
                 found.position
             ),
-            Some(found) if !is_kept(found.position, new.position, history) => format!(
+            Some(found) if !new.lineage.continues(found.position, new.position) => format!(
                 "it holds a backup of {}, and the operator has given entries up since. That file may \
                  be their only copy, so keep it",
                 found.position
@@ -91,22 +86,6 @@ impl Successor {
     }
 }
 
-/// Whether a log in `history` that has reached `last` is sure to have given up nothing as far as `earlier`.
-///
-/// Milestones cannot show that, since they are far apart.
-fn is_kept(earlier: Position, last: Position, history: Option<HistoryStart>) -> bool {
-    // A `vouch` begins the very next epoch, unless it accepts a loss.
-    let goes_on_from = |epoch: u64| last.epoch() <= epoch + 1;
-    match history.filter(|start| start.term > earlier.term) {
-        Some(start) => {
-            earlier.epoch() == start.from.epoch()
-                && earlier <= start.from
-                && goes_on_from(start.epoch())
-        }
-        None => goes_on_from(earlier.epoch()),
-    }
-}
-
 impl Drop for Successor {
     fn drop(&mut self) {
         _ = fs::remove_file(&self.0);
@@ -118,6 +97,7 @@ pub(super) struct BackupHeader {
     cluster: ClusterId,
     pub(super) position: Position,
     milestones: Milestones,
+    lineage: Lineage,
 }
 
 /// The backup at `file`, if there is one that this release can read. Fails if anything else than a
@@ -145,15 +125,24 @@ pub(super) fn read_header(file: &Path) -> io::Result<BackupHeader> {
     let mut part = file.read_part()?;
     let at = part.position.or(part.end.and_then(|end| end.position)).ok_or_else(damaged)?;
     let position = Position { term: at.term, index: at.index };
-    // Tables come in order.
-    let milestones = loop {
+    let mut milestones = None;
+    let mut lineage = None;
+    loop {
+        // Tables come in order.
         let is_last =
             part.end.is_some() || part.rows.iter().any(|it| it.table > Table::Singles as u32);
-        let mut rows = part.rows.into_iter().filter_map(snapshot::row);
-        match rows.find_map(|row| Milestones::in_row(&row)) {
-            None if !is_last => part = file.read_part()?,
-            found => break found.unwrap_or_default(),
+        for row in part.rows.into_iter().filter_map(snapshot::row) {
+            milestones = milestones.or_else(|| Milestones::in_row(&row));
+            lineage = lineage.or_else(|| Lineage::in_row(&row));
         }
-    };
-    Ok(BackupHeader { cluster: file.cluster, position, milestones })
+        if is_last {
+            return Ok(BackupHeader {
+                cluster: file.cluster,
+                position,
+                milestones: milestones.unwrap_or_default(),
+                lineage: lineage.unwrap_or_default(),
+            });
+        }
+        part = file.read_part()?;
+    }
 }

@@ -99,7 +99,7 @@ fn a_backup_is_kept_though_its_caller_has_locked_the_directory() {
     let held = File::open(&root).unwrap();
     held.lock().unwrap();
     save(&draft, FORMAT, &genesis());
-    keep_backup(&draft, &file, None).unwrap();
+    keep_backup(&draft, &file).unwrap();
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn a_backup_that_has_stalled_does_not_replace_a_later_one_and_none_replaces_anot
     let [draft, file] = ["draft", "backup"].map(|name| root.path().join(name));
     let index_after = |genesis, index| {
         save_at(&draft, FORMAT, genesis, index);
-        let is_confirmed = keep_backup(&draft, &file, None).is_ok();
+        let is_confirmed = keep_backup(&draft, &file).is_ok();
         let kept = read_header(&file).unwrap().position;
         assert_eq!(is_confirmed, kept.index == index);
         kept.index
@@ -138,11 +138,11 @@ fn a_backup_that_stalls_after_its_last_check_does_not_replace_a_later_one() {
     let [draft, file, other] = ["draft", "backup", "other"].map(|name| root.path().join(name));
     let stall = |file| {
         save_at(&draft, FORMAT, &ours, 3);
-        Successor::check(&draft, file, None).unwrap()
+        Successor::check(&draft, file).unwrap()
     };
     let (stalled, unrelated) = (stall(&file), stall(&other));
     save_at(&draft, FORMAT, &ours, 38);
-    keep_backup(&draft, &file, None).unwrap();
+    keep_backup(&draft, &file).unwrap();
     let is_confirmed = stalled.replace(&file).is_ok();
     assert_eq!((is_confirmed, read_header(&file).unwrap().position.index), (false, 38));
     unrelated.replace(&other).unwrap();
@@ -162,7 +162,7 @@ fn a_backup_replaces_no_file_but_a_backup_or_an_empty_one() {
     ] {
         fs::write(&file, there).unwrap();
         save(&draft, FORMAT, &genesis());
-        assert_eq!(keep_backup(&draft, &file, None).is_ok(), is_replaced, "{there}");
+        assert_eq!(keep_backup(&draft, &file).is_ok(), is_replaced, "{there}");
         assert_eq!(fs::read(&file).unwrap() != there.as_bytes(), is_replaced);
         assert_eq!(fs::read_dir(&root).unwrap().count(), 1);
     }

@@ -10,8 +10,7 @@ async fn the_backup_of_a_judge_that_was_founded_anew_does_not_replace_the_lost_j
         let (peers, writer) = (hosts.peers(process), std::fs::File::create(&draft).unwrap());
         let position =
             peers.back_up(hosts[process].id, genesis().cluster, writer).await.unwrap().position;
-        let history = peers.report(hosts[process].id).await.unwrap().history;
-        (position, tollgate_judge::keep_backup(&draft, &file, history).is_ok())
+        (position, tollgate_judge::keep_backup(&draft, &file).is_ok())
     };
     let (mut hosts, mut all) = Hosts::founded().await;
     let mut last = tollgate_judge::Position::default();
@@ -312,11 +311,10 @@ async fn after_a_restore_a_backup_does_not_replace_the_only_copy_of_what_was_giv
     hosts.assert_balance(&all, 100).await;
 
     let newest = hosts.backup(all[0]).await;
-    let history = hosts.operator().peers.report(0).await.unwrap().history;
     for (there, is_replaced) in [(earlier, true), (later, false)] {
         std::fs::write(&file, &there).unwrap();
         std::fs::write(&draft, &newest).unwrap();
-        assert_eq!(tollgate_judge::keep_backup(&draft, &file, history).is_ok(), is_replaced);
+        assert_eq!(tollgate_judge::keep_backup(&draft, &file).is_ok(), is_replaced);
         assert_eq!(std::fs::read(&file).unwrap() != there, is_replaced);
     }
 }

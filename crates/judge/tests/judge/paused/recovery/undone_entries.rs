@@ -1,5 +1,7 @@
 //! A false vouch or old images have undone entries that a replica holds. It must stop, and keep them.
 
+use tollgate_judge::host::Files;
+
 use super::*;
 
 /// Two replicas acknowledge a balance of 5,000 with a third. The operator then vouches for an old
@@ -187,8 +189,8 @@ async fn a_replica_that_hears_a_leader_answers_no_read_from_entries_that_are_und
 }
 
 /// Two replicas acknowledge 5,000 with a third, go on for `afterwards`, and lose power. The operator
-/// vouches for an old image of the third. Says whether the first stops when it is started again.
-async fn stops_after_a_restart(afterwards: Duration) -> bool {
+/// vouches for an old image of the third. The first is started again, and returned with the hosts.
+async fn restarted_after_a_false_vouch(afterwards: Duration, is_purged: bool) -> (Hosts, usize) {
     let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
     let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
     hosts.connect(&[a, b, c]);
@@ -202,21 +204,41 @@ async fn stops_after_a_restart(afterwards: Duration) -> bool {
     sleep(SECOND).await;
     hosts.vouch(c, false).await.unwrap();
     hosts.assert_balance(&[c, d, e], 100).await;
+    let mut rest = [c, d, e];
+    if is_purged {
+        restart_with_short_logs(&mut hosts, &mut rest).await;
+        sleep(4 * A_WHILE).await;
+    }
     let a = hosts.start(a, disk).await;
-    hosts.connect(&[a, c, d, e]);
-    matches!(timeout(A_WHILE, hosts[a].replica.stopped()).await, Ok(Stopped::Undone(_)))
+    hosts.connect(&[&[a], &rest[..]].concat());
+    sleep(A_WHILE).await;
+    (hosts, a)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_whose_entries_are_undone_stops_though_it_has_restarted() {
-    assert!(stops_after_a_restart(SECOND).await, "it has written over them");
+    let (hosts, process) = restarted_after_a_false_vouch(SECOND, false).await;
+    assert!(hosts.is_undone(process), "it has written over them");
 }
 
-/// A known limit. Nothing on its disk shows that the last half second of its log was committed.
+/// Nothing on its disk shows that the last half second of its log was committed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has written over them")]
-async fn a_replica_that_lost_power_just_after_an_undone_entry_stops() {
-    assert!(stops_after_a_restart(Duration::ZERO).await, "it has written over them");
+async fn a_replica_that_lost_power_just_after_an_undone_entry_saves_that_entry_and_no_other() {
+    for is_purged in [false, true] {
+        let (hosts, process) = restarted_after_a_false_vouch(Duration::ZERO, is_purged).await;
+        hosts.assert_balance(&[process], 100).await;
+        assert_eq!(hosts[process].reading("snapshots_installed"), u64::from(is_purged));
+        let files = hosts.kill(process).state.payloads.clone();
+        files.crash(0);
+        let mut saved = files.list().unwrap();
+        saved.retain(|(name, _)| name.starts_with("undone-"));
+        let [(name, len)] = &saved[..] else { panic!("it has written over them: {saved:?}") };
+        let mut bytes = vec![0; *len as usize];
+        files.read(name, 0, &mut bytes).unwrap();
+        let entry: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+        let undone = hex::encode(encode(&issue(9, 5000)));
+        assert!(entry["commands"].as_str().unwrap().contains(&undone), "{entry}");
+    }
 }
 
 /// A leader that is cut off goes on proposing, and none of that is committed.
@@ -323,9 +345,8 @@ async fn a_replica_whose_log_forked_well_before_a_new_epoch_takes_no_snapshot() 
     }
 }
 
-/// A known limit. A replica keeps 1,024 hashes of its log, and each term adds some.
+/// A replica keeps 1,024 hashes of its log, and each term adds some. So only the ends of terms show the fork.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has written over them")]
 async fn undone_entries_are_kept_though_the_peers_have_had_hundreds_of_elections() {
     let (mut hosts, rest, a, disk) = parted_well_before_an_epoch(true).await;
     for _ in 0..300 {

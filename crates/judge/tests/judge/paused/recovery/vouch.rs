@@ -203,3 +203,21 @@ async fn only_the_operators_own_signature_vouches_and_only_for_this_cluster_and_
     }
     peers.vouch(0, &operator.sign(cluster, Vouch { boot, accepts_loss: false })).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_replaces_one_from_before_two_vouches_that_lost_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let [draft, file] = ["draft", "backup"].map(|name| root.path().join(name));
+    let (mut hosts, [a, b, mut c, ..]) = Hosts::split().await;
+    std::fs::write(&file, hosts.backup(a).await).unwrap();
+    for balance in [6000, 7000] {
+        c = hosts.restart(c).await;
+        hosts.connect(&[a, b, c]);
+        sleep(A_WHILE).await;
+        hosts.vouch(c, false).await.unwrap();
+        assert!(hosts.issue(&[a, b, c], balance).await);
+    }
+    assert_eq!(hosts.epoch(a), 2);
+    std::fs::write(&draft, hosts.backup(a).await).unwrap();
+    tollgate_judge::keep_backup(&draft, &file).unwrap();
+}
