@@ -20,6 +20,9 @@ import {
   whoseTurn,
 } from "./words.js";
 
+/** Half of a page of a list. */
+const NEIGHBOURS = 13;
+
 export function answerPage(main, name) {
   const [top, texts, rest] = [h("div.stack"), h("div.stack"), h("div.stack")];
   main.append(top, texts, rest);
@@ -30,6 +33,7 @@ export function answerPage(main, name) {
   };
   const onText = (latest) => {
     text = latest;
+    if (rightCard === offerToRunAgain) beginRightText();
     drawTexts();
     return true;
   };
@@ -51,7 +55,7 @@ export function answerPage(main, name) {
     document.title = `Answer #${answer.number} · Tollgate`;
     const heading = h("h1", `Answer #${count(answer.number)}`);
     const title = h("div.title", heading, status(answer), auditPill(answer, "audit "));
-    show(top, title, standing(answer), gapNote(answer));
+    show(top, title, standing(answer), gapNote(answer), choicesNote(answer));
     show(rest, games(answer), h("div.columns", receipt(answer), checks(answer)));
     if (hasNewReaders) followText(answer, onText, (...parts) => text || show(texts, parts));
     const isOver = answer.status !== "pending" && !answer.is_uncopied;
@@ -59,7 +63,22 @@ export function answerPage(main, name) {
     return isOver;
   };
   const missing = (why) => show(top, notice("No such answer", why));
-  follow(`answers/${name}?${place("after")}`, 500, draw, missing);
+  const path = `answers/${name}?${place("after")}`;
+  // A settled answer can still be published, and a final one refunded.
+  const redraw = (latest) => draw(latest) && latest.is_public && latest.refunded;
+  follow(path, 500, draw, missing).then(() => follow(path, 2000, redraw, missing));
+}
+
+/** The judge is not told which answers one request has bought, so the page can only point near them. */
+function choicesNote({ number, user }) {
+  const href = `/parties/${user.key}?list=bought&before=${number + NEIGHBOURS}`;
+  return h(
+    "p.aside",
+    "This page covers one choice. A completion with several has the id of its first, and each of the " +
+      "others has its own id and verdict. They are among ",
+    h("a", { href }, "this user's purchases"),
+    ".",
+  );
 }
 
 /** The pieces from `sameTokens` on are marked. */
@@ -72,9 +91,12 @@ function quote(pieces, tone, sameTokens = pieces.length) {
 function quotes(answer, { prompt, output }, rightCard, right) {
   const hasDiverged = right && right.same_tokens < right.output.length;
   const claimed = hasDiverged ? quote(right.claimed, "overturned", right.same_tokens) : quote(output);
+  const title = answer.refunded ? "The claimed output" : "Output";
+  const caution =
+    answer.was_sent_otherwise && h("p.aside.note", "The server sent its buyer other tokens than these.");
   const cards = [
     card("Prompt", plural(answer.prompt_tokens, "token"), quote(prompt)),
-    card(rightCard ? "The server's output" : "Output", plural(answer.output_tokens, "token"), claimed),
+    card(title, plural(answer.output_tokens, "token"), claimed, caution),
   ];
   return rightCard ? [cards[0], h("div.columns", cards[1], rightCard())] : h("div.columns", cards);
 }

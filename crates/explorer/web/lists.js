@@ -41,8 +41,10 @@ export function pager(cursor, next) {
 /** A box that keeps one page of the list at `path` up to date. `alias` names its cursor in the address. */
 export function paged({ path, cursor, alias = cursor, columns, whenEmpty }) {
   const box = h("div");
-  follow(path + place(cursor, alias), 1500, ({ rows, next }) =>
-    show(box, table(rows, whenEmpty, columns), pager(alias, next)),
+  const start = place(cursor, alias);
+  const none = start ? "This page is past the end of the list." : whenEmpty;
+  follow(path + start, 1500, ({ rows, next }) =>
+    show(box, table(rows, none, columns), pager(alias, next)),
   );
   return box;
 }
@@ -55,7 +57,7 @@ const LISTS = [
   ["challenged", "Challenged", "No answer has been challenged."],
   ["in-audit", "In audit", "No answer is waiting for its audit."],
   ["audited", "Audit passed", "No audit has passed yet."],
-  ["unaudited", "Unaudited", "No audit has lapsed for want of an auditor."],
+  ["unaudited", "Audit lapsed", "No audit has lapsed for want of an auditor."],
 ].map(([name, title, whenEmpty]) => ({ name, title, whenEmpty }));
 
 export function answersPage(main) {

@@ -4,7 +4,7 @@ const troubles = new Map();
 /** Longer than a request may wait for its turn at the archive. */
 const READ_TIMEOUT_MS = 8000;
 
-/** The JSON at `/api/PATH`. An error has the explorer's own words, and its `status`. */
+/** The JSON at `/api/PATH`. An error has the explorer's own words, its `status` and any `code`. */
 async function read(path, options) {
   const signal = AbortSignal.timeout(READ_TIMEOUT_MS);
   const away = "The explorer does not answer, so this page may be out of date.";
@@ -19,7 +19,7 @@ export async function send(url, options, away) {
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
   const message = body.error?.message ?? `The explorer answered ${response.status}.`;
-  throw Object.assign(new Error(message), { status: response.status });
+  throw Object.assign(new Error(message), { status: response.status, code: body.error?.code });
 }
 
 /**

@@ -7,7 +7,8 @@ import { follow } from "./live.js";
 import { onMirror, replicas, unstaffed } from "./mirror.js";
 import { count, span } from "./words.js";
 
-const SPANS_S = [60, 3600, 86_400, 30 * 86_400];
+const MINUTE_S = 60;
+const SPANS_S = [MINUTE_S, 3600, 86_400, 30 * 86_400];
 /** Rates are over this many samples. */
 const SMOOTHING = 2;
 const LISTED = 8;
@@ -19,6 +20,7 @@ export function marketPage(main) {
   const asked = Number(new URLSearchParams(location.search).get("span"));
   const spanS = SPANS_S.includes(asked) ? asked : SPANS_S[0];
   const [warnings, totals, judge] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  const past = h("div");
   const spans = choices(SPANS_S.map((s) => [span(s * 1000), `?span=${s}`, s === spanS]));
   const { answer, server, tokens, status, games } = COLUMNS;
   const first = h("a", { href: "/playground" }, "Buy the first.");
@@ -28,6 +30,7 @@ export function marketPage(main) {
     h("div", h("div.title", h("h1", "Market"), spans), h("p.aside", LEAD)),
     warnings,
     totals,
+    past,
     judge,
     h(
       "div.columns",
@@ -35,27 +38,32 @@ export function marketPage(main) {
       latest("overturned", "Latest overturned", noCheats, [answer, server, tokens, games]),
     ),
   );
-  follow(`market?span_s=${spanS}`, 500, (market) => show(totals, overview(market, spanS)));
+  for (const followedS of new Set([MINUTE_S, spanS])) {
+    follow(`market?span_s=${followedS}`, 500, (market) => {
+      const samples = samplesOf(market);
+      if (followedS === MINUTE_S) show(totals, tiles(market, samples));
+      if (followedS === spanS) show(past, charts(samples, spanS * 1000));
+    });
+  }
   onMirror((mirror) => {
     show(warnings, unstaffed(mirror));
     show(judge, replicas(mirror));
   });
 }
 
-function overview(market, spanS) {
+function samplesOf(market) {
   const named = (values) =>
     Object.fromEntries(market.sample_fields.map((name, n) => [name, values[n]]));
-  const samples = market.samples.map(named);
-  return [tiles(market, samples), charts(samples, spanS * 1000)];
+  return market.samples.map(named);
 }
 
-function tiles(market, samples) {
+function tiles(market, lastMinute) {
   const pending = market.claimed - market.final - market.overturned;
-  const pace = rates(samples, "claimed", 5 * SMOOTHING).at(-1)?.[1] ?? 0;
-  const unaudited = market.unaudited > 0 && `; ${count(market.unaudited)} unaudited`;
+  const pace = (market.claimed - (lastMinute[0] ?? market).claimed) / MINUTE_S;
+  const unaudited = market.unaudited > 0 && `; ${count(market.unaudited)} lapsed`;
   return h(
     "div.tiles",
-    tile("Answers a second", count(pace), `${count(market.claimed)} in all`),
+    tile("Answers a second", count(pace), `over the last minute; ${count(market.claimed)} in all`),
     tile("Pending", count(pending), `each for ${span(market.challenge_window_ms)}`, "pending"),
     tile("Final", count(market.final), "servers paid", "final"),
     tile("Overturned", count(market.overturned), "users refunded", "overturned"),

@@ -6,6 +6,8 @@ import { clock, count, exactly, harmless, hash, plural, span, when } from "./wor
 
 /** Replicas sign, and a mirror writes, every second. */
 const STALE_MS = 5000;
+/** While the log stands still, a mirror hears a replica only when it asks again, every 5 to 7 s. */
+const SILENT_MS = 12_000;
 const QUORUM = 3;
 /** A few seconds of a busy log. */
 const LAG_ENTRIES = 5000;
@@ -28,7 +30,10 @@ export function watchMirror() {
 
 /** As of the mirror's last write, so that a mirror which has stopped blames no replica. */
 const isSigning = (signature, { age_ms }) =>
-  signature !== null && signature.age_ms - age_ms < STALE_MS;
+  signature !== null && signature.age_ms - age_ms < SILENT_MS;
+
+const hasQuorum = (mirror) =>
+  mirror.signatures.filter((it) => isSigning(it, mirror)).length >= QUORUM;
 
 function behind({ signatures, verified }) {
   const signed = signatures.map((it) => it?.entry ?? 0).sort((a, b) => b - a);
@@ -42,7 +47,7 @@ function trouble(mirror) {
   if (mirror.is_stale) {
     return `The mirror has written nothing for ${span(mirror.age_ms)}. These pages may be out of date.`;
   }
-  if (mirror.signatures.filter((it) => isSigning(it, mirror)).length < QUORUM) {
+  if (!hasQuorum(mirror)) {
     return "The judge does not answer the mirror. If it is down, every deadline waits for it.";
   }
   const entries = behind(mirror);
@@ -101,7 +106,8 @@ export function replicas(mirror) {
     const known = isSigning(signature, mirror) ? "signing" : "silent";
     const standing = mirror.is_stale ? "unknown" : known;
     const title = signature ? `has signed entry ${count(signature.entry)}` : "has signed nothing";
-    return h(`li.${standing}`, { title }, h("b", `Replica ${id}`), h("span", standing));
+    const word = standing === "signing" && !hasQuorum(mirror) ? "waiting" : standing;
+    return h(`li.${standing}`, { title }, h("b", `Replica ${id}`), h("span", word));
   };
   return card("Judge", ["verified to ", when(now)], h("ul.replicas", signatures.map(replica)));
 }

@@ -38,42 +38,45 @@ function open(main, gateway, servers) {
   const lead =
     "Ask an honest server or a cheater. A watcher runs every answer again, and disputes a wrong one.";
   main.append(h("div", h("div.title", h("h1", "Playground")), h("p.aside", lead)), form, result);
-  showLastPurchase(form, result);
-  form.addEventListener("submit", async (event) => {
+  const begin = async (purchase) => {
+    const box = h("div.stack");
+    result.replaceChildren(box);
+    form.elements.send.disabled = true;
+    if (!purchase.isOver) await buy(box, gateway, purchase);
+    form.elements.send.disabled = false;
+    showOutcome(box, purchase, () => begin({ ...purchase, isOver: false, failure: null }));
+  };
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const { key, server, prompt, limit, send } = form.elements;
+    const { key, server, prompt, limit } = form.elements;
     keepApiKey(key.value);
-    const purchase = h("div.stack");
-    result.replaceChildren(purchase);
-    sessionStorage.removeItem(PURCHASE_SLOT);
-    send.disabled = true;
-    await buy(purchase, gateway, {
+    const order = {
       model: servers.find((row) => row.key === server.value).model,
       provider: { only: [server.value] },
       messages: [{ role: "user", content: prompt.value }],
       max_tokens: limit.valueAsNumber,
       temperature: 0,
       stream: true,
-    }).catch((error) =>
-      purchase.append(h("p.banner.overturned", { role: "alert" }, harmless(error.message))),
-    );
-    send.disabled = false;
+    };
+    const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    begin({ order, idempotencyKey, payer: apiKey() });
   });
+  // For a reader who reloads, or comes back from a game. Under another key it would be bought again.
+  const last = JSON.parse(sessionStorage.getItem(PURCHASE_SLOT));
+  if (last?.isOver || last?.payer === apiKey()) {
+    fillIn(form, last.order);
+    begin(last);
+  }
   return true;
 }
 
-/** Puts back this tab's last answer, for a reader who comes back from its game. */
-function showLastPurchase(form, result) {
-  const { order, completion } = JSON.parse(sessionStorage.getItem(PURCHASE_SLOT)) ?? {};
-  if (!order) return;
+const keep = (purchase) => sessionStorage.setItem(PURCHASE_SLOT, JSON.stringify(purchase));
+
+function fillIn(form, order) {
   const { server, prompt, limit } = form.elements;
   prompt.value = order.messages[0].content;
   limit.value = order.max_tokens;
   for (const option of server.options) option.selected = option.value === order.provider.only[0];
-  const fate = h("div.stack");
-  const output = card("Output", null, h("p.quote", harmless(completion.text)));
-  result.append(h("div.stack", output, fate));
-  pursue(fate, completion);
 }
 
 function orderForm(servers) {
@@ -104,35 +107,69 @@ function orderForm(servers) {
   );
 }
 
-async function buy(purchase, gateway, order) {
-  const [output, fate] = [h("p.quote"), h("div.stack")];
+/** Gives `purchase` as much of its `completion` as comes, and any `failure`. A repeat pays only once. */
+async function buy(box, gateway, purchase) {
+  keep(purchase);
+  try {
+    await receive(box, await ask(box, gateway, purchase), purchase);
+  } catch ({ message, code, status }) {
+    purchase.failure = { message, code, status };
+    const id = message.match(/^answer ([0-9a-f]{64})/)?.[1];
+    if (id && code === "overturned") purchase.completion ??= { id, text: "" };
+  }
+  // A reload breaks the connection too, and the next page must then take the purchase up.
+  purchase.isOver = !purchase.failure || Boolean(purchase.failure.code);
+  keep(purchase);
+}
+
+function ask(box, gateway, { order, idempotencyKey }) {
   const words = "The gateway has not answered yet. It may be busy, or stopped. Still waiting…";
   const silence = h("p.banner.disputed", { role: "status" }, words);
-  const timer = setTimeout(() => purchase.append(silence), SILENCE_MS);
-  const asking = callGateway(gateway, "chat/completions", order);
-  const response = await asking.finally(() => {
+  const timer = setTimeout(() => box.append(silence), SILENCE_MS);
+  return callGateway(gateway, "chat/completions", order, idempotencyKey).finally(() => {
     clearTimeout(timer);
     silence.remove();
   });
-  purchase.append(card("Output", null, output), fate);
-  let text = "";
-  for await (const chunk of chunks(response)) {
-    if (chunk.error) throw new Error(chunk.error.message);
-    text += chunk.choices[0]?.delta.content ?? "";
-    show(output, harmless(text));
-    if (chunk.receipt) {
-      const completion = { id: chunk.id, text, receipt: chunk.receipt };
-      sessionStorage.setItem(PURCHASE_SLOT, JSON.stringify({ order, completion }));
-      return pursue(fate, completion);
-    }
-  }
-  throw new Error("The gateway hung up before it had a receipt.");
 }
 
+async function receive(box, response, purchase) {
+  let text = "";
+  for await (const chunk of chunks(response)) {
+    if (chunk.error) throw Object.assign(new Error(), chunk.error);
+    text += chunk.choices[0]?.delta.content ?? "";
+    show(box, outputCard(text));
+    purchase.completion = { id: chunk.id, text, receipt: chunk.receipt };
+    if (chunk.receipt) return;
+  }
+  throw new Error("The connection to the gateway broke. The answer may be charged all the same.");
+}
+
+const outputCard = (text) => card("Output", null, h("p.quote", harmless(text)));
+
+function showOutcome(box, { completion, failure, payer }, tryAgain) {
+  const fate = h("div.stack");
+  show(box, completion && outputCard(completion.text));
+  if (failure) {
+    const isLie = failure.code === "overturned";
+    const words = isLie ? "The server has cheated, so discard its output." : failure.message;
+    box.append(h("p.banner.overturned", { role: "alert" }, harmless(words)));
+    const isForGood = isLie || (failure.status < 500 && failure.status !== 429);
+    if (!isForGood && payer === apiKey()) {
+      const again = h("button", "Try again, and pay only once");
+      again.addEventListener("click", tryAgain);
+      box.append(h("p", again));
+    }
+  }
+  box.append(fate);
+  if (completion) pursue(fate, completion);
+}
+
+/** They end where the connection does, even if it breaks. */
 async function* chunks(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
-  for (let part = await reader.read(); !part.done; part = await reader.read()) {
+  const read = () => reader.read().catch(() => ({ done: true }));
+  for (let part = await read(); !part.done; part = await read()) {
     const lines = (rest + part.value).split("\n");
     rest = lines.pop();
     for (const line of lines) if (line.startsWith("data: {")) yield JSON.parse(line.slice(6));
@@ -143,7 +180,10 @@ function pursue(fate, completion) {
   const file = URL.createObjectURL(new Blob([JSON.stringify(completion, null, 2)]));
   const [top, right, rest] = [h("div.stack"), h("div"), h("div")];
   fate.append(top, right, rest);
-  const waiting = () => show(top, h("p.banner.pending", "Waiting for the mirror to verify it."));
+  const unseen = completion.receipt
+    ? "Waiting for the mirror to verify it."
+    : "The mirror has seen no claim for it yet. Nothing is charged without one.";
+  const waiting = () => show(top, h("p.banner.pending", unseen));
   const draw = (answer) => {
     const name = h("a", { href: `/answers/${answer.id}` }, `Answer #${count(answer.number)}`);
     const save = h(
@@ -151,7 +191,8 @@ function pursue(fate, completion) {
       { href: file, download: `receipt-${answer.number}.json` },
       "Save the receipt",
     );
-    show(top, h("div.title", h("h2", name), status(answer), save), standing(answer));
+    const title = h("div.title", h("h2", name), status(answer), completion.receipt && save);
+    show(top, title, standing(answer));
     show(rest, games(answer));
     const runAgain = ({ transcript }) => {
       followRightText(answer, transcript, (card) => show(right, card()));

@@ -84,13 +84,13 @@ const AUDITS = {
   challenged: ["disputed", "challenged"],
   passed: ["final", "passed"],
   failed: ["overturned", "failed"],
-  unaudited: ["overturned", "unaudited"],
+  unaudited: ["overturned", "lapsed"],
 };
 
 export function auditPill({ audit }, prefix = "") {
   if (!audit) return null;
   const [tone, name] = AUDITS[audit.status];
-  return pill(tone, audit.status === "unaudited" ? name : prefix + name);
+  return pill(tone, prefix + name);
 }
 
 /** Whose game it is. A standby plays under its server's name. */

@@ -43,19 +43,6 @@ fn pages_of_answers_give_each_once_and_the_newest_first() {
 }
 
 #[test]
-#[should_panic(expected = "it is not listed")]
-fn the_list_of_unaudited_answers_has_those_that_nobody_audited() {
-    let (archive, _directory) = archive();
-    let list = |list| archive.answers(list, AnswerNo(u64::MAX), 10).unwrap();
-    let unaudited = list(Answers::Final).into_iter().find(|answer| answer.audit.is_none());
-    let number = unaudited.unwrap().receipt.answer;
-    assert!(
-        list(Answers::Unaudited).iter().any(|it| it.receipt.answer == number),
-        "it is not listed"
-    );
-}
-
-#[test]
 fn pages_of_accounts_and_games_give_each_once_even_among_ties() {
     let (archive, _directory) = archive();
     for (list, expected) in [

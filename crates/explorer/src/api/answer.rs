@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_archive::{Answer, Audit, Game, GameId};
 use tollgate_evidence::{Legend, settlement};
-use tollgate_protocol::{LogTime, Side, Status};
+use tollgate_protocol::{By, LogTime, Side, Status};
 
 use super::game_name;
 use super::view::{Failure, PAGE_ROWS, Reply, Result, State, View, cut_page, read};
@@ -107,6 +107,8 @@ impl View {
             "output_root": receipt.output_root.to_string(),
             "collateral": answer.collateral,
             "refunded": is_overturned || answer.refunded_by.is_some(),
+            "was_sent_otherwise": answer.status == Status::Overturned(By::Contradiction)
+                || self.is_contradicted(answer)?,
             "refunded_by": answer.refunded_by.as_ref().map(|challenger| self.party(challenger)),
             "window_closes_at": self.time(receipt.window_closes_at)?,
             "settled_at": self.time(answer.settled_at)?,

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
+use tollgate_archive::{Archive, Deviation, Recorder};
 use tollgate_devnet::Ports;
 
 use crate::by_hand::Hand;
@@ -123,6 +124,32 @@ fn a_browser_is_told_of_an_audit_that_a_timeout_forced_and_of_a_wait_for_the_wat
     look(&local, "awaits the watchers", json!({"id": id}));
     let paid = shown(&local, &format!("answers/{id}"), |it| it["status"] == "final");
     assert_eq!(paid["awaits_watchers"], false);
+}
+
+#[test]
+fn a_buyer_that_was_sent_other_tokens_than_were_claimed_is_told_so_and_of_its_refund() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--servers 0 --cheaters 1 --watchers 0 --challenge-window 1h";
+    let mut local = Local::up(dir.path(), flags);
+    local.kill("cheater-0");
+    local.restart("cheater-0", &["--lie", "output"]);
+    look(&local, "false stream", json!({}));
+}
+
+#[test]
+fn a_deviation_in_the_archive_reaches_the_browser() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--servers 0 --watchers 0");
+    shown(&local, "mirror", |mirror| mirror["verified"] != 0);
+    local.kill("mirror-0");
+    let data = &local.node("mirror-0").data;
+    let genesis = Archive::open(data).unwrap().genesis.clone();
+    let mut recorder = eventually("the archive is free", || Recorder::open(data, &genesis).ok());
+    let finding = "Three replicas signed a wrong result.";
+    let deviation = Deviation { finding: finding.to_owned(), has_stopped: true };
+    recorder.deviation(deviation).unwrap().wait().unwrap();
+    shown(&local, "mirror", |mirror| mirror["has_stopped"] == true);
+    look(&local, "broken rules", json!({"finding": finding}));
 }
 
 #[test]

@@ -5,7 +5,7 @@ const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
 
 const { CHROMIUM, CLUSTER_DIR, SCREENSHOTS } = process.env;
-const { explorer } = require(`${CLUSTER_DIR}/cluster.json`);
+const { api_key, explorer } = require(`${CLUSTER_DIR}/cluster.json`);
 
 const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
@@ -58,6 +58,26 @@ const SCENES = {
     await see(page, ".title .pill", "awaits watchers");
     assert.equal(await page.locator("main .final").count(), 0);
     await picture(page, "waiting");
+  },
+
+  async "false stream"(page) {
+    await page.goto(`${explorer}/parties`);
+    await see(page, "tr", "cheater-0");
+    await page.goto(`${explorer}/playground#key=${api_key}`);
+    await page.getByRole("button", { name: "Buy the answer" }).click();
+    await see(page, "[role=alert]", "The server has cheated");
+    await see(page, ".banner", /The user gets \d+ credits back/);
+    await see(page, ".card:has-text('The right output') .note", "The claim was right");
+    await picture(page, "false-stream");
+    await page.getByRole("link", { name: "Answer #0" }).click();
+    await see(page, ".card:has-text('The claimed output')", "sent its buyer other tokens than these");
+    await picture(page, "contradicted");
+  },
+
+  async "broken rules"(page, { finding }) {
+    await page.goto(`${explorer}/mirror`);
+    await see(page, "#trouble", `has broken its rules, and the mirror has stopped. ${finding}`);
+    await see(page, ".banner.overturned", "The pages end where the mirror stopped");
   },
 
   async "forced audit"(page, { id }) {

@@ -10,18 +10,36 @@ const { api_key, explorer, gateway, nodes } = require(`${CLUSTER_DIR}/cluster.js
 const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 const gone = (page, selector) => page.locator(selector).waitFor({ state: "hidden" });
 
-async function buy() {
+async function call(path, body) {
   const headers = { authorization: `Bearer ${api_key}`, "content-type": "application/json" };
-  const body = JSON.stringify({ model: "tiny", prompt: "hello", max_tokens: 2 });
-  const response = await fetch(`${gateway}/completions`, { method: "POST", headers, body });
+  const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
+  const response = await fetch(`${gateway}/${path}`, options);
   assert.ok(response.ok);
   return response.json();
 }
 
-async function whilePaused(role, look) {
-  const { pid } = nodes.find((node) => node.role === role);
-  process.kill(pid, "SIGSTOP");
-  return look().finally(() => process.kill(pid, "SIGCONT"));
+const buy = (more) => call("completions", { model: "tiny", prompt: "hello", max_tokens: 2, ...more });
+const bought = async () => (await call("answers")).data.map(({ id }) => id);
+
+async function whilePaused(role, look, count = 1) {
+  const paused = nodes.filter((node) => node.role === role).slice(0, count);
+  const send = (signal) => paused.forEach(({ pid }) => process.kill(pid, signal));
+  send("SIGSTOP");
+  return look().finally(() => send("SIGCONT"));
+}
+
+async function buyInPlayground(page, key = api_key) {
+  await page.goto(`${explorer}/playground`);
+  await page.getByLabel("API key").fill(key);
+  await page.getByRole("button", { name: "Buy the answer" }).click();
+}
+
+/** The playground has the receipt of the one answer that has been bought since those `before`. */
+async function seeOnePurchase(page, before) {
+  await see(page, "a", "Save the receipt");
+  const [latest, ...earlier] = await bought();
+  assert.deepEqual(earlier, before);
+  await see(page, `h2 a[href='/answers/${latest}']`);
 }
 
 /** Changes the explorer's replies at `path` on their way, until the page's routes are removed. */
@@ -133,6 +151,110 @@ const CASES = {
     await page.goto(`${explorer}/answers/0`);
     await see(page, ".banner", "were pruned before the mirror could copy them");
     await see(page, ".empty", "None is known");
+  },
+
+  async "an answer in a gap says what it lacks"(page) {
+    for (const [is_uncopied, lack] of [
+      [true, "still copying it from a snapshot"],
+      [false, "The times of its moves are missing"],
+    ]) {
+      await alter(page, "answers/0?*", (answer) => ({ ...answer, has_gap: true, is_uncopied }));
+      await page.goto(`${explorer}/answers/0`);
+      await see(page, ".banner", lack);
+    }
+  },
+
+  async "a completion's id is said to cover one choice, and leads to the others"(page) {
+    const { id, choices } = await buy({ n: 3 });
+    await page.goto(`${explorer}/search?q=${id}`);
+    await page.locator("p", { hasText: "This page covers one choice" }).getByRole("link").click();
+    for (const choice of choices) await see(page, `tr a[href='/answers/${choice.id}']`);
+  },
+
+  async "the playground takes up a purchase after a reload, and pays once"(page) {
+    const before = await bought();
+    const isPaid = new Promise((resolve) => {
+      page.route("**/chat/completions", (route) => route.fetch().then(resolve), { times: 1 });
+    });
+    await buyInPlayground(page);
+    await isPaid;
+    await page.reload();
+    await seeOnePurchase(page, before);
+  },
+
+  async "the playground links to an answer whose stream broke, and can fetch the rest"(page) {
+    const before = await bought();
+    await page.addInitScript(() => {
+      const whole = window.fetch;
+      window.fetch = async (url, options) => {
+        if (!url.endsWith("/chat/completions")) return whole(url, options);
+        window.fetch = whole;
+        const [, id] = (await (await whole(url, options)).text()).match(/"id":"(\w+)"/);
+        const events = [`data: ${JSON.stringify({ id, choices: [] })}\n\n`];
+        const pull = async (stream) => {
+          if (events.length) return stream.enqueue(new TextEncoder().encode(events.pop()));
+          while (!document.querySelector(".quote")) await new Promise(requestAnimationFrame);
+          throw new TypeError("network error");
+        };
+        return new Response(new ReadableStream({ pull }));
+      };
+    });
+    await buyInPlayground(page);
+    await see(page, "[role=alert]", "may be charged");
+    await see(page, "h2 a", "Answer #");
+    await page.getByRole("button", { name: "Try again" }).click();
+    await seeOnePurchase(page, before);
+  },
+
+  async "an open page of a settled answer shows its text once that is published"(page) {
+    const { id } = await buy();
+    await page.goto(`${explorer}/answers/${id}`);
+    await see(page, ".title .pill", "final");
+    await see(page, "form", "Its text is private");
+    await call(`answers/${id}/publish`, {});
+    await see(page, ".quote", "hello");
+    await gone(page, "main form");
+  },
+
+  async "a key in curly quotes is called wrong"(page) {
+    await buyInPlayground(page, `“${api_key}”`);
+    await see(page, "[role=alert]", "The API key is wrong");
+  },
+
+  async "a page past the end of a list does not call the list empty"(page) {
+    await page.goto(`${explorer}/answers?before=0`);
+    await see(page, ".empty", "past the end of the list");
+  },
+
+  async "the list of lapsed audits is not named as if it had every answer with no audit"(page) {
+    await page.goto(`${explorer}/answers?list=unaudited`);
+    await see(page, ".empty", "No audit has lapsed");
+    await see(page, "main [aria-current=true]", "Audit lapsed");
+  },
+
+  async "the rate of answers is that of the last minute, whatever the charts span"(page) {
+    const only = (...samples) => (market) => ({ ...market, claimed: 900, samples });
+    await alter(page, "market?span_s=60", only([60_000, 780, 0, 0, 0], [0, 900, 0, 0, 0]));
+    await alter(page, "market?span_s=3600", only([3_600_000, 0, 0, 0, 0], [0, 900, 0, 0, 0]));
+    for (const span of [60, 3600]) {
+      await page.goto(`${explorer}/?span=${span}`);
+      await see(page, ".tile:has-text('over the last minute') strong", /^2$/);
+    }
+  },
+
+  async "two replicas that lack a quorum are never called silent"(page) {
+    await page.goto(`${explorer}/mirror`);
+    await page.locator(".replicas .signing").nth(4).waitFor();
+    const look = () => page.locator(".replicas li", { hasText: "waiting" }).nth(1).waitFor();
+    await whilePaused("judge", look, 3);
+    // This is the longest that a mirror goes without hearing those two.
+    await alter(page, "mirror", (mirror) => {
+      const signature = (age_ms) => ({ entry: mirror.verified, age_ms });
+      return { ...mirror, age_ms: 0, signatures: [7000, 7000, 6e4, 6e4, 6e4].map(signature) };
+    });
+    await page.reload();
+    await page.locator(".replicas .silent").nth(2).waitFor();
+    assert.equal(await page.locator(".replicas .silent").count(), 3);
   },
 };
 
