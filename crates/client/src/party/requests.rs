@@ -152,13 +152,18 @@ impl Party {
         .await
     }
 
-    /// As the operator, grants `to` a permit or denies it one, [once at most](Self::revise).
+    /// As the operator, grants `to` a permit or denies it one, [once at most](Self::revise). A grant also
+    /// admits, so it is made again for a key that has been removed since its last.
     pub async fn permit(&self, to: PartyKey, is_granted: bool) -> Result<(), Refusal> {
+        let admission = || async { self.client().access(to).await.admission };
+        let removal = Some(admission().await).filter(|it| is_granted && !it.is_admitted);
         self.revise(|| async {
             let last = self.client().account(to).await.and_then(|it| it.permit);
             let version = last.map_or(0, |last| last.version) + 1;
             let transaction = Transaction::Permit { to, permit: Permit { version, is_granted } };
-            last.is_none_or(|last| last.is_granted != is_granted).then_some((version, transaction))
+            let is_due = last.is_none_or(|last| last.is_granted != is_granted)
+                || removal == Some(admission().await);
+            is_due.then_some((version, transaction))
         })
         .await
     }

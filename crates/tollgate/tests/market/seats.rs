@@ -37,4 +37,10 @@ fn a_model_whose_auditor_is_barred_raises_the_alert_and_its_answers_wait_or_are_
     eventually("it clears", || (judge("judge_models_without_auditor") == 0.0).then_some(()));
     let audits = local.json("operator audits");
     assert_eq!((&audits["passed"], &audits["unaudited"]), (&2.into(), &1.into()));
+
+    // A permit also admits a key that was removed while it had one.
+    local.json(&format!("operator admit {auditor} --remove"));
+    eventually("it has left", || (judge("judge_models_without_auditor") == 1.0).then_some(()));
+    local.json(&format!("operator permit {auditor}"));
+    eventually("it is back", || (judge("judge_models_without_auditor") == 0.0).then_some(()));
 }
