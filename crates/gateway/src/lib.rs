@@ -15,4 +15,4 @@ mod purchase_log;
 pub mod role;
 mod twin_file;
 
-pub use purchase_log::Webhook;
+pub use purchase_log::{Folders, Webhook};

@@ -187,7 +187,7 @@ impl<'a, R: Route> Buying<'a, R> {
         };
         let Some(id) = spent_on.filter(|&id| id != self.evidence.id) else { return Err(failure) };
         let salt = self.patiently(self.buyer.earlier_salt(self.purchase, id)).await?;
-        let Some(salt) = salt else { return Err(failure) };
+        let Some(salt) = salt else { return Err(Failure::Spent { by: id }) };
         self.task.salt = salt;
         self.purchase.servers.recall(id);
         let unsalted = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };

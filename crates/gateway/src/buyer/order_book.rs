@@ -23,4 +23,9 @@ pub enum Unrecorded {
     /// The order could pass a spending limit.
     #[error("this API key's other requests may use the rest of its limit; try again")]
     OverLimit,
+    /// A different request has the same nonce, and may be paying for other choices beside it.
+    #[error(
+        "another request under this Idempotency-Key may yet be paid for; try again, or send a new key"
+    )]
+    Contested,
 }

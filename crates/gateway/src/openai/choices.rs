@@ -10,8 +10,8 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::{IntoResponse, Response};
-use futures::future::{join_all, maybe_done};
-use futures::{StreamExt, stream};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
@@ -52,48 +52,50 @@ impl Undelivered {
     }
 }
 
-/// One response out of those to each choice. If any has failed, so has the whole.
-///
-/// Those that `have_begun` go first. If the key has bought something else, the rest are then never ordered.
-pub async fn merge(
-    purchases: Vec<impl Future<Output = Result<Response, ApiError>>>,
-    have_begun: &[bool],
-    is_stream: bool,
-) -> Response {
-    // Each is held as soon as it ends, in case the request is dropped while others are under way.
-    let holding = purchases.into_iter().map(|purchase| {
-        Box::pin(maybe_done(async {
-            let response = purchase.await.into_response();
-            let held = Dispatch::of(&response).filter(|_| response.status().is_success());
-            (Undelivered(Vec::from_iter(held)), response)
-        }))
-    });
-    let mut holding = Vec::from_iter(holding);
-    let begun = holding.iter_mut().zip(have_begun).filter(|it| *it.1).map(|it| it.0);
-    join_all(Vec::from_iter(begun)).await;
-    let has_failed = holding
-        .iter_mut()
-        .any(|it| it.as_mut().output_mut().is_some_and(|it| !it.1.status().is_success()));
-    if !has_failed {
-        join_all(&mut holding).await;
+/// The response to each choice that has one, by its index.
+#[derive(Default)]
+pub struct Responses(BTreeMap<usize, (Undelivered, Response)>);
+
+impl Responses {
+    /// Makes these purchases side by side.
+    pub async fn add(
+        &mut self,
+        purchases: Vec<(usize, impl Future<Output = Result<Response, ApiError>>)>,
+    ) {
+        // Each is held as soon as it ends, in case the request is dropped while others are under way.
+        let holding = purchases.into_iter().map(|(index, purchase)| {
+            purchase.map(move |response| {
+                let response = response.into_response();
+                let held = Dispatch::of(&response).filter(|_| response.status().is_success());
+                (index, (Undelivered(Vec::from_iter(held)), response))
+            })
+        });
+        self.0.extend(join_all(Vec::from_iter(holding)).await);
     }
-    let ended = holding.into_iter().filter_map(|mut it| it.as_mut().take_output());
-    let (mut held, responses): (Vec<_>, Vec<_>) = ended.unzip();
-    let undelivered = Undelivered(held.iter_mut().flat_map(|it| it.0.drain(..)).collect());
-    let (parts, failures): (Vec<_>, Vec<_>) =
-        responses.into_iter().partition(|it| it.status().is_success());
-    if let Some(failure) = failures.into_iter().next() {
-        return with_others_noted(failure, parts.len()).await;
+
+    pub fn has_failed(&self) -> bool {
+        self.0.values().any(|(_, response)| !response.status().is_success())
     }
-    if is_stream {
-        return merge_streams(parts, undelivered);
+
+    /// One response out of them all. If any has failed, so has the whole.
+    pub async fn merge(self, is_stream: bool) -> Response {
+        let (mut held, responses): (Vec<_>, Vec<_>) = self.0.into_values().unzip();
+        let undelivered = Undelivered(held.iter_mut().flat_map(|it| it.0.drain(..)).collect());
+        let (parts, failures): (Vec<_>, Vec<_>) =
+            responses.into_iter().partition(|it| it.status().is_success());
+        if let Some(failure) = failures.into_iter().next() {
+            return with_others_noted(failure, parts.len()).await;
+        }
+        if is_stream {
+            return merge_streams(parts, undelivered);
+        }
+        let mut bodies = Vec::new();
+        for part in parts {
+            bodies.push(to_bytes(part.into_body(), usize::MAX).await.unwrap_or_default());
+        }
+        let body = merge_bodies(&bodies).expect("the gateway has just written these bodies");
+        undelivered.deliver(([(CONTENT_TYPE, "application/json")], body).into_response())
     }
-    let mut bodies = Vec::new();
-    for part in parts {
-        bodies.push(to_bytes(part.into_body(), usize::MAX).await.unwrap_or_default());
-    }
-    let body = merge_bodies(&bodies).expect("the gateway has just written these bodies");
-    undelivered.deliver(([(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 /// An error must not leave a client thinking that it has paid for nothing.

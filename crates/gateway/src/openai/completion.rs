@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tollgate_model_import::Decoder;
-use tollgate_protocol::{AnswerId, Credits, Decline, Lengths, PartyKey, Sampling, Token};
+use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::concurrency_limit::Place;
@@ -21,17 +21,19 @@ use super::dispatch::Dispatch;
 use super::error::ApiError;
 use super::funding::{Pricing, Quote};
 use super::hang_up::HangUp;
-use super::idempotency::UnderWay;
+use super::idempotency::{Ticket, UnderWay};
 use super::input::Input;
 use super::logprobs::Echo;
 use super::models::Model;
 use super::payer::{self, LoggedPurchase, Payer};
 use super::reply::{self, Ending, Marks, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
+use super::retry_table::Nonce;
 use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, logprobs};
 use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase};
 use crate::directory::Lottery;
+use crate::purchase_log::Demand;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
 const RETRY_FOR: Duration = Duration::from_secs(1);
@@ -86,16 +88,18 @@ impl Completion {
     pub async fn start(
         gateway: Arc<Gateway>,
         request: Request,
-        Input { prompt, steering, lengths }: Input,
+        input: Input,
         mut payer: Payer,
         dispatch: Arc<Dispatch>,
         mut permit: Place,
     ) -> Result<Self, ApiError> {
         let model = gateway.models.named(&request.model)?.clone();
         let ticket = &dispatch.ticket;
-        let user = payer.user().clone();
+        let lengths = input.lengths;
         let mut shortage = None;
-        let routed = route(&gateway, &model, &request, &mut payer, lengths, &mut shortage).await;
+        let routed =
+            route(&gateway, &model, &request, &mut payer, ticket.nonce, lengths, &mut shortage)
+                .await;
         let (mut servers, unorderable) = match routed {
             Ok(servers) => (servers, None),
             // A retry needs neither a server nor credits if the judge has its answer.
@@ -112,8 +116,7 @@ impl Completion {
             return Err(ApiError::stopping());
         }
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
-        let Request { temperature_q16, top_p_q16, seed, .. } = request;
-        let echo = request.echo.then(|| echo_of(&model, &request, &prompt));
+        let echo = request.echo.then(|| echo_of(&model, &request, &input.prompt));
         let (hang_up, is_abandoned) = HangUp::new();
         let requested =
             RequestedStops { strings: request.stop.clone(), tokenizer: model.tokenizer.clone() };
@@ -127,23 +130,11 @@ impl Completion {
         };
         let first_section = Section::first(&request);
         let purchase = Purchase {
-            nonce: ticket.nonce,
-            prompt,
-            steering,
-            sampling: Sampling {
-                temperature_q16,
-                top_p_q16,
-                seed: seed.unwrap_or(ticket.seed(&user)),
-            },
-            stop: stop_tokens(&model, &request),
-            max_tokens: lengths.output,
             early_end,
-            logprobs: request.logprobs,
             servers,
-            retry_for: RETRY_FOR,
             stream: sender,
             audit: request.audit.then_some(gateway.audit_timeout),
-            user,
+            ..bare_purchase(&model, &request, input, ticket, payer.user())
         };
         let reply =
             Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len(), first_section);
@@ -325,6 +316,32 @@ impl Completion {
     }
 }
 
+/// A purchase with all that decides its answer and its id, and with no server.
+pub fn bare_purchase(
+    model: &Model,
+    request: &Request,
+    Input { prompt, steering, lengths }: Input,
+    ticket: &Ticket,
+    user: &Identity,
+) -> Purchase<Lottery> {
+    let &Request { temperature_q16, top_p_q16, seed, logprobs, .. } = request;
+    Purchase {
+        user: user.clone(),
+        nonce: ticket.nonce,
+        prompt,
+        steering,
+        sampling: Sampling { temperature_q16, top_p_q16, seed: seed.unwrap_or(ticket.seed(user)) },
+        stop: stop_tokens(model, request),
+        max_tokens: lengths.output,
+        early_end: EarlyEnd::default(),
+        logprobs,
+        servers: model.directory.no_route(lengths),
+        retry_for: RETRY_FOR,
+        stream: None,
+        audit: None,
+    }
+}
+
 fn echo_of(model: &Model, request: &Request, prompt: &[Token]) -> Echo {
     Echo {
         text: match &request.prompt {
@@ -341,6 +358,7 @@ async fn route(
     model: &Model,
     request: &Request,
     payer: &mut Payer,
+    nonce: Nonce,
     lengths: Lengths,
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
@@ -349,10 +367,10 @@ async fn route(
     let need = pricing.need(lengths)?;
     let is_funded = payer.hold.is_some() || payer.share.is_some();
     if payer.reservation.is_none() && payer.share != Some(Credits::ZERO) {
-        let wanted = whole.least..=whole.most;
-        let reserved = payer.set_aside(&gateway.purchase_log, need.least, wanted).await;
+        let demand = Demand { nonce, least: need.least, enough: whole.least, most: whole.most };
+        let reserved = payer.set_aside(&gateway.purchase_log, &[demand]).await;
         // With nothing left, a retry takes an answer that ended at the key's limit.
-        payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?;
+        payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?.pop();
     }
     if !is_funded {
         payer.hold = Some(pricing.hold(payer.user().key(), need).await?);

@@ -175,6 +175,7 @@ impl From<Unrecorded> for ApiError {
         match why {
             Unrecorded::Unavailable => Self::unavailable("no_usage", why),
             Unrecorded::OverLimit => Self::rate_limited(why),
+            Unrecorded::Contested => Self::unavailable("unserved", why),
         }
     }
 }

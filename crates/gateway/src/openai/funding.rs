@@ -16,9 +16,11 @@ use super::input::Prepared;
 use super::models::Model;
 use super::payer::Payer;
 use super::request::Request;
+use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
 use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::directory::Lottery;
+use crate::purchase_log::{Demand, divide};
 
 /// A purchase with a default limit holds credits for so many tokens from the start, which no faster one can take.
 const ASSURED_TOKENS: u32 = 384;
@@ -88,25 +90,32 @@ impl<'a> Pricing<'a> {
         hold.map(Arc::new).map_err(|_| ApiError::rate_limited(message))
     }
 
-    /// A payer for each purchase of these lengths, with its part of the API key's limit and of a short balance.
-    async fn fund(&self, payer: &Payer, all: &[Lengths]) -> Result<Vec<Payer>, ApiError> {
-        let (mut least, mut most, mut shortest) = (vec![], Credits::ZERO, vec![]);
-        for &lengths in all {
-            let quote = self.quote(lengths)?;
-            least.push(quote.least);
-            most += quote.most;
-            shortest.push(self.quote_shortest(lengths)?.least);
+    /// A payer for each of these purchases, with its part of the API key's limit and of a short balance.
+    async fn fund(&self, payer: &Payer, all: &[(Nonce, Lengths)]) -> Result<Vec<Payer>, ApiError> {
+        if all.is_empty() {
+            return Ok(Vec::new());
         }
+        let mut demands = Vec::new();
+        for &(nonce, lengths) in all {
+            let Quote { least: enough, most, .. } = self.quote(lengths)?;
+            demands.push(Demand {
+                nonce,
+                least: self.quote_shortest(lengths)?.least,
+                enough,
+                most,
+            });
+        }
+        let shortest = Vec::from_iter(demands.iter().map(|it| it.least));
+        let least = Vec::from_iter(demands.iter().map(|it| it.enough));
+        let most = demands.iter().map(|it| it.most).sum();
         let sum = |parts: &[Credits]| parts.iter().copied().sum();
         let mut payers = Vec::from_iter(all.iter().map(|_| payer.again()));
         let parts = |whole| divide(whole, if whole < sum(&least) { &shortest } else { &least });
-        let log = &self.gateway.purchase_log;
-        if let Some(mut whole) = payer.set_aside(log, sum(&shortest), sum(&least)..=most).await? {
-            let is_short = whole.credits < sum(&least);
-            for (payer, part) in payers.iter_mut().zip(parts(whole.credits)) {
-                payer.reservation = Some(whole.split_off(part));
-                payer.share = is_short.then_some(part);
-            }
+        let reservations = payer.set_aside(&self.gateway.purchase_log, &demands).await?;
+        let is_short = reservations.iter().map(|it| it.credits).sum::<Credits>() < sum(&least);
+        for (payer, reservation) in payers.iter_mut().zip(reservations) {
+            payer.share = is_short.then_some(reservation.credits);
+            payer.reservation = Some(reservation);
         }
         let need = Need { least: sum(&shortest), first: most, headroom: Credits::ZERO, most };
         let hold = self.hold(payer.user().key(), need).await?;
@@ -121,22 +130,18 @@ impl<'a> Pricing<'a> {
     }
 }
 
-/// Gives each its need, and an equal part of the rest.
-fn divide(whole: Credits, needs: &[Credits]) -> impl Iterator<Item = Credits> {
-    let rest = whole - needs.iter().copied().sum();
-    needs.iter().map(move |&need| need + Credits(rest.0 / needs.len() as u64))
-}
-
-/// A payer for each choice, whose purchases these `tickets` name. Those that an earlier try has bought need no funds.
+/// A payer for each of these `choices`, by its index and its purchase. Those that an earlier try has bought need no funds.
 pub async fn fund_choices(
     gateway: &Gateway,
     payer: &Payer,
     prepared: &Prepared,
-    tickets: &[&Ticket],
+    choices: &[(usize, &Ticket)],
 ) -> Result<Vec<Payer>, ApiError> {
     let model = gateway.models.named(&prepared.request().model)?;
     let pricing = Pricing::new(gateway, model, prepared.request()).await;
-    let all = Vec::from_iter((0..tickets.len()).map(|choice| prepared.lengths(choice)));
+    let tickets = Vec::from_iter(choices.iter().map(|it| it.1));
+    let all =
+        Vec::from_iter(choices.iter().map(|(index, it)| (it.nonce, prepared.lengths(*index))));
     let refusal = match pricing.fund(payer, &all).await {
         Ok(payers) => return Ok(payers),
         Err(refusal) => refusal,
@@ -158,12 +163,12 @@ pub async fn fund_choices(
         if !is_bought {
             return funded.next();
         }
-        // The other choices wait for this one, so it must not wait for the credits that they hold.
+        // It orders nothing, so it need not wait for the credits that the others hold.
         let mut payer = payer.again();
         if ticket.has_key && !prepared.request().audit {
             payer.limit_to(Credits::ZERO);
         }
         Some(payer)
     };
-    Ok(are_bought.into_iter().zip(tickets).filter_map(payer_of).collect())
+    Ok(are_bought.into_iter().zip(&tickets).filter_map(payer_of).collect())
 }

@@ -19,6 +19,7 @@ mod input;
 mod logprobs;
 mod models;
 mod payer;
+mod purchasing;
 mod records;
 mod reply;
 mod request;
@@ -37,10 +38,9 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::{from_fn, from_fn_with_state, map_request};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
@@ -48,24 +48,23 @@ use tollgate_protocol::{Identity, PartyKey};
 use tollgate_wire::market::Sellers;
 
 use self::budget::Budgets;
-use self::completion::Completion;
 pub(crate) use self::concurrency_limit::port_capacity;
 use self::concurrency_limit::{ConcurrencyLimit, Place};
-use self::dispatch::Dispatch;
-use self::error::{ApiError, KEY_REUSED};
-use self::idempotency::{Arrival, Idempotency, Records};
+use self::error::ApiError;
+use self::idempotency::{Arrival, Idempotency};
 pub use self::idempotency::{earlier_keyed_nonce, keyed_nonce, table as retry_table};
-use self::input::{Input, Prepared};
+use self::input::Prepared;
 pub use self::models::ModelConfig;
 use self::models::Models;
 use self::payer::Payer;
+use self::purchasing::{find, purchase, purchase_each};
 use self::records::RecordsOf;
 use self::request::{Endpoint, Request};
 use self::steering_cache::SteeringCache;
 use crate::api_keys::ApiKeys;
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::disk;
-use crate::purchase_log::{PurchaseLog, Webhook};
+use crate::purchase_log::{Folders, PurchaseLog, Webhook};
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -149,14 +148,18 @@ impl Gateway {
         self.idempotency.remember_in(folder)
     }
 
-    /// Keeps the log of purchases, and signed tokens, in the directory `data`. It takes over
-    /// the logs that an earlier release kept in the `earlier` one. It must be called before anything is bought.
-    pub async fn log_purchases_in(&self, data: PathBuf, earlier: Option<PathBuf>) {
-        let orders = data.join(format!("orders.{:.16}", self.client.cluster().to_string()));
+    /// Keeps the log of purchases in these `folders`, and signed tokens beside it. It must be called before anything is bought.
+    pub async fn log_purchases_in(&self, folders: Folders) {
+        let orders = folders.data.join(format!("orders.{:.16}", self.client.cluster().to_string()));
         if let Err(error) = self.buyer.keep_tokens_in(orders, self.api_keys.users()) {
             tracing::warn!(%error, "signed tokens stay in the cache until a restart");
         }
-        self.purchase_log.keep_in(data, earlier).await;
+        self.purchase_log.keep_in(folders).await;
+    }
+
+    /// Blocks until that log is all in one file. Nothing can be bought afterwards.
+    pub fn close_log(&self) {
+        self.purchase_log.close();
     }
 
     /// Why that log cannot be used, if it cannot. Nothing is ordered meanwhile.
@@ -296,7 +299,11 @@ async fn complete(
         }
     };
     let body = read_body(body).await?;
-    arrival.inherit_keyless(&body, &RecordsOf(&gateway, user.key())).await?;
+    let records = RecordsOf(&gateway, user.key());
+    // This reads every peer's folder. An SDK's retry needs that before it is noted, and others only if they are sound.
+    if arrival.is_counted() {
+        arrival.inherit_keyless(&body, &records).await?;
+    }
     arrival.note_body(&body).await;
     let text = body.clone();
     let read = gateway.read(owner, move |gateway| {
@@ -313,6 +320,9 @@ async fn complete(
         )
     });
     let prepared = read.await?;
+    if !arrival.is_counted() {
+        arrival.inherit_keyless(&body, &records).await?;
+    }
     let payer = Payer::new(key.clone(), &headers, &prepared.request().model);
     if prepared.choices() > 1 {
         let first = (arrival, permit);
@@ -330,98 +340,6 @@ async fn note_refusal(arrival: Arrival<'_>, body: Body) -> Result<(), ApiError> 
         arrival.note_refusal(&read_body(body).await?).await;
     }
     Ok(())
-}
-
-/// Makes a purchase for each choice. The `first` has the request's own arrival and place.
-async fn purchase_each(
-    gateway: &Arc<Gateway>,
-    payer: &Payer,
-    first: (Arrival<'_>, Place),
-    (headers, body): (&HeaderMap, &[u8]),
-    connection: Option<Usage>,
-    prepared: Prepared,
-) -> Result<Response, ApiError> {
-    let user = payer.user();
-    let records = RecordsOf(gateway, user.key());
-    let body = blake3::hash(body);
-    let later = 1..prepared.choices();
-    let identities = Vec::from_iter(later.map(|index| choices::identity(headers, &body, index)));
-    let mut arrivals = vec![first.0];
-    for (headers, body) in &identities {
-        let mut arrival = gateway.idempotency.arrive(user, payer.key_name(), headers);
-        if arrivals[0].has_inherited {
-            arrival.inherit_keyless(body, &records).await?;
-        }
-        arrival.note_choice(&arrivals[0], body);
-        arrivals.push(arrival);
-    }
-    let places = identities.iter().map(|_| gateway.admit(user.key()));
-    let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
-    let finding = arrivals.iter_mut().map(|it| find(gateway, user, it, connection.clone()));
-    let dispatches = try_join_all(finding).await?;
-    let tickets = Vec::from_iter(dispatches.iter().map(|it| &it.ticket));
-    let keyed = tickets.iter().filter(|ticket| ticket.has_key);
-    let are_claimed = try_join_all(keyed.map(|ticket| records.is_claimed(ticket.nonce))).await?;
-    let mut have_begun = Vec::new();
-    for (ticket, &is_claimed) in tickets.iter().zip(&are_claimed) {
-        have_begun.push(records.has_begun(ticket.nonce, is_claimed).await?);
-    }
-    let mut payer = payer.again();
-    payer.nonces = tickets.iter().map(|ticket| ticket.nonce).collect();
-    let payers = funding::fund_choices(gateway, &payer, &prepared, &tickets).await?;
-    let buy = |(index, (((payer, arrival), dispatch), place))| {
-        let (request, input) = prepared.choice(index);
-        purchase(gateway, payer, arrival, dispatch, place, request, input)
-    };
-    let parts = payers.into_iter().zip(arrivals).zip(dispatches).zip(places);
-    let purchases = Vec::from_iter(parts.enumerate().map(buy));
-    Ok(choices::merge(purchases, &have_begun, prepared.is_stream()).await)
-}
-
-/// Finds the purchase that a request belongs to, which may be a new one.
-async fn find(
-    gateway: &Arc<Gateway>,
-    user: &Identity,
-    arrival: &mut Arrival<'_>,
-    connection: Option<Usage>,
-) -> Result<Arc<Dispatch>, ApiError> {
-    arrival.inherit_keyed(&RecordsOf(gateway, user.key())).await?;
-    let turn = arrival.wait_turn(connection.as_ref()).await?;
-    arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
-    // Only the request's future and its response hold the ticket, so it is free for a retry once the connection is dropped.
-    Ok(Dispatch::new(gateway.clone(), arrival.take().await?, turn, connection))
-}
-
-/// Makes or resumes the purchase.
-async fn purchase(
-    gateway: &Arc<Gateway>,
-    mut payer: Payer,
-    mut arrival: Arrival<'_>,
-    mut dispatch: Arc<Dispatch>,
-    mut permit: Place,
-    request: Request,
-    input: Input,
-) -> Result<Response, ApiError> {
-    let user = payer.user().key();
-    let mut start = |request, input, dispatch: Arc<Dispatch>, permit| {
-        let next = payer.again();
-        let mut payer = std::mem::replace(&mut payer, next);
-        payer.nonces = vec![dispatch.ticket.nonce];
-        Completion::start(gateway.clone(), request, input, payer, dispatch, permit)
-    };
-    // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.
-    while !arrival.has_key() && dispatch.ticket.is_retry {
-        let completion = start(request.clone(), input.clone(), dispatch.clone(), permit).await?;
-        match completion.respond().await {
-            Err(error) if error.code == KEY_REUSED => {}
-            response => return Ok(dispatch.send(response.into_response())),
-        }
-        permit = gateway.admit(user)?;
-        let next = arrival.take().await?;
-        Arc::get_mut(&mut dispatch).expect("its completion has ended").pass_on_to(next);
-    }
-    let completion = start(request, input, dispatch.clone(), permit).await?;
-    Ok(dispatch.send(completion.respond().await.into_response()))
 }
 
 /// A late body may be this gateway's own fault, if it was paused. The SDKs retry a 408, and not a 413.

@@ -1,6 +1,5 @@
 //! Holding a purchase to its API key's limit, and logging it under that key.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, encode};
+use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, Token, encode};
 
 use super::budget::Hold;
 use super::error::ApiError;
@@ -19,8 +18,8 @@ use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
 use crate::buyer::{Bought, Failure, OrderBook, Purchase, Unrecorded};
 use crate::purchase_log::{
-    Claim, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, audit_price,
-    unix_s,
+    Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable,
+    audit_price, unix_s,
 };
 
 /// How long a purchase waits for its row to be brought up to date. That goes on without it.
@@ -30,8 +29,6 @@ const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Payer {
     key: Arc<ApiKey>,
     origin: Origin,
-    /// Of the purchases that it pays for, whose earlier tries may hold a part of the limit already.
-    pub nonces: Vec<Nonce>,
     /// Its part of the key's limit, once that has been set aside.
     pub reservation: Option<Reservation>,
     /// Its user's credits, which all the choices of a request hold together.
@@ -50,7 +47,7 @@ impl Payer {
             created: unix_s(),
             model: model.to_owned(),
         };
-        Self { key, origin, nonces: Vec::new(), reservation: None, hold: None, share: None }
+        Self { key, origin, reservation: None, hold: None, share: None }
     }
 
     /// For another purchase of the same request.
@@ -58,7 +55,6 @@ impl Payer {
         Self {
             key: self.key.clone(),
             origin: self.origin.clone(),
-            nonces: Vec::new(),
             reservation: None,
             hold: None,
             share: self.share,
@@ -71,6 +67,10 @@ impl Payer {
 
     pub fn key_name(&self) -> &str {
         &self.key.name
+    }
+
+    pub fn spender(&self) -> &Spender {
+        &self.origin.spender
     }
 
     /// Covers the API key's name and any salt that the request has `asked` for. It shows a server neither.
@@ -88,15 +88,15 @@ impl Payer {
     pub async fn set_aside(
         &self,
         log: &PurchaseLog,
-        least: Credits,
-        wanted: RangeInclusive<Credits>,
-    ) -> Result<Option<Reservation>, ApiError> {
-        let Some(limit) = self.key.limit else { return Ok(None) };
-        let reserving = log.reserve((&self.origin.spender, limit), &self.nonces, least, wanted);
+        demands: &[Demand],
+    ) -> Result<Vec<Reservation>, ApiError> {
+        let Some(limit) = self.key.limit else { return Ok(Vec::new()) };
+        let reserving = log.reserve((&self.origin.spender, limit), demands);
         let reserved = timeout(LONGEST_QUEUE_WAIT, reserving).await;
         match reserved.map_err(|_| Unrecorded::OverLimit)?? {
-            Ok(reservation) => Ok(Some(reservation)),
+            Ok(reservations) => Ok(reservations),
             Err(OverLimit { left }) => {
+                let least: Credits = demands.iter().map(|it| it.least).sum();
                 let message = format!(
                     "this request can cost {least}, and its API key has {left} left of a limit of {limit}; \
                      lower max_tokens, or have the limit raised"
@@ -112,19 +112,18 @@ pub struct LoggedPurchase {
     gateway: Arc<Gateway>,
     pub payer: Payer,
     nonce: Nonce,
-    may_buy_again: bool,
+    stop_tokens: Vec<Token>,
     /// The answer that it has ordered last. After a failed audit, it orders another.
     ordered: Mutex<Option<AnswerId>>,
 }
 
 impl LoggedPurchase {
     pub fn new<R>(gateway: Arc<Gateway>, payer: Payer, purchase: &Purchase<R>) -> Arc<Self> {
-        let may_buy_again = purchase.audit.is_some() && purchase.stream.is_none();
         Arc::new(Self {
             gateway,
             payer,
             nonce: purchase.nonce,
-            may_buy_again,
+            stop_tokens: purchase.stop.clone(),
             ordered: Mutex::default(),
         })
     }
@@ -134,7 +133,11 @@ impl LoggedPurchase {
         let log = &self.gateway.purchase_log;
         let is_ordered = *self.ordered.lock() == Some(id);
         let id = match result {
-            Ok(bought) if is_ordered => return log.note_receipt(claim(bought, prompt_tokens)),
+            Ok(bought) if is_ordered => {
+                let has_stopped =
+                    bought.output.last().is_some_and(|it| self.stop_tokens.contains(it));
+                return log.note_receipt(claim(bought, prompt_tokens), has_stopped);
+            }
             Ok(_)
             | Err(
                 Failure::Contradicted
@@ -155,18 +158,14 @@ impl LoggedPurchase {
 
     async fn record_order(&self, order: Order) -> Result<(), Unrecorded> {
         let log = &self.gateway.purchase_log;
-        let Payer { key, origin, reservation, .. } = &self.payer;
+        let Payer { key, origin, .. } = &self.payer;
         let refunded = self.ordered.lock().filter(|&last| last != order.id);
         if let Some(refunded) = refunded {
             _ = timeout(REFRESH_PATIENCE, log.refresh(refunded)).await;
         }
         let recorded = log.record(order, origin.clone(), key.limit).await;
-        recorded.map_err(|_| Unrecorded::Unavailable)?.map_err(|_| Unrecorded::OverLimit)?;
+        recorded.map_err(|_| Unrecorded::Unavailable)??;
         *self.ordered.lock() = Some(order.id);
-        // Otherwise another request could take the refund of an answer that fails its audit.
-        if let Some(reservation) = reservation.as_ref().filter(|_| !self.may_buy_again) {
-            reservation.set_recorded(order.most);
-        }
         Ok(())
     }
 }

@@ -31,11 +31,6 @@ impl Records for RecordsOf<'_> {
 }
 
 impl RecordsOf<'_> {
-    /// Whether a purchase `is_claimed`, or has been ordered here.
-    pub async fn has_begun(&self, nonce: Nonce, is_claimed: bool) -> Result<bool, ApiError> {
-        Ok(is_claimed || self.owner(nonce).await?.is_some())
-    }
-
     async fn spent_on(&self, nonce: Nonce) -> Result<Option<AnswerId>, ApiError> {
         let &Self(Gateway { client, .. }, user) = self;
         let asking =

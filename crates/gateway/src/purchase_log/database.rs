@@ -6,13 +6,12 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
-use rusqlite::{Connection, Transaction, TransactionBehavior};
-use tokio::sync::oneshot;
+use rusqlite::Connection;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
-use super::file::{Location, OpenFile};
-use super::{damage, rows};
+use super::rows;
+use super::store::Store;
 
 /// With a disk that hangs, later jobs are refused.
 const WAITING_JOBS: usize = 1 << 16;
@@ -20,37 +19,32 @@ const WAITING_JOBS: usize = 1 << 16;
 const BATCH: usize = 1024;
 /// A disk that takes longer over one batch counts as hung.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
-/// The least time between two attempts to open the file, each of which may read all of it.
-const REOPEN_PAUSE: Duration = Duration::from_secs(1);
-
 /// How long a stop waits for a slow disk.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Reports a job's result. If it is dropped instead, the job has failed.
 type Report = Box<dyn FnOnce() + Send>;
-type Work = Box<dyn FnOnce(&Connection) -> rusqlite::Result<Report> + Send>;
+type Read = Box<dyn FnOnce(&Connection) -> rusqlite::Result<Report> + Send>;
+type Write = Box<dyn Fn(&Connection) -> rusqlite::Result<Report> + Send>;
 
 enum Job {
-    Read(Work),
-    Write(Work),
-    MoveTo(Location),
+    Read(Read),
+    Write { work: Write, must_flush: bool },
+    MoveTo(Box<Store>),
+    Close,
 }
 
-/// It is in memory until it is [given a file](Self::move_to). Its thread ends when it is dropped.
+/// It is in memory until it is [given a file](Self::move_to). It is closed when it is dropped, at the latest.
 pub struct Database {
     jobs: mpsc::SyncSender<Job>,
     health: Arc<Mutex<Health>>,
-    /// Dropped after `jobs`.
-    _closing: Closing,
+    /// Hangs up when the thread has closed the file.
+    closed: Mutex<mpsc::Receiver<()>>,
 }
 
-/// Waits for the thread to close the file. A process that ended in the middle of that would leave a file
-/// that is whole only with its write-ahead log.
-struct Closing(Mutex<mpsc::Receiver<()>>);
-
-impl Drop for Closing {
+impl Drop for Database {
     fn drop(&mut self) {
-        _ = self.0.get_mut().recv_timeout(CLOSE_TIMEOUT);
+        self.close();
     }
 }
 
@@ -77,18 +71,24 @@ impl Database {
         let db = Connection::open_in_memory().expect("there is memory");
         db.execute_batch(rows::SCHEMA).expect("the schema is sound");
         let health = Arc::<Mutex<Health>>::default();
-        let worker = Worker { store: Store::Memory(db), health: health.clone() };
+        let worker = Worker { memory: db, store: None, health: health.clone() };
         let (open, closed) = mpsc::channel();
         thread::spawn(move || {
-            worker.serve(&waiting);
+            worker.serve(waiting);
             drop(open);
         });
-        Self { jobs, health, _closing: Closing(closed.into()) }
+        Self { jobs, health, closed: closed.into() }
     }
 
-    /// Later jobs run on the file at `location`, and fail for as long as that cannot be used.
-    pub fn move_to(&self, location: Location) {
-        self.jobs.send(Job::MoveTo(location)).expect("its thread lives as long as it does");
+    /// Later jobs run on `store`, and fail for as long as that cannot be used.
+    pub fn move_to(&self, store: Store) {
+        _ = self.jobs.send(Job::MoveTo(store.into()));
+    }
+
+    /// Blocks until the file is whole without its write-ahead log. Later jobs fail.
+    pub fn close(&self) {
+        _ = self.jobs.try_send(Job::Close);
+        _ = self.closed.lock().recv_timeout(CLOSE_TIMEOUT);
     }
 
     /// Why it cannot be used, if it cannot.
@@ -106,35 +106,41 @@ impl Database {
         T: Send + 'static,
         J: FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     {
-        self.queue(Job::Read, job)
+        self.queue(|reply| Job::Read(Box::new(move |db| Ok(report(reply, job(db)?)))))
     }
 
-    /// Queues `job` at once. It runs whether or not anyone waits for its result.
+    /// Queues `job` at once. It runs whether or not anyone waits for its result, and must be safe to repeat.
     pub fn write<T, J>(&self, job: J) -> impl Future<Output = Result<T, Unavailable>> + use<T, J>
     where
         T: Send + 'static,
-        J: FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+        J: FnOnce(&Connection) -> rusqlite::Result<T> + Clone + Send + 'static,
     {
-        self.queue(Job::Write, job)
+        self.queue(|reply| Job::Write { work: repeatable(job, reply), must_flush: true })
     }
 
-    fn queue<T, J>(
+    /// The same, for what need not outlast a power cut.
+    pub fn write_unflushed<T, J>(
         &self,
-        kind: fn(Work) -> Job,
         job: J,
     ) -> impl Future<Output = Result<T, Unavailable>> + use<T, J>
     where
         T: Send + 'static,
-        J: FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+        J: FnOnce(&Connection) -> rusqlite::Result<T> + Clone + Send + 'static,
     {
-        let (reply, mut result) = oneshot::channel();
-        let report = move |value| Box::new(move || _ = reply.send(value)) as Report;
-        _ = self.jobs.try_send(kind(Box::new(move |db| job(db).map(report))));
+        self.queue(|reply| Job::Write { work: repeatable(job, reply), must_flush: false })
+    }
+
+    fn queue<T, J>(&self, job: J) -> impl Future<Output = Result<T, Unavailable>> + use<T, J>
+    where
+        J: FnOnce(UnboundedSender<T>) -> Job,
+    {
+        let (reply, mut result) = unbounded_channel();
+        _ = self.jobs.try_send(job(reply));
         let health = self.health.clone();
         async move {
             while !health.lock().is_hung() {
-                if let Ok(result) = tokio::time::timeout(HUNG_AFTER / 30, &mut result).await {
-                    return result.map_err(|_| Unavailable);
+                if let Ok(result) = tokio::time::timeout(HUNG_AFTER / 30, result.recv()).await {
+                    return result.ok_or(Unavailable);
                 }
             }
             Err(Unavailable)
@@ -142,100 +148,83 @@ impl Database {
     }
 }
 
+fn report<T: Send + 'static>(reply: UnboundedSender<T>, value: T) -> Report {
+    Box::new(move || _ = reply.send(value))
+}
+
+fn repeatable<T: Send + 'static>(
+    job: impl FnOnce(&Connection) -> rusqlite::Result<T> + Clone + Send + 'static,
+    reply: UnboundedSender<T>,
+) -> Write {
+    Box::new(move |db| Ok(report(reply.clone(), job.clone()(db)?)))
+}
+
 struct Worker {
-    store: Store,
+    /// Serves until there is a store.
+    memory: Connection,
+    store: Option<Store>,
     health: Arc<Mutex<Health>>,
 }
 
-enum Store {
-    Memory(Connection),
-    Open(Location, OpenFile),
-    /// With when and why the last attempt to open it failed.
-    Closed(Location, Option<(Instant, String)>),
-}
-
 impl Worker {
-    fn serve(mut self, jobs: &mpsc::Receiver<Job>) {
-        while let Ok(first) = jobs.recv() {
+    fn serve(mut self, jobs: mpsc::Receiver<Job>) {
+        let mut is_closing = false;
+        while !is_closing && let Ok(first) = jobs.recv() {
             self.health.lock().busy_since = Some(Instant::now());
             let mut writes = Vec::new();
             let mut reads = Vec::new();
+            let mut is_flush_due = false;
             for job in std::iter::once(first).chain(jobs.try_iter()).take(BATCH) {
                 match job {
                     Job::Read(work) => reads.push(work),
-                    Job::Write(work) => writes.push(work),
-                    Job::MoveTo(location) => self.store = Store::Closed(location, None),
+                    Job::Write { work, must_flush } => {
+                        writes.push(work);
+                        is_flush_due |= must_flush;
+                    }
+                    Job::MoveTo(store) => self.store = Some(*store),
+                    Job::Close => is_closing = true,
                 }
             }
             if !writes.is_empty() {
-                match self.store.commit(writes) {
-                    Ok((reports, has_written)) => {
-                        if has_written && self.health.lock().fault.take().is_some() {
-                            tracing::info!("the log of purchases can be used again");
-                        }
-                        reports.into_iter().for_each(|report| report());
-                    }
-                    Err(error) => self.handle_failure(error),
-                }
+                self.commit(&writes, is_flush_due)
+                    .unwrap_or_else(|error| self.handle_failure(&error));
             }
             for work in reads {
-                match self.store.connection().and_then(|db| Ok(work(db)?)) {
-                    Ok(report) => report(),
-                    Err(error) => self.handle_failure(error),
-                }
+                let report = match &mut self.store {
+                    Some(store) => store.read(work),
+                    None => work(&self.memory).map_err(Into::into),
+                };
+                report.map_or_else(|error| self.handle_failure(&error), |report| report());
             }
             self.health.lock().busy_since = None;
         }
+        self.store.into_iter().for_each(Store::close);
     }
 
-    fn handle_failure(&mut self, error: anyhow::Error) {
-        let fault = match &self.store {
-            Store::Memory(_) => format!("{error:#}"),
-            Store::Open(location, _) | Store::Closed(location, _) => {
-                format!("cannot use the log of purchases, {}: {error:#}", location.path().display())
+    /// Makes and reports all of the `writes`, or none.
+    fn commit(&mut self, writes: &[Write], must_flush: bool) -> anyhow::Result<()> {
+        let work =
+            |db: &Connection| writes.iter().map(|work| work(db)).collect::<Result<Vec<_>, _>>();
+        let (reports, has_written) = match &mut self.store {
+            Some(store) => store.commit(must_flush, work)?,
+            None => {
+                let db = self.memory.transaction()?;
+                let reports = work(&db)?;
+                db.commit().map(|()| (reports, true))?
             }
         };
-        if let Store::Open(location, _) = &self.store
-            && damage::must_reopen(&error)
-        {
-            self.store = Store::Closed(location.clone(), None);
+        if has_written && must_flush && self.health.lock().fault.take().is_some() {
+            tracing::info!("the log of purchases can be used again");
         }
+        reports.into_iter().for_each(|report| report());
+        Ok(())
+    }
+
+    fn handle_failure(&self, error: &anyhow::Error) {
+        let path = self.store.as_ref().map(Store::path).unwrap_or_default();
+        let fault = format!("cannot use the log of purchases, {}: {error:#}", path.display());
         if self.health.lock().fault.replace(fault.clone()).as_ref() != Some(&fault) {
             tracing::error!("nothing is ordered until this is mended: {fault}");
         }
-    }
-}
-
-impl Store {
-    fn connection(&mut self) -> anyhow::Result<&Connection> {
-        if let Self::Closed(location, failure) = self
-            && failure.as_ref().is_none_or(|(at, _)| at.elapsed() >= REOPEN_PAUSE)
-        {
-            match location.open() {
-                Ok(file) => *self = Self::Open(location.clone(), file),
-                Err(error) => *failure = Some((Instant::now(), format!("{error:#}"))),
-            }
-        }
-        match self {
-            Self::Memory(db) | Self::Open(_, OpenFile { db, .. }) => Ok(db),
-            Self::Closed(_, failure) => Err(anyhow!(failure.clone().expect("it has been tried").1)),
-        }
-    }
-
-    /// Makes all of the `writes`, or none. Also says whether they changed anything, and so tried the disk.
-    fn commit(&mut self, writes: Vec<Work>) -> anyhow::Result<(Vec<Report>, bool)> {
-        if let Self::Open(location, file) = self
-            && !location.holds(file)?
-        {
-            location.put_back(file).context("it has been removed, and cannot be put back")?;
-            *self = Self::Closed(location.clone(), None);
-        }
-        // Another gateway may be writing, which this waits for.
-        let db = Transaction::new_unchecked(self.connection()?, TransactionBehavior::Immediate)?;
-        let changes_before = db.total_changes();
-        let reports = writes.into_iter().map(|work| work(&db)).collect::<Result<_, _>>()?;
-        let has_written = db.total_changes() > changes_before;
-        db.commit()?;
-        Ok((reports, has_written))
     }
 }

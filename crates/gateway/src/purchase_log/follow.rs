@@ -98,10 +98,11 @@ pub async fn open_orders(log: Arc<Shared>) {
     }
 }
 
-/// Prunes the log, or else finds out when a faulty one can be written again.
+/// Renews the holds and prunes the log, or else finds out when a faulty one can be written again.
 pub async fn upkeep(log: Arc<Shared>) {
     loop {
         sleep(SECOND).await;
+        _ = log.holds.renew().await;
         _ = match log.db.health() {
             Ok(()) => log.db.write(|db| rows::prune(db, ANSWERS_KEPT)).await,
             Err(_) => log.db.write(rows::probe).await,
@@ -159,7 +160,7 @@ pub async fn refresh(log: &Arc<Shared>, id: AnswerId) -> Result<(), Unavailable>
             log.overturned.fetch_add(1, Relaxed);
             log.webhook_due.notify_one();
         }
-        log.limits.handle_release();
+        log.holds.released.notify_waiters();
         break;
     }
     Ok(())

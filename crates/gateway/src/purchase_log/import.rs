@@ -7,29 +7,31 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use rusqlite::types::Value;
-use rusqlite::{
-    Connection, OptionalExtension, Params, Transaction, TransactionBehavior, params_from_iter,
-};
+use rusqlite::{Connection, OptionalExtension, Params, params_from_iter};
 
-use super::damage::open_checked;
+use super::damage;
+use super::file::OpenFile;
 
 /// Takes over every log in `folder` whose name ends in `suffix`. It blocks.
-pub fn take_over(db: &Connection, folder: &Path, suffix: &str) -> anyhow::Result<()> {
+pub fn take_over(file: &mut OpenFile, folder: &Path, suffix: &str) -> anyhow::Result<()> {
     for path in logs(folder, suffix).with_context(|| folder.display().to_string())? {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        let db = Transaction::new_unchecked(db, TransactionBehavior::Immediate)?;
-        let select = "SELECT last_serial, last_order_s FROM imports WHERE file = ?";
-        let taken = db.query_row(select, [&name], |row| row.try_into()).optional()?;
-        match open_checked(&path, 1, |_| Ok(true)) {
-            Err(error) if taken.is_some() => {
-                let cause = error.root_cause();
-                tracing::warn!(path = %path.display(), %cause, "cannot read a log that has been taken over; remove it");
+        let old =
+            damage::open(&path, 1).and_then(|old| damage::check(&old, |_| Ok(true)).map(|()| old));
+        file.commit(|db| {
+            let select = "SELECT last_serial, last_order_s FROM imports WHERE file = ?";
+            let taken = db.query_row(select, [&name], |row| row.try_into()).optional()?;
+            match old {
+                Err(error) if taken.is_some() => {
+                    let cause = error.root_cause();
+                    tracing::warn!(path = %path.display(), %cause, "cannot read a log that has been taken over; remove it");
+                    Ok(())
+                }
+                old => old
+                    .and_then(|old| Ok(merge(db, &old, &name, taken)?))
+                    .with_context(|| format!("cannot take over {}", path.display())),
             }
-            old => old
-                .and_then(|old| Ok(merge(&db, &old, &name, taken)?))
-                .with_context(|| format!("cannot take over {}", path.display()))?,
-        }
-        db.commit()?;
+        })?;
     }
     Ok(())
 }

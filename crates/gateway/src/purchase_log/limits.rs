@@ -1,41 +1,43 @@
 //! Sharing what is left of a key's limit among its requests.
 //!
-//! The rows enforce a limit: no order is recorded that could pass it. A [`Reservation`] only keeps a request's
-//! part until then, so that requests wait their turn, and the choices of one are ordered all or none.
+//! The rows enforce a limit: no order is recorded that could pass it. A [`Reservation`] only keeps a purchase's
+//! part for it, so that requests wait their turn, and the choices of one are ordered all or none.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rusqlite::Connection;
-use tokio::sync::Notify;
 use tokio::time::timeout;
 use tollgate_protocol::Credits;
 
-use super::database::{Database, Unavailable};
+use super::database::Unavailable;
+use super::holds::{self, Hold, Holds};
 use super::rows::{self, Nonce, Spender};
 
 /// Nothing wakes a request when another gateway's order ends.
 const POLL: Duration = Duration::from_millis(250);
 
+/// Where each spender's requests wait for a part of its limit.
 #[derive(Default)]
-pub struct Limits {
-    /// What each spender's requests have set aside, beyond what their rows reserve.
-    unrecorded: Mutex<BTreeMap<Spender, Credits>>,
-    /// Where each spender's requests wait for a part of its limit.
-    lines: Mutex<BTreeMap<Spender, Arc<tokio::sync::Mutex<()>>>>,
-    released: Notify,
+pub struct Lines(Mutex<BTreeMap<Spender, Arc<tokio::sync::Mutex<()>>>>);
+
+/// What one purchase asks of a limit.
+#[derive(Clone, Copy)]
+pub struct Demand {
+    pub nonce: Nonce,
+    /// With less, it cannot be made.
+    pub least: Credits,
+    /// It waits for this much, unless less is left.
+    pub enough: Credits,
+    pub most: Credits,
 }
 
-/// A part of a spending limit that one request may use.
+/// A part of a spending limit that one purchase may use.
 pub struct Reservation {
-    limits: Arc<Limits>,
-    spender: Spender,
     pub credits: Credits,
-    /// The part of those that no row covers.
-    unrecorded: Mutex<Credits>,
+    _hold: Hold,
 }
 
 /// A key's limit does not cover a request.
@@ -47,10 +49,10 @@ pub struct OverLimit {
 pub struct Room {
     /// What has not been spent.
     pub left: Credits,
-    /// The part of that which other purchases' open orders cannot take.
+    /// The part of that which other purchases cannot take.
     pub free: Credits,
     /// What the purchases that ask have reserved already, in earlier tries.
-    own: Credits,
+    own: BTreeMap<Nonce, Credits>,
 }
 
 impl Room {
@@ -62,99 +64,94 @@ impl Room {
         nonces: &[Nonce],
     ) -> rusqlite::Result<Self> {
         let left = limit - rows::spent(db, spender)?.min(limit);
-        let mut room = Self { left, free: left, own: Credits::ZERO };
+        let mut room = Self { left, free: left, own: BTreeMap::new() };
         for (nonce, credits) in rows::reserved(db, spender)? {
-            match nonce.is_some_and(|it| nonces.contains(&it)) {
-                true => room.own += credits.min(left - room.own),
-                false => room.free -= credits.min(room.free),
+            match nonce.filter(|it| nonces.contains(it)) {
+                Some(nonce) => _ = room.own.insert(nonce, credits),
+                None => room.free -= credits.min(room.free),
             }
         }
         Ok(room)
     }
+
+    /// Each demand's part, unless they must wait. Out of turn, they get only what they have already.
+    fn parts(&self, demands: &[Demand], is_their_turn: bool) -> Option<Vec<Credits>> {
+        let sum = |part: fn(&Demand) -> Credits| demands.iter().map(part).sum::<Credits>();
+        let own = self.own.values().copied().sum();
+        let free = if is_their_turn { self.free } else { self.free.min(own) };
+        let is_short = free < sum(|it| it.enough);
+        let needs = Vec::from_iter(demands.iter().map(|it| {
+            let reserved = self.own.get(&it.nonce).copied().unwrap_or_default().min(free);
+            reserved.max(if is_short { it.least } else { it.enough })
+        }));
+        let needed = needs.iter().copied().sum();
+        let whole = sum(|it| it.most).max(needed).min(free);
+        (needed <= free && (!is_short || free == self.left))
+            .then(|| divide(whole, &needs).collect())
+    }
 }
 
-impl Limits {
-    /// Sets aside as much of `wanted` as it can, or else all that is left of `limit` if that covers `least`.
-    /// It waits its turn while purchases other than those with these `nonces` have reserved too much.
+/// Gives each its need, and an equal part of the rest.
+pub fn divide(whole: Credits, needs: &[Credits]) -> impl Iterator<Item = Credits> {
+    let rest = whole - needs.iter().copied().sum();
+    needs.iter().map(move |&need| need + Credits(rest.0 / needs.len() as u64))
+}
+
+impl Lines {
+    /// Sets a part of `limit` aside for all of the `demands`, or for none. It waits its turn while other
+    /// purchases have reserved too much.
     pub async fn reserve(
-        self: &Arc<Self>,
-        db: &Database,
+        &self,
+        holds: &Arc<Holds>,
         (spender, limit): (&Spender, Credits),
-        nonces: &[Nonce],
-        least: Credits,
-        wanted: RangeInclusive<Credits>,
-    ) -> Result<Result<Reservation, OverLimit>, Unavailable> {
-        let (enough, most) = wanted.into_inner();
-        let try_reserve = |is_its_turn: bool| {
-            let limits = self.clone();
-            let spender = spender.clone();
-            let nonces = nonces.to_vec();
-            // On the database's thread, so that no order is recorded between the two reads.
-            db.read(move |db| {
-                let Room { left, free, own } = Room::read(db, &spender, limit, &nonces)?;
-                let held = limits.unrecorded.lock().get(&spender).copied().unwrap_or_default();
-                let unheld = if is_its_turn { free - held.min(free) } else { Credits::ZERO };
-                let free = unheld.max(own.min(free));
-                if left < least {
-                    return Ok(Some(Err(OverLimit { left })));
-                }
-                Ok((free >= enough.min(left)).then(|| Ok(limits.hold(spender, most.min(free)))))
-            })
-        };
-        let line = self.lines.lock().entry(spender.clone()).or_default().clone();
+        demands: &[Demand],
+    ) -> Result<Result<Vec<Reservation>, OverLimit>, Unavailable> {
+        let begun = Vec::from_iter(demands.iter().map(|_| holds.begin()));
+        let attempt =
+            |is_their_turn| try_reserve(holds, (spender, limit), demands, &begun, is_their_turn);
+        let line = self.0.lock().entry(spender.clone()).or_default().clone();
         // Those in the line may be waiting for this purchase's own order to end.
-        if line.try_lock().is_err()
-            && let Some(outcome) = try_reserve(false).await?
+        let parts = if line.try_lock().is_err()
+            && let Some(parts) = attempt(false).await?
         {
-            return Ok(outcome);
-        }
-        let _turn = line.lock().await;
-        loop {
-            let released = self.released.notified();
-            if let Some(outcome) = try_reserve(true).await? {
-                return Ok(outcome);
+            parts
+        } else {
+            let _turn = line.lock().await;
+            loop {
+                let released = holds.released.notified();
+                if let Some(parts) = attempt(true).await? {
+                    break parts;
+                }
+                _ = timeout(POLL, released).await;
             }
-            _ = timeout(POLL, released).await;
-        }
-    }
-
-    /// Some of a limit may have come free.
-    pub fn handle_release(&self) {
-        self.released.notify_waiters();
-    }
-
-    fn hold(self: Arc<Self>, spender: Spender, credits: Credits) -> Reservation {
-        let reservation =
-            Reservation { limits: self, spender, credits, unrecorded: Mutex::default() };
-        reservation.set_recorded(Credits::ZERO);
-        reservation
+        };
+        let reservation = |(credits, hold)| Reservation { credits, _hold: hold };
+        Ok(parts.map(|parts| parts.into_iter().zip(begun).map(reservation).collect()))
     }
 }
 
-impl Reservation {
-    /// Makes so many of its credits a reservation of their own. Nothing may have been ordered yet.
-    pub fn split_off(&mut self, credits: Credits) -> Self {
-        let part = self.limits.clone().hold(self.spender.clone(), credits);
-        self.credits -= credits;
-        self.set_recorded(Credits::ZERO);
-        part
-    }
-
-    /// A row now covers so many of its credits.
-    pub fn set_recorded(&self, recorded: Credits) {
-        let rest = self.credits - recorded.min(self.credits);
-        let mut all = self.limits.unrecorded.lock();
-        let before = std::mem::replace(&mut *self.unrecorded.lock(), rest);
-        let held = all.remove(&self.spender).unwrap_or_default() - before + rest;
-        all.extend((held > Credits::ZERO).then(|| (self.spender.clone(), held)));
-        if rest < before {
-            self.limits.handle_release();
+/// None if the demands must wait.
+async fn try_reserve(
+    holds: &Arc<Holds>,
+    (spender, limit): (&Spender, Credits),
+    demands: &[Demand],
+    begun: &[Hold],
+    is_their_turn: bool,
+) -> Result<Option<Result<Vec<Credits>, OverLimit>>, Unavailable> {
+    let names = Vec::from_iter(begun.iter().map(|hold| hold.name));
+    let spender = spender.clone();
+    let demands = demands.to_vec();
+    let reserve = move |db: &Connection| {
+        let nonces = Vec::from_iter(demands.iter().map(|it| it.nonce));
+        let room = Room::read(db, &spender, limit, &nonces)?;
+        if room.left < demands.iter().map(|it| it.least).sum() {
+            return Ok(Some(Err(OverLimit { left: room.left })));
         }
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.set_recorded(self.credits);
-    }
+        let Some(parts) = room.parts(&demands, is_their_turn) else { return Ok(None) };
+        for ((name, nonce), &credits) in names.into_iter().zip(nonces).zip(&parts) {
+            holds::add(db, name, &spender, nonce, credits, None)?;
+        }
+        Ok(Some(Ok(parts)))
+    };
+    holds.db.write_unflushed(reserve).await
 }

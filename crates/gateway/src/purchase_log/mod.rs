@@ -10,16 +10,18 @@ mod damage;
 mod database;
 mod file;
 mod follow;
+mod holds;
 mod import;
 mod limits;
 mod notices;
+mod pairing;
 mod rows;
+mod spare;
+mod store;
 #[cfg(test)]
 mod tests;
 mod webhook;
 
-use std::ops::RangeInclusive;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
@@ -32,13 +34,17 @@ use tollgate_protocol::{AnswerId, AuditView, Credits, PartyKey};
 
 use self::database::Database;
 pub(crate) use self::database::Unavailable;
-use self::file::Location;
-use self::limits::{Limits, Room};
-pub(crate) use self::limits::{OverLimit, Reservation};
+pub(crate) use self::holds::Hold;
+use self::holds::Holds;
+pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
+use self::limits::{Lines, Room};
 use self::rows::Nonce;
 pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
+pub use self::store::Folders;
+use self::store::Store;
 pub use self::webhook::Webhook;
 use self::webhook::WebhookId;
+use crate::buyer::Unrecorded;
 
 /// How long after an order the judge is first asked about it, if its purchase has not ended.
 const FIRST_LOOK_S: i64 = 10;
@@ -50,9 +56,10 @@ pub(crate) struct PurchaseLog {
 }
 
 struct Shared {
-    db: Database,
+    db: Arc<Database>,
     client: Client,
-    limits: Arc<Limits>,
+    holds: Arc<Holds>,
+    lines: Lines,
     overturned: AtomicU64,
     webhook: OnceLock<WebhookId>,
     webhook_due: Notify,
@@ -62,10 +69,12 @@ struct Shared {
 
 impl PurchaseLog {
     pub fn open(client: Client) -> Self {
+        let db = Arc::new(Database::new());
         let shared = Arc::new(Shared {
-            db: Database::new(),
+            holds: Holds::new(db.clone()),
+            db,
             client,
-            limits: Arc::default(),
+            lines: Lines::default(),
             overturned: 0.into(),
             webhook: OnceLock::new(),
             webhook_due: Notify::new(),
@@ -79,15 +88,19 @@ impl PurchaseLog {
         Self { shared, tasks: tasks.into() }
     }
 
-    /// Keeps the log in the directory `data`, and takes over the logs in the `earlier` one.
-    /// It must be called before anything is bought.
-    pub async fn keep_in(&self, data: PathBuf, earlier: Option<PathBuf>) {
+    /// Keeps the log in these `folders`. It must be called before anything is bought.
+    pub async fn keep_in(&self, folders: Folders) {
         let Shared { db, client, gap, .. } = &*self.shared;
-        db.move_to(Location { data, earlier, cluster: client.cluster() });
+        db.move_to(Store::new(folders, client.cluster()));
         drop(db.write(rows::probe));
         // The read comes after the write's outcome has been noted.
         _ = db.read(|_| Ok(())).await;
         gap.notify_one();
+    }
+
+    /// See [`Database::close`].
+    pub fn close(&self) {
+        self.shared.db.close();
     }
 
     /// Why no order can be recorded, if none can.
@@ -106,15 +119,22 @@ impl PurchaseLog {
         self.shared.overturned.load(Relaxed)
     }
 
-    /// See [`Limits::reserve`].
+    /// See [`Lines::reserve`].
     pub async fn reserve(
         &self,
         limit: (&Spender, Credits),
-        nonces: &[Nonce],
-        least: Credits,
-        wanted: RangeInclusive<Credits>,
-    ) -> Result<Result<Reservation, OverLimit>, Unavailable> {
-        self.shared.limits.reserve(&self.shared.db, limit, nonces, least, wanted).await
+        demands: &[Demand],
+    ) -> Result<Result<Vec<Reservation>, OverLimit>, Unavailable> {
+        self.shared.lines.reserve(&self.shared.holds, limit, demands).await
+    }
+
+    /// See [`Holds::keep_nonces`].
+    pub async fn keep_nonces(
+        &self,
+        spender: Spender,
+        answers: Vec<(Nonce, AnswerId)>,
+    ) -> Result<Option<Vec<Hold>>, Unavailable> {
+        self.shared.holds.keep_nonces(spender, answers).await
     }
 
     /// Records and flushes an order, unless it could take its key past `limit`. Only then may it be signed.
@@ -123,14 +143,15 @@ impl PurchaseLog {
         order: Order,
         origin: Origin,
         limit: Option<Credits>,
-    ) -> Result<Result<(), OverLimit>, Unavailable> {
+    ) -> Result<Result<(), Unrecorded>, Unavailable> {
         let record = move |db: &_| {
-            if let Some(limit) = limit {
-                let Room { left, free, .. } =
-                    Room::read(db, &origin.spender, limit, &[order.nonce])?;
-                if free < order.most {
-                    return Ok(Err(OverLimit { left }));
-                }
+            if holds::is_kept_for_another(db, order.nonce, order.id)? {
+                return Ok(Err(Unrecorded::Contested));
+            }
+            if let Some(limit) = limit
+                && Room::read(db, &origin.spender, limit, &[order.nonce])?.free < order.most
+            {
+                return Ok(Err(Unrecorded::OverLimit));
             }
             rows::add(db, order.id, &origin, unix_s() + FIRST_LOOK_S)?;
             rows::reserve(db, &order).map(Ok)
@@ -139,15 +160,17 @@ impl PurchaseLog {
     }
 
     /// The judge has signed a receipt for a recorded order. If this write is lost, the next look at the order makes up for it.
-    pub fn note_receipt(&self, claim: Claim) {
-        // A row that has a claim may know more than the receipt does, and is looked at in any case.
-        drop(self.shared.db.write(move |db| match rows::claim(db, claim.id)? {
-            Some(Some(known)) if (known.number, known.server) == (claim.number, claim.server) => {
-                Ok(())
+    /// An answer `has_stopped` if it ends in a stop token.
+    pub fn note_receipt(&self, claim: Claim, has_stopped: bool) {
+        drop(self.shared.db.write(move |db| {
+            // A row that has a claim may know more than the receipt does, and is looked at in any case.
+            let known = rows::claim(db, claim.id)?.flatten();
+            if known.is_none_or(|it| (it.number, it.server) != (claim.number, claim.server)) {
+                rows::set_claim(db, &claim)?;
             }
-            _ => rows::set_claim(db, &claim).map(drop),
+            rows::set_whole_price(db, claim.id, has_stopped.then_some(claim.price))
         }));
-        self.shared.limits.handle_release();
+        self.shared.holds.released.notify_waiters();
     }
 
     /// A retry has found that answer `id` may have been ordered elsewhere, or by an earlier release.

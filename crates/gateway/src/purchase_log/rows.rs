@@ -7,6 +7,8 @@ use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
 /// Rises with any change to the schema, which then needs a migration.
 pub const FORMAT: i64 = 2;
 pub const SCHEMA: &str = include_str!("schema.sql");
+/// A spare that is further behind is copied whole.
+const CHANGES_KEPT: i64 = 100_000;
 
 /// What all the tries at one purchase share.
 pub type Nonce = [u8; 16];
@@ -81,18 +83,22 @@ pub fn add(db: &Connection, id: AnswerId, origin: &Origin, look_at_s: i64) -> Re
 /// Has a row cover `order` as well as its earlier ones, which stand until they expire.
 pub fn reserve(db: &Connection, order: &Order) -> Result<()> {
     let mut update = db.prepare_cached(
-        "UPDATE purchases SET nonce = ?, reserved = max(reserved, ?), expires_at = max(ifnull(expires_at, 0), ?)
+        "UPDATE purchases SET nonce = ?, reserved = max(reserved, ?2),
+             has_one_price = has_one_price AND reserved IN (0, ?2), expires_at = max(ifnull(expires_at, 0), ?)
          WHERE id = ?",
     )?;
     let Order { id, nonce, most, expires_at } = order;
     update.execute(params![nonce, signed(most.0), signed(expires_at.0), id.0]).map(drop)
 }
 
-/// The most that each of a spender's purchases with no claim can still cost.
+/// The most that each of a spender's purchases can still cost, or has set aside.
 pub fn reserved(db: &Connection, spender: &Spender) -> Result<Vec<(Option<Nonce>, Credits)>> {
     let mut select = db.prepare_cached(
-        "SELECT nonce, max(reserved) AS most FROM purchases INDEXED BY open_orders
-         WHERE user = ? AND key_name = ? AND serial IS NULL GROUP BY ifnull(nonce, id)",
+        "SELECT nonce, max(reserved) AS most FROM (
+             SELECT nonce, id, reserved FROM purchases INDEXED BY open_orders
+             WHERE user = ?1 AND key_name = ?2 AND serial IS NULL UNION ALL
+             SELECT nonce, id, credits FROM holds WHERE user = ?1 AND key_name = ?2 AND credits > 0
+         ) GROUP BY ifnull(nonce, id)",
     )?;
     let read = |row: &Row| Ok((row.get(0)?, Credits(unsigned(row, "most")?)));
     select.query_map(params![spender.user.0, spender.key_name], read)?.collect()
@@ -118,8 +124,19 @@ pub fn adds_up(db: &Connection) -> Result<bool> {
 pub fn owner(db: &Connection, user: PartyKey, id: AnswerId) -> Result<Option<String>> {
     let mut select =
         db.prepare_cached("SELECT key_name FROM purchases WHERE id BETWEEN ? AND ? AND +user = ?")?;
-    let last = [id.purchase(), &[u8::MAX; 32]].concat();
-    select.query_row(params![id.purchase(), last, user.0], |row| row.get(0)).optional()
+    select
+        .query_row(params![id.purchase(), last_of_purchase(id), user.0], |row| row.get(0))
+        .optional()
+}
+
+/// Whether another answer has been ordered for the purchase that `id` is for.
+pub fn has_rival(db: &Connection, user: PartyKey, id: AnswerId) -> Result<bool> {
+    let select = "SELECT 1 FROM purchases WHERE id BETWEEN ? AND ? AND +user = ? AND id != ?";
+    db.prepare_cached(select)?.exists(params![id.purchase(), last_of_purchase(id), user.0, id.0])
+}
+
+fn last_of_purchase(id: AnswerId) -> Vec<u8> {
+    [id.purchase(), &[u8::MAX; 32]].concat()
 }
 
 /// Who has ordered this very answer.
@@ -158,6 +175,14 @@ pub fn set_claim(db: &Connection, claim: &Claim) -> Result<Option<Origin>> {
     update.query_row(values, read_origin).optional()
 }
 
+/// Notes what an answer cost, if it has ended by itself.
+pub fn set_whole_price(db: &Connection, id: AnswerId, price: Option<Credits>) -> Result<()> {
+    let mut update = db.prepare_cached(
+        "UPDATE purchases SET whole_price = ?1 WHERE id = ? AND whole_price IS NOT ?1",
+    )?;
+    update.execute(params![price.map(|it| signed(it.0)), id.0]).map(drop)
+}
+
 /// Notes that an answer is settled at `now`, or with none that it is not. Its row is closed once the
 /// `retention_ms` has passed, in which a contradiction could still refund it.
 pub fn set_settled(
@@ -175,7 +200,9 @@ pub fn set_settled(
 }
 
 /// The judge had no claim at `now`, so the order is open, or else it has expired and its row goes.
-/// One whose expiry is not known gets the `latest_expiry`. A claim that is undone would come again at its price.
+/// One whose expiry is not known gets the `latest_expiry`.
+///
+/// The order of a claim that is undone can be claimed again. If the answer was whole, no other length is right.
 pub fn set_unclaimed(
     db: &Connection,
     id: AnswerId,
@@ -185,7 +212,7 @@ pub fn set_unclaimed(
     let mut update = db.prepare_cached(
         "UPDATE purchases SET serial = NULL, number = NULL, server = NULL, prompt_tokens = NULL,
              completion_tokens = NULL, price = NULL, refunded = NULL, overturned = NULL, cost = 0,
-             reserved = ifnull(price, reserved),
+             reserved = iif(has_one_price AND whole_price = price AND NOT refunded, price, reserved),
              settled_at = NULL, is_closed = 0, expires_at = ifnull(expires_at, ?)
          WHERE id = ?",
     )?;
@@ -282,7 +309,11 @@ pub fn prune(db: &Connection, kept: i64) -> Result<()> {
     let mut delete = db.prepare_cached(
         "DELETE FROM purchases WHERE serial <= (SELECT max(serial) FROM purchases) - ?",
     )?;
-    delete.execute([kept]).map(drop)
+    delete.execute([kept])?;
+    let mut delete = db.prepare_cached(
+        "DELETE FROM changes WHERE revision <= (SELECT max(revision) FROM changes) - ?",
+    )?;
+    delete.execute([CHANGES_KEPT]).map(drop)
 }
 
 /// Writes more pages than a purchase does, to see whether one could be recorded.
@@ -317,7 +348,7 @@ fn read_claim(row: &Row) -> Result<Claim> {
     })
 }
 
-fn signed(value: u64) -> i64 {
+pub fn signed(value: u64) -> i64 {
     value.try_into().unwrap_or(i64::MAX)
 }
 

@@ -11,6 +11,10 @@ CREATE TABLE purchases (
     nonce BLOB,
     -- The most that a claim can cost.
     reserved INTEGER NOT NULL DEFAULT 0,
+    -- Whether that is the same for all its orders.
+    has_one_price INTEGER NOT NULL DEFAULT 1,
+    -- The price of a claim that was seen to end in a stop token.
+    whole_price INTEGER,
     -- The log time from which no claim is accepted, if that is known.
     expires_at INTEGER,
     -- When to ask the judge next, if the feed would not tell of a change.
@@ -50,6 +54,20 @@ CREATE TABLE spending (
     PRIMARY KEY (user, key_name)
 ) WITHOUT ROWID;
 
+-- What a request under way has set aside for one purchase: credits, or its nonce for the answer `id`.
+CREATE TABLE holds (
+    name INTEGER PRIMARY KEY,
+    user BLOB NOT NULL,
+    key_name TEXT NOT NULL,
+    nonce BLOB NOT NULL,
+    -- Falls by what the purchase pays, and rises by what comes back, so that a refund can buy the answer again.
+    credits INTEGER NOT NULL,
+    id BLOB,
+    renewed_s INTEGER NOT NULL
+);
+CREATE INDEX holds_of_key ON holds (user, key_name);
+CREATE INDEX holds_of_nonce ON holds (nonce);
+
 -- The hash of each webhook's URL, and the overturned answers that it has yet to accept.
 CREATE TABLE webhooks (webhook BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE notices (
@@ -76,6 +94,15 @@ CREATE TABLE earlier_notices (id BLOB NOT NULL, file TEXT NOT NULL);
 CREATE TABLE history (epoch INTEGER);
 INSERT INTO history VALUES (NULL);
 
+-- The answers whose rows or notices have lately changed, for a spare to follow. No two logs have one `mark`.
+CREATE TABLE changes (
+    revision INTEGER PRIMARY KEY,
+    id BLOB NOT NULL,
+    user BLOB,
+    key_name TEXT,
+    mark INTEGER NOT NULL DEFAULT (random())
+);
+
 -- Written only to find out whether the disk takes writes.
 CREATE TABLE probe (only INTEGER PRIMARY KEY, filler BLOB NOT NULL);
 
@@ -86,8 +113,25 @@ END;
 CREATE TRIGGER correct AFTER UPDATE OF cost ON purchases BEGIN
     UPDATE spending SET credits = credits - old.cost + new.cost
     WHERE user = new.user AND key_name = new.key_name;
+    UPDATE holds SET credits = credits + old.cost - new.cost WHERE nonce = new.nonce;
 END;
 CREATE TRIGGER carry_forward AFTER DELETE ON purchases BEGIN
     UPDATE spending SET dropped = dropped + old.cost WHERE user = old.user AND key_name = old.key_name;
     DELETE FROM notices WHERE id = old.id;
+END;
+
+CREATE TRIGGER purchases_insert AFTER INSERT ON purchases BEGIN
+    INSERT INTO changes (id, user, key_name) VALUES (new.id, new.user, new.key_name);
+END;
+CREATE TRIGGER purchases_update AFTER UPDATE ON purchases BEGIN
+    INSERT INTO changes (id, user, key_name) VALUES (new.id, new.user, new.key_name);
+END;
+CREATE TRIGGER purchases_delete AFTER DELETE ON purchases BEGIN
+    INSERT INTO changes (id, user, key_name) VALUES (old.id, old.user, old.key_name);
+END;
+CREATE TRIGGER notices_insert AFTER INSERT ON notices BEGIN
+    INSERT INTO changes (id) VALUES (new.id);
+END;
+CREATE TRIGGER notices_delete AFTER DELETE ON notices BEGIN
+    INSERT INTO changes (id) VALUES (old.id);
 END;

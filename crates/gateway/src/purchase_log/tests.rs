@@ -1,4 +1,5 @@
 use std::fs;
+use std::path::PathBuf;
 
 use rusqlite::{Connection, params};
 use tempfile::TempDir;
@@ -16,11 +17,40 @@ fn id(byte: u8) -> AnswerId {
     AnswerId([byte; 32])
 }
 
-fn location() -> (TempDir, Location) {
+struct Place(Folders);
+
+impl Place {
+    fn store(&self) -> Store {
+        Store::new(self.0.clone(), ClusterId([0; 32]))
+    }
+
+    fn path(&self) -> PathBuf {
+        self.store().path()
+    }
+
+    /// The log as a gateway that starts has left it.
+    fn open(&self) -> anyhow::Result<Connection> {
+        self.store().read(|_| Connection::open(self.path()))
+    }
+
+    fn count(&self) -> usize {
+        listed(&self.open().unwrap()).len()
+    }
+}
+
+fn location() -> (TempDir, Place) {
     let folder = tempfile::tempdir().unwrap();
     let earlier = Some(folder.path().to_owned());
-    let data = folder.path().join("data");
-    (folder, Location { data, earlier, cluster: ClusterId([0; 32]) })
+    let data = folder.path().join("data ?#%");
+    (folder, Place(Folders { data, earlier, spare: None }))
+}
+
+fn sell(store: &mut Store, byte: u8) {
+    let sale = |db: &Connection| {
+        order(db, byte);
+        rows::set_claim(db, &claim(byte))
+    };
+    store.commit(true, sale).unwrap();
 }
 
 fn listed(db: &Connection) -> Vec<Answer> {
@@ -74,7 +104,7 @@ fn the_logs_of_every_earlier_address_are_taken_over_whole_and_only_once() {
     first.execute(order, (id(9).0, USER.0)).unwrap();
     earlier_log(&folder, 2, &[3, 4], 20);
     for _ in 0..2 {
-        let db = location.open().unwrap().db;
+        let db = location.open().unwrap();
         assert_eq!(rows::spent(&db, &ann()).unwrap(), Credits(130));
         let mut claims = Vec::from_iter(listed(&db).into_iter().map(|it| it.claim));
         claims.sort_by_key(|it| it.number);
@@ -92,7 +122,7 @@ fn the_logs_of_every_earlier_address_are_taken_over_whole_and_only_once() {
 
     // The upgrade is undone, and the earlier release sells another answer.
     earlier_log(&folder, 2, &[5], 30);
-    assert_eq!(rows::spent(&location.open().unwrap().db, &ann()).unwrap(), Credits(140));
+    assert_eq!(rows::spent(&location.open().unwrap(), &ann()).unwrap(), Credits(140));
 }
 
 #[test]
@@ -104,13 +134,13 @@ fn an_earlier_log_that_is_damaged_is_not_passed_over() {
     let refusal = format!("{:#}", location.open().err().unwrap());
     assert!(refusal.contains(&path) && refusal.contains("damaged"), "{refusal}");
     fs::write(path, sound).unwrap();
-    assert_eq!(listed(&location.open().unwrap().db).len(), 1);
+    assert_eq!(listed(&location.open().unwrap()).len(), 1);
 }
 
 #[test]
 fn a_file_that_is_emptied_cut_or_altered_is_refused_and_so_is_a_later_format() {
     let (_folder, location) = location();
-    let db = location.open().unwrap().db;
+    let db = location.open().unwrap();
     order(&db, 1);
     rows::set_claim(&db, &claim(1)).unwrap();
     drop(db);
@@ -134,7 +164,7 @@ fn a_file_that_is_emptied_cut_or_altered_is_refused_and_so_is_a_later_format() {
 #[test]
 fn an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone() {
     let (_folder, location) = location();
-    let db = location.open().unwrap().db;
+    let db = location.open().unwrap();
     let room =
         || Room::read(&db, &ann(), Credits(100), &[]).map(|it| [it.left.0, it.free.0]).unwrap();
     order(&db, 1);
@@ -142,28 +172,80 @@ fn an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_cla
     rows::set_claim(&db, &claim(1)).unwrap();
     assert_eq!(room(), [90, 90]);
     rows::set_unclaimed(&db, id(1), LogTime(8), LogTime(99)).unwrap();
-    assert_eq!((room(), listed(&db).len()), ([100, 90], 0));
+    assert_eq!((room(), listed(&db).len()), ([100, 70], 0));
     rows::set_unclaimed(&db, id(1), LogTime(9), LogTime(99)).unwrap();
     assert_eq!(room(), [100, 100]);
 }
 
 #[test]
+fn an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap();
+    for (byte, other_order, refunded, expected) in
+        [(1, 30, false, 10), (2, 20, false, 30), (3, 30, true, 30)]
+    {
+        order(&db, byte);
+        let most = Credits(other_order);
+        rows::reserve(
+            &db,
+            &Order { id: id(byte), nonce: [byte; 16], most, expires_at: LogTime(9) },
+        )
+        .unwrap();
+        rows::set_claim(&db, &Claim { refunded, ..claim(byte) }).unwrap();
+        rows::set_whole_price(&db, id(byte), Some(Credits(10))).unwrap();
+        rows::set_unclaimed(&db, id(byte), LogTime(8), LogTime(99)).unwrap();
+        assert!(
+            rows::reserved(&db, &ann()).unwrap().contains(&(Some([byte; 16]), Credits(expected)))
+        );
+    }
+}
+
+#[tokio::test]
+async fn what_one_gateway_has_set_aside_is_kept_from_another_until_it_is_released_or_lapses() {
+    let (_folder, location) = location();
+    let [first, second] = [(); 2].map(|()| Holds::new(Database::new().into()));
+    [&first, &second].iter().for_each(|it| it.db.move_to(location.store()));
+    let demands = [1, 2].map(|byte| {
+        let credits = Credits(30);
+        Demand { nonce: [byte; 16], least: credits, enough: credits, most: credits }
+    });
+    let reserved = Lines::default().reserve(&first, (&ann(), Credits(100)), &demands).await;
+    let mut reserved = reserved.unwrap().ok().unwrap();
+    let free = async || {
+        first.db.read(|_| Ok(())).await.unwrap();
+        second.renew().await.unwrap();
+        second.db.read(|db| Room::read(db, &ann(), Credits(100), &[])).await.unwrap().free.0
+    };
+    assert_eq!(free().await, 40);
+    sell(&mut location.store(), 2);
+    assert_eq!(free().await, 40, "a choice that is paid for counts twice");
+    reserved.pop();
+    assert_eq!(free().await, 60);
+    let age = || location.open().unwrap().execute_batch("UPDATE holds SET renewed_s = 0").unwrap();
+    age();
+    first.renew().await.unwrap();
+    assert_eq!(free().await, 60);
+    age();
+    assert_eq!(free().await, 90);
+}
+
+#[test]
 fn spending_does_not_fall_when_old_answers_are_pruned() {
     let (_folder, location) = location();
-    let db = location.open().unwrap().db;
+    let db = location.open().unwrap();
     for byte in 1..=3 {
         order(&db, byte);
         rows::set_claim(&db, &claim(byte)).unwrap();
     }
     rows::prune(&db, 1).unwrap();
-    let db = location.open().unwrap().db;
+    let db = location.open().unwrap();
     assert_eq!((rows::spent(&db, &ann()).unwrap(), listed(&db).len()), (Credits(30), 1));
 }
 
 #[test]
 fn a_row_is_closed_a_retention_after_its_answer_is_settled_until_the_epoch_changes() {
     let (_folder, location) = location();
-    let db = location.open().unwrap().db;
+    let db = location.open().unwrap();
     let is_closed = || rows::unclosed(&db, i64::MAX, 9).unwrap().is_empty();
     rows::enter_epoch(&db, 1).unwrap();
     order(&db, 1);
@@ -178,18 +260,106 @@ fn a_row_is_closed_a_retention_after_its_answer_is_settled_until_the_epoch_chang
 
 #[test]
 fn a_backup_that_is_put_in_place_does_not_get_the_write_ahead_log_of_the_file_before() {
-    let (folder, location) = location();
-    let db = location.open().unwrap().db;
-    let backup = folder.path().join("backup");
-    for byte in 1..=3 {
-        order(&db, byte);
-        rows::set_claim(&db, &claim(byte)).unwrap();
-        if byte == 1 {
-            db.execute("VACUUM INTO ?", [backup.to_str()]).unwrap();
+    for (is_renamed, is_running) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (folder, location) = location();
+        let mut store = location.store();
+        let backup = folder.path().join("backup");
+        sell(&mut store, 1);
+        store.read(|db| db.execute("VACUUM INTO ?", [backup.to_str()])).unwrap();
+        (2..=3).for_each(|byte| sell(&mut store, byte));
+        if !is_running {
+            store = location.store();
         }
+        match is_renamed {
+            true => fs::rename(backup, location.path()).unwrap(),
+            false => _ = fs::copy(backup, location.path()).unwrap(),
+        }
+        sell(&mut store, 4);
+        store.close();
+        assert_eq!(location.count(), 2, "renamed: {is_renamed}, running: {is_running}");
     }
-    fs::rename(backup, location.path()).unwrap();
-    assert_eq!(listed(&location.open().unwrap().db).len(), 1);
+}
+
+#[test]
+fn a_copy_of_a_killed_gateways_file_keeps_its_write_ahead_log() {
+    for checkpoint_after in 0..=3 {
+        let (folder, location) = location();
+        let mut store = location.store();
+        for byte in 1..=3 {
+            sell(&mut store, byte);
+            if byte == checkpoint_after {
+                store.read(|db| db.execute_batch("PRAGMA wal_checkpoint")).unwrap();
+            }
+        }
+        drop(store);
+        let copy = folder.path().join("copy");
+        fs::copy(location.path(), &copy).unwrap();
+        fs::rename(copy, location.path()).unwrap();
+        assert_eq!(location.count(), 3);
+    }
+}
+
+#[test]
+fn an_operators_vacuum_loses_no_purchase() {
+    let (_folder, location) = location();
+    let mut store = location.store();
+    sell(&mut store, 1);
+    let tool = Connection::open(location.path()).unwrap();
+    tool.execute_batch("PRAGMA wal_checkpoint(TRUNCATE); VACUUM").unwrap();
+    sell(&mut store, 2);
+    assert_eq!(location.count(), 2);
+}
+
+#[test]
+fn a_write_that_was_paused_while_a_peer_went_on_is_made_again() {
+    let (_folder, location) = location();
+    let mut paused = location.store();
+    sell(&mut paused, 1);
+    let pause = std::sync::Once::new();
+    let sale = |db: &Connection| {
+        order(db, 2);
+        pause.call_once(|| sell(&mut location.store(), 3));
+        rows::set_claim(db, &claim(2))
+    };
+    paused.commit(true, sale).unwrap();
+    assert_eq!(paused.read(|db| rows::spent(db, &ann())).unwrap(), Credits(30));
+    assert_eq!(location.count(), 3);
+}
+
+#[test]
+fn a_log_with_a_spare_outlasts_the_loss_of_either() {
+    let (folder, mut location) = location();
+    let spare = location.0.spare.insert(folder.path().join("spare")).clone();
+    let data = location.0.data.clone();
+    earlier_log(&folder, 1, &[100], 50);
+    for (life, lost) in (1..).zip([&data, &spare, &data, &data]) {
+        let mut store = location.store();
+        sell(&mut store, life);
+        sell(&mut Place(Folders { spare: None, ..location.0.clone() }).store(), life + 10);
+        sell(&mut store, life + 20);
+        store.commit(true, |db| rows::prune(db, 2)).unwrap();
+        drop(store);
+        fs::remove_dir_all(lost).unwrap();
+        let db = location.open().unwrap();
+        assert_eq!(rows::spent(&db, &ann()).unwrap(), Credits(50 + 30 * u64::from(life)));
+        assert_eq!(
+            Vec::from_iter(listed(&db).iter().map(|it| it.claim.id)),
+            [id(life + 20), id(life + 10)]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_is_closed_is_all_in_one_file_though_others_still_have_it() {
+    let (folder, location) = location();
+    let mut peer = location.store();
+    sell(&mut peer, 1);
+    let db = Database::new();
+    db.move_to(location.store());
+    db.write(rows::probe).await.unwrap();
+    db.close();
+    fs::copy(location.path(), folder.path().join("copy")).unwrap();
+    assert_eq!(listed(&Connection::open(folder.path().join("copy")).unwrap()).len(), 1);
 }
 
 #[tokio::test]
@@ -200,7 +370,7 @@ async fn a_job_that_is_queued_behind_a_move_runs_on_the_file() {
     let (begin, begun) = tokio::sync::oneshot::channel();
     drop(db.read(move |_| Ok((begin.send(()), held.recv()))));
     begun.await.unwrap();
-    db.move_to(location);
+    db.move_to(location.store());
     let path = db.read(|db| Ok(db.path().map(str::to_owned)));
     drop(release);
     assert!(path.await.unwrap().unwrap().ends_with(".sqlite"));

@@ -24,11 +24,11 @@ use tollgate_service::PUBLIC_ROOM_BYTES;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
-use self::data::default_data;
+use self::data::default_folders;
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
 use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
-use crate::purchase_log::Webhook;
+use crate::purchase_log::{Folders, Webhook};
 
 /// A gateway's settings.
 #[derive(clap::Args)]
@@ -104,13 +104,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let is_one_port = args.listen == args.http && args.listen.port() != 0;
     ensure!(!is_one_port, "--listen and --http are both {}; give each its own port", args.http);
     let wanted = WantedModel::all(&args)?;
-    let data = args.data.clone().or_else(|| {
-        let home = std::env::home_dir();
-        default_data(Catalog::from_env().cache().ok(), home.as_deref(), args.listen, |name| {
-            std::env::var_os(name)
-        })
-    });
-    let data = data.context("this account has no home directory; name a directory with --data")?;
+    let folders =
+        args.data.clone().map(|data| Folders { data, ..Folders::default() }).or_else(|| {
+            let home = std::env::home_dir();
+            default_folders(
+                Catalog::from_env().cache().ok(),
+                home.as_deref(),
+                args.listen,
+                |name| std::env::var_os(name),
+            )
+        });
+    let folders =
+        folders.context("this account has no home directory; name a directory with --data")?;
     let directory = link::directory(&args.cluster, None)?;
     let api_keys = ApiKeys::open(&args.api_keys)?;
     // A user's account is enough to keep it out of the line in which addresses wait.
@@ -123,7 +128,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let tls_files = args.tls_cert.clone().zip(args.tls_key.clone());
     let certificate =
         tls_files.map(|(chain, key)| Certificate::open(Files { chain, key })).transpose()?;
-    tollgate_service::run_probed(args.http, async |probes, stop| {
+    let mut opened = None;
+    let result = tollgate_service::run_probed(args.http, async |probes, stop| {
         reload_at_sighup(api_keys.clone(), certificate.clone())?;
         let client = Client::follow(&directory);
         link::restart_at_a_restore(&client, stop.clone());
@@ -151,8 +157,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let gateway = Gateway::open(client.clone(), config).await;
         gateway.read_balances_ahead();
         use_cache(&gateway, args.listen)?;
-        tracing::info!(data = %data.display(), "opening the log of purchases");
-        gateway.log_purchases_in(data, shared_folder().ok()).await;
+        tracing::info!(data = %folders.data.display(), "opening the log of purchases");
+        opened = Some(gateway.clone());
+        gateway.log_purchases_in(Folders { earlier: shared_folder().ok(), ..folders }).await;
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));
         metrics::publish(probes, &gateway, api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
@@ -165,7 +172,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             None => http::serve(api, router, stop).right_future(),
         };
         Ok(serving.map(Ok))
-    })
+    });
+    // Other threads may still have the gateway, and the process does not wait for those.
+    opened.inspect(|gateway| gateway.close_log());
+    result
 }
 
 /// Room for over 10,000 streams and their prompts, within a quarter of the machine's memory. Strangers can

@@ -260,11 +260,11 @@ async fn a_server_is_held_to_its_signed_tokens_by_a_gateway_with_another_cache()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a paused peer has stopped it")]
 async fn a_gateway_sells_though_a_peer_is_paused_in_a_write_to_their_log() {
     let (square, _, gateway) = with_one_answer().await;
     let peer = Connection::open(file(&square)).unwrap();
     peer.busy_timeout(Duration::from_secs(120)).unwrap();
     peer.execute_batch("BEGIN IMMEDIATE").unwrap();
-    assert_eq!(buy(&gateway, "free", None).await.0, 200, "a paused peer has stopped it");
+    assert_eq!(buy(&gateway, "limited", None).await.0, 200, "a paused peer has stopped it");
+    assert_eq!(spent(&gateway).await, PRICE.times(2).0);
 }

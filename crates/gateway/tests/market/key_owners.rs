@@ -187,3 +187,20 @@ async fn no_further_choice_is_bought_while_an_open_order_has_the_idempotency_key
     }
     assert_eq!(square.funds(&user).await.balance, PLENTY);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bad_request_is_refused_without_a_look_at_the_peers_folders() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let gateway = start(&square, &square.party(PLENTY).await).await;
+    let cache = square.dir.path().join("gateways");
+    gateway.remember_in(cache.join("own")).unwrap();
+    // Whoever looks removes a dead peer's log.
+    let dead_log = cache.join("peer.purchases/log");
+    std::fs::create_dir_all(&dead_log).unwrap();
+    std::fs::write(cache.join("peer.shared"), "").unwrap();
+    assert_eq!(post(gateway.clone().router(), "free", None, json!({"top_p": 9})).await.0, 400);
+    assert!(dead_log.exists(), "the refusal has waited for the disk");
+    assert_eq!(buy(&gateway, "free", None).await.0, 200);
+    assert!(!dead_log.exists());
+}

@@ -10,9 +10,9 @@ use axum::body::{Body, to_bytes};
 use axum::http::{HeaderMap, Request, StatusCode};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use tollgate_gateway::Webhook;
 use tollgate_gateway::api_keys::ApiKeys;
 use tollgate_gateway::openai::{Config, Gateway};
+use tollgate_gateway::{Folders, Webhook};
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{AnswerNo, Delivery, Equivocation, Identity, Transaction};
 use tollgate_wire::market::Reach;
@@ -45,7 +45,9 @@ pub async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
         on_purchase: Box::new(|_| {}),
     };
     let gateway = Gateway::open(square.client.clone(), config).await;
-    gateway.log_purchases_in(dir.join("books"), Some(dir.join("gateways"))).await;
+    let folders =
+        Folders { data: dir.join("books"), spare: None, earlier: Some(dir.join("gateways")) };
+    gateway.log_purchases_in(folders).await;
     gateway
 }
 

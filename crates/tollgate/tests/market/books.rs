@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
+use tollgate_devnet::Supervisor;
 
-use crate::local::{Local, eventually, tollgate};
+use crate::local::{Local, eventually, signal, tollgate};
 use crate::restores::{back_up, restore};
 
 /// The ids that the API key lists, and what it has spent.
@@ -53,4 +56,21 @@ fn an_answer_that_a_restore_has_undone_is_neither_listed_nor_counted() {
     restore(&mut local, &backup);
     ["server-0", "gateway"].into_iter().for_each(|party| local.restart(party, &[]));
     eventually("the books agree", || (books(&local) == books_of(&kept)).then_some(()));
+}
+
+#[test]
+fn a_gateway_that_is_stopped_leaves_its_log_in_one_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    local.kill("gateway");
+    for _ in 0..8 {
+        let mut gateway = Supervisor::new(dir.path().join("logs")).unwrap();
+        gateway.start(local.node("gateway").clone()).unwrap();
+        gateway.wait_ready(Duration::from_secs(300)).unwrap();
+        local.chat("server-0");
+        signal(gateway.nodes().next().unwrap().pid, Signal::TERM);
+        eventually("it has ended", || gateway.reap().pop());
+        let mut files = dir.path().join("books").read_dir().unwrap().map(|it| it.unwrap().path());
+        assert_eq!(files.find(|it| it.extension().is_some_and(|it| it == "sqlite-wal")), None);
+    }
 }

@@ -1,0 +1,191 @@
+//! From a request that has been read to its purchases, one for each choice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
+use tollgate_listener::Usage;
+use tollgate_protocol::{Credits, Identity};
+
+use super::choices::{self, Responses};
+use super::completion::{self, Completion};
+use super::concurrency_limit::Place;
+use super::dispatch::Dispatch;
+use super::error::{ApiError, KEY_REUSED};
+use super::idempotency::{Arrival, Records};
+use super::input::{Input, Prepared};
+use super::payer::Payer;
+use super::records::RecordsOf;
+use super::request::Request;
+use super::{Gateway, funding};
+use crate::buyer::Unrecorded;
+use crate::purchase_log::Hold;
+
+/// How long a request waits for another with its `Idempotency-Key` to be claimed, or to give up.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(5);
+/// Nothing wakes it then.
+const RIVAL_POLL: Duration = Duration::from_millis(500);
+
+/// A choice whose purchase has been found.
+struct Choice<'a> {
+    index: usize,
+    arrival: Arrival<'a>,
+    dispatch: Arc<Dispatch>,
+    place: Place,
+    /// Whether its `Idempotency-Key` is known to have bought something.
+    is_claimed: bool,
+}
+
+/// Makes a purchase for each choice. The `first` has the request's own arrival and place.
+pub async fn purchase_each(
+    gateway: &Arc<Gateway>,
+    payer: &Payer,
+    first: (Arrival<'_>, Place),
+    (headers, body): (&HeaderMap, &[u8]),
+    connection: Option<Usage>,
+    prepared: Prepared,
+) -> Result<Response, ApiError> {
+    let user = payer.user();
+    let records = RecordsOf(gateway, user.key());
+    let body = blake3::hash(body);
+    let later = 1..prepared.choices();
+    let identities = Vec::from_iter(later.map(|index| choices::identity(headers, &body, index)));
+    let mut arrivals = vec![first.0];
+    for (headers, body) in &identities {
+        let mut arrival = gateway.idempotency.arrive(user, payer.key_name(), headers);
+        if arrivals[0].has_inherited {
+            arrival.inherit_keyless(body, &records).await?;
+        }
+        arrival.note_choice(&arrivals[0], body);
+        arrivals.push(arrival);
+    }
+    let places = identities.iter().map(|_| gateway.admit(user.key()));
+    let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
+    let finding = arrivals.iter_mut().map(|it| find(gateway, user, it, connection.clone()));
+    let dispatches = try_join_all(finding).await?;
+    let parts = arrivals.into_iter().zip(dispatches).zip(places).enumerate();
+    let mut all = Vec::from_iter(parts.map(|(index, ((arrival, dispatch), place))| Choice {
+        index,
+        arrival,
+        dispatch,
+        place,
+        is_claimed: false,
+    }));
+    let _nonces = keep_nonces(gateway, payer, &prepared, &mut all).await?;
+    Ok(buy_all(gateway, payer, &prepared, all).await?.merge(prepared.is_stream()).await)
+}
+
+/// Finds which choices an `Idempotency-Key` has bought, and keeps the others' nonces for this request.
+/// Two requests that raced under one key would each win some choices, and both fail.
+async fn keep_nonces(
+    gateway: &Gateway,
+    payer: &Payer,
+    prepared: &Prepared,
+    all: &mut [Choice<'_>],
+) -> Result<Vec<Hold>, ApiError> {
+    if !all[0].arrival.has_key() {
+        return Ok(Vec::new());
+    }
+    let model = gateway.models.named(&prepared.request().model)?;
+    let answers = Vec::from_iter(all.iter().map(|Choice { index, dispatch, .. }| {
+        let (request, input) = prepared.choice(*index);
+        let purchase =
+            completion::bare_purchase(model, &request, input, &dispatch.ticket, payer.user());
+        (purchase.nonce, model.buyer.id(&purchase))
+    }));
+    let records = RecordsOf(gateway, payer.user().key());
+    let deadline = Instant::now() + RIVAL_PATIENCE;
+    loop {
+        let is_last_look = Instant::now() >= deadline;
+        let are_claimed = try_join_all(answers.iter().map(|it| records.is_claimed(it.0))).await?;
+        all.iter_mut()
+            .zip(are_claimed)
+            .for_each(|(choice, is_claimed)| choice.is_claimed = is_claimed);
+        let open = all.iter().filter(|it| !it.is_claimed).map(|it| answers[it.index]).collect();
+        match gateway.purchase_log.keep_nonces(payer.spender().clone(), open).await? {
+            Some(holds) => return Ok(holds),
+            None if is_last_look => return Err(Unrecorded::Contested.into()),
+            None => sleep(RIVAL_POLL).await,
+        }
+    }
+}
+
+/// Those that are claimed go first. If the key has bought something else, the rest are then never ordered.
+async fn buy_all(
+    gateway: &Arc<Gateway>,
+    payer: &Payer,
+    prepared: &Prepared,
+    all: Vec<Choice<'_>>,
+) -> Result<Responses, ApiError> {
+    let (claimed, rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.is_claimed);
+    let buy = |choice, payer| {
+        let Choice { index, arrival, dispatch, place, .. } = choice;
+        let (request, input) = prepared.choice(index);
+        (index, purchase(gateway, payer, arrival, dispatch, place, request, input))
+    };
+    let unbought = Vec::from_iter(rest.iter().map(|it| (it.index, &it.dispatch.ticket)));
+    let mut of_claimed = payer.again();
+    if !prepared.request().audit {
+        of_claimed.limit_to(Credits::ZERO);
+    } else if !claimed.is_empty() {
+        // One that fails its audit is bought again, and must not wait for credits that the rest hold.
+        drop(funding::fund_choices(gateway, payer, prepared, &unbought).await?);
+    }
+    let mut responses = Responses::default();
+    responses.add(Vec::from_iter(claimed.into_iter().map(|it| buy(it, of_claimed.again())))).await;
+    if !responses.has_failed() {
+        let payers = funding::fund_choices(gateway, payer, prepared, &unbought).await?;
+        let purchases = rest.into_iter().zip(payers).map(|(choice, payer)| buy(choice, payer));
+        let purchases = Vec::from_iter(purchases);
+        responses.add(purchases).await;
+    }
+    Ok(responses)
+}
+
+/// Finds the purchase that a request belongs to, which may be a new one.
+pub async fn find(
+    gateway: &Arc<Gateway>,
+    user: &Identity,
+    arrival: &mut Arrival<'_>,
+    connection: Option<Usage>,
+) -> Result<Arc<Dispatch>, ApiError> {
+    arrival.inherit_keyed(&RecordsOf(gateway, user.key())).await?;
+    let turn = arrival.wait_turn(connection.as_ref()).await?;
+    arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
+    // Only the request's future and its response hold the ticket, so it is free for a retry once the connection is dropped.
+    Ok(Dispatch::new(gateway.clone(), arrival.take().await?, turn, connection))
+}
+
+/// Makes or resumes the purchase.
+pub async fn purchase(
+    gateway: &Arc<Gateway>,
+    mut payer: Payer,
+    mut arrival: Arrival<'_>,
+    mut dispatch: Arc<Dispatch>,
+    mut permit: Place,
+    request: Request,
+    input: Input,
+) -> Result<Response, ApiError> {
+    let user = payer.user().key();
+    let mut start = |request, input, dispatch: Arc<Dispatch>, permit| {
+        let next = payer.again();
+        let payer = std::mem::replace(&mut payer, next);
+        Completion::start(gateway.clone(), request, input, payer, dispatch, permit)
+    };
+    // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.
+    while !arrival.has_key() && dispatch.ticket.is_retry {
+        let completion = start(request.clone(), input.clone(), dispatch.clone(), permit).await?;
+        match completion.respond().await {
+            Err(error) if error.code == KEY_REUSED => {}
+            response => return Ok(dispatch.send(response.into_response())),
+        }
+        permit = gateway.admit(user)?;
+        let next = arrival.take().await?;
+        Arc::get_mut(&mut dispatch).expect("its completion has ended").pass_on_to(next);
+    }
+    let completion = start(request, input, dispatch.clone(), permit).await?;
+    Ok(dispatch.send(completion.respond().await.into_response()))
+}

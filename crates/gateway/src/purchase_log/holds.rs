@@ -1,0 +1,112 @@
+//! What the requests under way have set aside, where every gateway with this log sees it.
+//!
+//! A hold keeps a part of a limit, or a nonce, for a purchase until that has ended. So the choices of a request
+//! are ordered all or none. Its gateway renews it, and it lapses soon after that has died.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rusqlite::{Connection, Result, params};
+use tokio::sync::Notify;
+use tollgate_protocol::{AnswerId, Credits};
+
+use super::database::{Database, Unavailable};
+use super::rows::{self, Nonce, Spender};
+
+/// How long a hold outlasts its last renewal.
+const LEASE_S: i64 = 20;
+
+/// One process's holds.
+pub struct Holds {
+    pub db: Arc<Database>,
+    live: Mutex<BTreeSet<i64>>,
+    /// Some of a limit may have come free.
+    pub released: Notify,
+}
+
+/// A name for one hold, which ends when this is dropped.
+pub struct Hold {
+    holds: Arc<Holds>,
+    pub(super) name: i64,
+}
+
+impl Holds {
+    pub fn new(db: Arc<Database>) -> Arc<Self> {
+        Arc::new(Self { db, live: Mutex::default(), released: Notify::new() })
+    }
+
+    pub fn begin(self: &Arc<Self>) -> Hold {
+        let name = i64::from_le_bytes(tollgate_wire::random());
+        self.live.lock().insert(name);
+        Hold { holds: self.clone(), name }
+    }
+
+    /// Keeps each nonce for the answer beside it. None if any has been kept or ordered for another.
+    pub async fn keep_nonces(
+        self: &Arc<Self>,
+        spender: Spender,
+        answers: Vec<(Nonce, AnswerId)>,
+    ) -> Result<Option<Vec<Hold>>, Unavailable> {
+        let holds = Vec::from_iter(answers.iter().map(|_| self.begin()));
+        let names = Vec::from_iter(holds.iter().map(|hold| hold.name));
+        let keep = move |db: &Connection| {
+            for &(nonce, id) in &answers {
+                if is_kept_for_another(db, nonce, id)? || rows::has_rival(db, spender.user, id)? {
+                    return Ok(false);
+                }
+            }
+            for (name, (nonce, id)) in names.into_iter().zip(answers) {
+                add(db, name, &spender, nonce, Credits::ZERO, Some(id))?;
+            }
+            Ok(true)
+        };
+        Ok(self.db.write_unflushed(keep).await?.then_some(holds))
+    }
+
+    /// Renews this process's holds, and ends those that have lapsed. One that is far ahead dates from before the clock went back.
+    pub async fn renew(&self) -> Result<(), Unavailable> {
+        let live = self.live.lock().clone();
+        let renew = move |db: &Connection| {
+            let mut update = db.prepare_cached(
+                "UPDATE holds SET renewed_s = unixepoch() WHERE name = ? AND abs(unixepoch() - renewed_s) > ?",
+            )?;
+            live.iter().try_for_each(|name| update.execute((name, LEASE_S / 4)).map(drop))?;
+            db.execute("DELETE FROM holds WHERE abs(unixepoch() - renewed_s) > ?", [LEASE_S])
+                .map(drop)
+        };
+        self.db.write_unflushed(renew).await
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let name = self.name;
+        self.holds.live.lock().remove(&name);
+        let end = move |db: &Connection| {
+            db.prepare_cached("DELETE FROM holds WHERE name = ?")?.execute([name])
+        };
+        drop(self.holds.db.write_unflushed(end));
+        self.holds.released.notify_waiters();
+    }
+}
+
+pub fn add(
+    db: &Connection,
+    name: i64,
+    Spender { user, key_name }: &Spender,
+    nonce: Nonce,
+    credits: Credits,
+    id: Option<AnswerId>,
+) -> Result<()> {
+    let mut insert =
+        db.prepare_cached("REPLACE INTO holds VALUES (?, ?, ?, ?, ?, ?, unixepoch())")?;
+    let values = params![name, user.0, key_name, nonce, rows::signed(credits.0), id.map(|id| id.0)];
+    insert.execute(values).map(drop)
+}
+
+/// Whether a request has kept the purchase that `id` is for, whose first nonce this is, for another answer.
+pub fn is_kept_for_another(db: &Connection, nonce: Nonce, id: AnswerId) -> Result<bool> {
+    let select = "SELECT 1 FROM holds WHERE nonce = ? AND id != ? AND instr(id, ?) = 1";
+    db.prepare_cached(select)?.exists(params![nonce, id.0, id.purchase()])
+}

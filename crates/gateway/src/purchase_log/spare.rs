@@ -1,0 +1,70 @@
+//! A second copy of a log whose own directory may be cleaned. All of this blocks.
+//!
+//! The log lists the answers whose rows have lately changed. The spare has that list too, and so knows what it lacks.
+
+use anyhow::Context;
+use rusqlite::Connection;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
+
+use super::file::{Location, OpenFile};
+use super::pairing;
+
+/// Tables with rows for each answer, and those that stay small.
+const OF_ANSWERS: [&str; 2] = ["purchases", "notices"];
+const SMALL: [&str; 4] = ["webhooks", "imports", "earlier_notices", "history"];
+
+/// The spare's file, with the log attached to it as `log`.
+pub struct Spare(OpenFile);
+
+impl Spare {
+    pub fn open(location: &Location, log: &Location) -> anyhow::Result<Self> {
+        let file = location.open(|| Ok(None))?;
+        file.db.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+        file.db.execute("ATTACH ? AS log", [pairing::uri(&log.path(), "mode=ro")])?;
+        Ok(Self(file))
+    }
+
+    /// The file to make a lost log from, if there is one at `location`.
+    pub fn source(location: &Location) -> anyhow::Result<Option<OpenFile>> {
+        let path = location.path();
+        let open = || {
+            tracing::warn!(spare = %path.display(), "the log of purchases has gone, and is made again from its spare");
+            location
+                .open(|| Ok(None))
+                .with_context(|| format!("it has gone, and its spare is {}", path.display()))
+        };
+        path.exists().then(open).transpose()
+    }
+
+    /// Flushes all that the log has and the spare has not.
+    pub fn catch_up(&mut self) -> anyhow::Result<()> {
+        self.0.commit(|db| Ok(copy_changes(db)?)).map(drop)
+    }
+
+    pub fn close(self) {
+        self.0.close();
+    }
+}
+
+fn copy_changes(db: &Connection) -> rusqlite::Result<()> {
+    let select = "SELECT max(revision) FROM log.changes WHERE (revision, mark) =
+        (SELECT revision, mark FROM main.changes ORDER BY revision DESC LIMIT 1)";
+    let last_shared: Option<i64> = db.query_row(select, [], |row| row.get(0))?;
+    let copy = |table: &str, rows: &str| {
+        db.execute_batch(&format!(
+            "DELETE FROM main.{table} WHERE {rows}; REPLACE INTO main.{table} SELECT * FROM log.{table} WHERE {rows}"
+        ))
+    };
+    SMALL.iter().try_for_each(|table| copy(table, "true"))?;
+    let Some(last) = last_shared else {
+        let mut tables = OF_ANSWERS.iter().chain(&["spending", "changes"]);
+        return tables.try_for_each(|table| copy(table, "true"));
+    };
+    let news = format!("log.changes WHERE revision > {last}");
+    OF_ANSWERS
+        .iter()
+        .try_for_each(|table| copy(table, &format!("id IN (SELECT id FROM {news})")))?;
+    copy("spending", &format!("(user, key_name) IN (SELECT user, key_name FROM {news})"))?;
+    db.execute("DELETE FROM main.changes WHERE revision < ?", [last])?;
+    copy("changes", &format!("revision > {last}"))
+}

@@ -1,0 +1,156 @@
+//! The files of one gateway's log, which are opened again whenever they must be. All of this blocks.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use rusqlite::Connection;
+use tollgate_protocol::ClusterId;
+
+use super::file::{Location, OpenFile, Replaced};
+use super::spare::Spare;
+use super::{damage, import};
+
+/// The least time between two attempts to open a faulty file, each of which may read all of it.
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+
+/// The directories of a gateway's log of purchases.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Folders {
+    /// Where the log is. Gateways of one host may share it.
+    pub data: PathBuf,
+    /// Where to keep a second copy, if `data` may be cleaned.
+    pub spare: Option<PathBuf>,
+    /// Where earlier releases kept a log for each address.
+    pub earlier: Option<PathBuf>,
+}
+
+pub struct Store {
+    log: Slot<OpenFile>,
+    spare: Option<Slot<Spare>>,
+    is_spare_failing: bool,
+    earlier: Option<PathBuf>,
+}
+
+struct Slot<F> {
+    location: Location,
+    file: Option<F>,
+    /// When and why the last attempt to open it failed.
+    failure: Option<(Instant, String)>,
+}
+
+impl Store {
+    pub fn new(Folders { data, spare, earlier }: Folders, cluster: ClusterId) -> Self {
+        let spare = spare.map(|folder| Slot::new(Location { folder, cluster }));
+        let log = Slot::new(Location { folder: data, cluster });
+        Self { log, spare, is_spare_failing: false, earlier }
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.log.location.path()
+    }
+
+    pub fn read<T>(
+        &mut self,
+        work: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+    ) -> anyhow::Result<T> {
+        let mut work = Some(work);
+        self.with_log(|file| {
+            file.ensure_current()?;
+            Ok(work.take().expect("only the line above has this called again")(&file.db)?)
+        })
+    }
+
+    /// Commits `work`, which must be safe to repeat. Also says whether that changed anything, and so tried the disk.
+    pub fn commit<T>(
+        &mut self,
+        must_flush: bool,
+        work: impl Fn(&Connection) -> rusqlite::Result<T>,
+    ) -> anyhow::Result<(T, bool)> {
+        let (result, has_written) = self.with_log(|file| {
+            file.db.pragma_update(
+                None,
+                "synchronous",
+                if must_flush { "FULL" } else { "NORMAL" },
+            )?;
+            file.commit(|db| Ok(work(db)?))
+        })?;
+        if has_written && must_flush {
+            self.update_spare();
+        }
+        Ok((result, has_written))
+    }
+
+    pub fn close(self) {
+        self.spare.and_then(|spare| spare.file).into_iter().for_each(Spare::close);
+        self.log.file.into_iter().for_each(OpenFile::close);
+    }
+
+    fn with_log<T>(
+        &mut self,
+        work: impl FnMut(&mut OpenFile) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let open = |location: &Location| {
+            // It has the last file attached.
+            self.spare.iter_mut().for_each(|spare| spare.file = None);
+            let source = || self.spare.as_ref().map_or(Ok(None), |it| Spare::source(&it.location));
+            let mut file = location.open(source)?;
+            if let Some(folder) = &self.earlier {
+                import::take_over(&mut file, folder, &location.suffix())?;
+            }
+            Ok(file)
+        };
+        self.log.with(open, work)
+    }
+
+    /// A spare that cannot be written stops no sale, since a container's home is often so.
+    fn update_spare(&mut self) {
+        let Some(spare) = &mut self.spare else { return };
+        let updated = spare.with(|at| Spare::open(at, &self.log.location), Spare::catch_up);
+        if let (Err(error), false) = (&updated, self.is_spare_failing) {
+            tracing::warn!(
+                spare = %spare.location.path().display(),
+                "the log of purchases has no spare, so its cache must not be cleaned: {error:#}"
+            );
+        }
+        self.is_spare_failing = updated.is_err();
+    }
+}
+
+impl<F> Slot<F> {
+    fn new(location: Location) -> Self {
+        Self { location, file: None, failure: None }
+    }
+
+    /// Runs `work` on the file, and again on any that has replaced it.
+    fn with<T>(
+        &mut self,
+        mut open: impl FnMut(&Location) -> anyhow::Result<F>,
+        mut work: impl FnMut(&mut F) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        loop {
+            let file = match (&mut self.file, &self.failure) {
+                (Some(file), _) => file,
+                (None, Some((at, why))) if at.elapsed() < REOPEN_PAUSE => {
+                    return Err(anyhow!(why.clone()));
+                }
+                (None, _) => match open(&self.location) {
+                    Ok(file) => self.file.insert(file),
+                    Err(error) if error.is::<Replaced>() => continue,
+                    Err(error) => {
+                        self.failure = Some((Instant::now(), format!("{error:#}")));
+                        return Err(error);
+                    }
+                },
+            };
+            let error = match work(file) {
+                Ok(result) => return Ok(result),
+                Err(error) => error,
+            };
+            self.file.take_if(|_| error.is::<Replaced>() || damage::must_reopen(&error));
+            if !error.is::<Replaced>() {
+                return Err(error);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! A request with several choices pays for all of them, or for none.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::json;
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+use tollgate_protocol::{BusyCause, Credits, Decline, Delivery};
+
+use crate::hostile::post;
+use crate::rogue::Deal;
+use crate::square::{PLENTY, PRICE, Square, eventually};
+use crate::usage::{get, start};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reused_key_gets_a_422_though_its_limit_covers_only_some_of_its_choices() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let api = start(&square, &square.party(PLENTY).await).await.router();
+    let ask = |seed| post(api.clone(), "limited", Some("key"), json!({"n": 2, "seed": seed}));
+    assert_eq!(ask(1).await.0, 200);
+    assert_eq!(ask(5).await.0, 422);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_choice_is_ordered_while_another_requests_order_has_the_idempotency_key() {
+    let square = Square::open().await;
+    let (keep, mut deals) = mpsc::unbounded_channel();
+    let quitter = square.rogue("quitter", move |deal| {
+        _ = keep.send(deal);
+        async { vec![] }
+    });
+    quitter.await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    let api = start(&square, &user).await.router();
+    let first = json!({"provider": {"only": ["quitter"]}});
+    assert_eq!(post(api.clone(), "free", Some("key"), first).await.0, 503);
+    let second = async || {
+        let request =
+            json!({"prompt": [9], "n": 4, "stream": true, "provider": {"only": ["server"]}});
+        crate::hostile::send(api.clone(), "free", Some("key"), request).await.status()
+    };
+    assert_eq!(second().await, 503);
+    let deal: Deal = deals.recv().await.unwrap();
+    deal.claim(&deal.truth).await.unwrap();
+    assert_eq!(second().await, 422);
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_takes_one_choice_from_another_that_is_under_way() {
+    let square = Square::open().await;
+    let (is_open, gate) = watch::channel(false);
+    let (note, mut orders) = mpsc::unbounded_channel();
+    let busy = square.rogue("busy", move |deal| {
+        _ = note.send(());
+        let is_open = *gate.borrow();
+        async move {
+            if !is_open {
+                return vec![Delivery::Declined(Decline::busy(BusyCause::Sales, 250))];
+            }
+            vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
+        }
+    });
+    busy.await;
+    square.plain_server("server").await;
+    let api = start(&square, &square.party(PLENTY).await).await.router();
+    let first = json!({"n": 2, "provider": {"only": ["busy"]}});
+    let first = tokio::spawn(post(api.clone(), "free", Some("key"), first));
+    orders.recv().await;
+    let second = json!({"prompt": [9], "provider": {"only": ["server"]}});
+    assert_eq!(post(api, "free", Some("key"), second).await.0, 503);
+    is_open.send_replace(true);
+    assert_eq!(first.await.unwrap().0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateways_that_share_their_books_do_not_divide_a_limit_among_two_requests() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    let gateways = [start(&square, &user).await, start(&square, &user).await];
+    // Either request costs 96, and the limit is 98.
+    let ask = |at: usize| {
+        post(gateways[at].clone().router(), "limited", None, json!({"n": 16, "max_tokens": 1}))
+    };
+    let mut statuses = Vec::from_iter(join_all([0, 1].map(ask)).await.into_iter().map(|it| it.0));
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 402]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audited_retry_does_not_wait_for_what_its_own_choices_have_set_aside() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    square.auditor().await;
+    let request = |n| json!({"n": n, "audit": true});
+    let rich = start(&square, &square.party(PLENTY).await).await;
+    assert_eq!(post(rich.clone().router(), "free", None, request(1)).await.0, 504);
+    let spent = async || get(&rich, "free", "/v1/usage").await["spent"].as_u64().unwrap();
+    eventually("it is logged", async || spent().await > 0).await;
+
+    let api = crate::api::gateway(&square, &square.party(Credits(2 * spent().await)).await).await;
+    assert_eq!(post(api.clone(), "sk-test", Some("key"), request(1)).await.0, 504);
+    let retry = timeout(Duration::from_secs(100), post(api, "sk-test", Some("key"), request(2)));
+    assert_eq!(retry.await.expect("it has waited for itself").0, 504);
+}
