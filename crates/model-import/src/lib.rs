@@ -23,7 +23,6 @@ mod progress;
 mod reader;
 mod refusal;
 mod sample;
-mod stops;
 mod tokenizer;
 
 use std::collections::HashMap;
@@ -40,7 +39,6 @@ use crate::hub::snapshot::Snapshot;
 use crate::legacy::Legacy;
 pub use crate::name::ModelName;
 pub use crate::refusal::Refusal;
-pub use crate::stops::{StopScanner, Stops};
 pub use crate::tokenizer::{
     CallFormat, Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall,
     isolate_templates,

@@ -64,6 +64,7 @@ impl Market {
             expires_at: LogTime(u64::MAX),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = user.identity().sign(client.cluster(), order);
         let claim = Filing::new(

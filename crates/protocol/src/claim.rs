@@ -9,7 +9,8 @@ use crate::steps::Steps;
 use crate::{
     AnswerId, AnswerNo, BadPayload, ClusterId, Credits, EndPermit, Lengths, LogTime, Manifest,
     Order, OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload,
-    PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, Token,
+    PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, StopRule,
+    Token,
 };
 
 /// The most tokens that a server streams under one signature.
@@ -67,14 +68,17 @@ impl Claim {
             output_root: self.output_root,
             root: self.root,
             max_tokens: Some(self.order.body.max_tokens),
+            stops: self.order.body.form.stop_facts(),
         };
         facts.id()
     }
 
     /// Whether the run ended at a limit to which its order was shortened.
     pub fn is_cut_short(&self) -> bool {
-        matches!(self.order.body.form, OrderForm::Shortened | OrderForm::Ended { .. })
-            && self.output_len == self.order.body.max_tokens
+        matches!(
+            self.order.body.form,
+            OrderForm::Shortened | OrderForm::Ended { .. } | OrderForm::WithStops(_)
+        ) && self.output_len == self.order.body.max_tokens
     }
 
     pub(crate) fn check_form(&self, signer: PartyKey) -> Result<(), Refusal> {
@@ -164,6 +168,22 @@ impl Filing {
     pub fn check(&self, cluster: ClusterId) -> Result<(), Refusal> {
         let is_named = self.payload.check(cluster)? == self.claim.payload_id();
         if is_named { Ok(()) } else { Err(Refusal::WrongRoot) }
+    }
+
+    /// Adds what the judge needs of the `rule` that the order has sealed, and states whether that has ended the run.
+    pub fn with_stop_rule(mut self, rule: Option<&StopRule>) -> Self {
+        if let (Some(rule), OrderForm::WithStops(terms)) = (rule, &mut self.claim.order.body.form)
+            && let Origin::Claimed { nonce, shortened_by, cache_root } = self.payload.context.origin
+        {
+            let payload = Arc::make_mut(&mut self.payload);
+            let rule = rule.pruned_to(&payload.output).into();
+            payload.context.origin =
+                Origin::ClaimedWithStops { nonce, shortened_by, cache_root, rule };
+            if let Ok(Some(facts)) = payload.check_stop_strings(&mut Steps::new(&mut || ())) {
+                terms.facts.has_stopped = facts.has_stopped;
+            }
+        }
+        self
     }
 
     /// Adds the lock that follows from the two `children` of the cache's root.

@@ -1,14 +1,13 @@
 //! A user's permission to end a run before its length limit.
 //!
-//! The judge knows nothing of text or of readers, and nobody knows beforehand at which token a stop string
-//! will end or a hang-up will be heard. So one signature stands for a whole range of
+//! Nobody knows beforehand at which token a hang-up will be heard. So one signature stands for a whole range of
 //! [shortened](Order::shortened_to) orders, and the server claims the one that holds all the tokens it has made.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ClusterId, Order, OrderForm, OrderHeader, PartyKey, PlacedOrder, Signable, Signed};
+use crate::{ClusterId, Order, OrderForm, OrderHeader, PartyKey, Signable, Signed};
 
-/// Lets the server of an order claim any start of the answer that is long enough.
+/// Lets the server of an order claim any start of the answer that is long enough, and goes past no stop string.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EndPermit {
     /// The order as it was placed.
@@ -18,15 +17,13 @@ pub struct EndPermit {
 }
 
 impl EndPermit {
-    /// The permit that goes with stop strings. Any token may complete one, so only the user can tell whether
-    /// the server has ended the run at the right place.
-    pub fn for_stop_strings(order: Order) -> Self {
-        Self { order, least: 1 }
-    }
-
     /// The header with which a run that has ended after `length` tokens is claimed.
     pub fn header(&self, cluster: ClusterId, user: PartyKey, length: u32) -> OrderHeader {
-        let form = OrderForm::Ended { least: self.least, most: self.order.task.max_tokens };
+        let most = self.order.task.max_tokens;
+        let form = match self.order.stop_seal {
+            Some(seal) => OrderForm::with_stops(seal, self.least, most),
+            None => OrderForm::Ended { least: self.least, most },
+        };
         OrderHeader { max_tokens: length, form, ..self.order.header(cluster, user) }
     }
 }
@@ -39,11 +36,10 @@ impl Signable for EndPermit {
     }
 }
 
-impl PlacedOrder {
-    /// What lets its run end at a stop string, if it has any. The signature has not been checked.
-    pub fn stop_permit(&self) -> Option<Signed<EndPermit>> {
-        let signature = self.stops.as_ref()?.permit;
-        let body = EndPermit::for_stop_strings(self.order.body.clone());
-        Some(Signed { body, signer: self.order.signer, signature })
+impl Signed<Order> {
+    /// An order with stop strings is its own permit to end at one, and nowhere else before its limit.
+    pub fn stop_permit(&self) -> Signed<EndPermit> {
+        let body = EndPermit { order: self.body.clone(), least: self.body.task.max_tokens };
+        Signed { body, signer: self.signer, signature: self.signature }
     }
 }

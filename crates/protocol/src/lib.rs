@@ -44,6 +44,7 @@ mod span;
 mod speed;
 mod status;
 mod steps;
+mod stops;
 mod tariff;
 mod transaction;
 mod transcript;
@@ -75,11 +76,11 @@ pub use logprobs::{Logprob, WantedLogprobs};
 pub use manifest::{FloorSpeed, Manifest};
 pub use moves::{AssertionNo, AssertionView, Dissection, DissectionHash, Move};
 pub use name::{AnswerId, BadName, ClusterId, PartyKey, PayloadId};
-pub use order::{Order, OrderForm, OrderHeader, OrderedStops, PlacedOrder};
+pub use order::{Order, OrderForm, OrderHeader, PlacedOrder, StopTerms};
 pub use outcome::{Effect, Outcome};
 pub use output::{OutputKey, OutputLeaf};
 pub use pass::{PassLock, PassProof};
-pub use payload::{MAX_PAYLOAD_BYTES, Origin, Payload, PayloadContext, PayloadFacts};
+pub use payload::{MAX_PAYLOAD_BYTES, Origin, Payload, PayloadContext, PayloadFacts, StopFacts};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
     LateServer, Obligation, Overview, Page, PendingMove, Processes, PurchaseView, Query,
@@ -94,6 +95,7 @@ pub use span::Span;
 pub use speed::Speed;
 pub use status::{By, Side, Status, Verdict};
 pub use steps::STEP_TOKENS;
+pub use stops::{Reasoning, StopRule, StopScanner, StopSearch, StopString, StopText, TokenKind};
 pub use tariff::Tariff;
 pub use tollgate_merkle::Root;
 pub use tollgate_vm::{Image, MAX_TOKENS, NodeIndex, Salt, Sampling, StepIndex, Task, Token};

@@ -1,17 +1,20 @@
 //! What a user asks of a server, and agrees to pay.
 
+use std::io;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::tokens_root;
 
 use crate::signed::{digest, verify};
 use crate::{
     AnswerId, ClusterId, EarlierOrder, Identity, LogTime, PartyKey, Refusal, Root, Salt, Sampling,
-    Signable, Signed, Tariff, Task, Token, WantedLogprobs, encode,
+    Signable, Signed, StopFacts, StopRule, Tariff, Task, Token, WantedLogprobs, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
 /// included, so the server has nothing to choose. Only its [`OrderHeader`] becomes public.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Order {
     /// Names the purchase. Of all the orders that a user signs with one nonce, only one is paid.
     pub nonce: [u8; 16],
@@ -30,6 +33,33 @@ pub struct Order {
     pub audit: bool,
     /// How many tokens the user has taken off the task's length limit: see [`shortened_to`](Self::shortened_to).
     pub shortened_by: u32,
+    /// The [seal](StopRule::seal) of its stop strings, if it has any. The id leaves it out.
+    pub stop_seal: Option<Root>,
+}
+
+/// The fields in their order, except that bit 1 of `audit` says whether there is a seal. An order with no stop
+/// strings thus has the encoding that it has always had.
+impl BorshSerialize for Order {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { nonce, server, model, task, tariff, expires_at, audit, shortened_by, stop_seal } =
+            self;
+        let flags = u8::from(*audit) | u8::from(stop_seal.is_some()) << 1;
+        (nonce, server, model, task, tariff, expires_at, flags, shortened_by).serialize(writer)?;
+        stop_seal.iter().try_for_each(|seal| seal.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Order {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (nonce, server, model, task, tariff, expires_at, flags @ 0_u8..4, shortened_by) =
+            BorshDeserialize::deserialize_reader(reader)?
+        else {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an order has unknown flags"));
+        };
+        let audit = flags & 1 != 0;
+        let stop_seal = (flags & 2 != 0).then(|| Root::deserialize_reader(reader)).transpose()?;
+        Ok(Self { nonce, server, model, task, tariff, expires_at, audit, shortened_by, stop_seal })
+    }
 }
 
 impl Order {
@@ -48,8 +78,22 @@ impl Order {
 
     /// What `user` signs for it.
     pub fn header(&self, cluster: ClusterId, user: PartyKey) -> OrderHeader {
-        let Self { nonce, server, model, ref task, tariff, expires_at, audit, shortened_by } =
-            *self;
+        let Self {
+            nonce,
+            server,
+            model,
+            ref task,
+            tariff,
+            expires_at,
+            audit,
+            shortened_by,
+            stop_seal,
+        } = *self;
+        let form = match stop_seal {
+            Some(seal) => OrderForm::with_stops(seal, task.max_tokens, task.max_tokens),
+            None if shortened_by > 0 => OrderForm::Shortened,
+            None => OrderForm::Full,
+        };
         OrderHeader {
             id: AnswerId::of_shortened(cluster, user, nonce, model, task, shortened_by),
             server,
@@ -60,7 +104,7 @@ impl Order {
             tariff,
             expires_at,
             audit,
-            form: if shortened_by > 0 { OrderForm::Shortened } else { OrderForm::Full },
+            form,
         }
     }
 }
@@ -106,6 +150,38 @@ pub enum OrderForm {
         /// The limit of the order that the user placed.
         most: u32,
     },
+    /// The order has stop strings. No claim of it goes past the first of them.
+    WithStops(Box<StopTerms>),
+}
+
+/// Where the run of an order with stop strings may end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StopTerms {
+    /// The payload must bear these out.
+    pub facts: StopFacts,
+    /// The lowest limit for a run that no stop string has ended. Only a permit's is below `most`.
+    pub least: u32,
+    /// The limit of the order that the user placed.
+    pub most: u32,
+}
+
+impl OrderForm {
+    /// As the user signs it.
+    pub(crate) fn with_stops(seal: Root, least: u32, most: u32) -> Self {
+        let facts = StopFacts { seal, has_stopped: false };
+        Self::WithStops(StopTerms { facts, least, most }.into())
+    }
+
+    /// What it states of the order's stop strings, if there are any.
+    pub fn stop_facts(&self) -> Option<StopFacts> {
+        if let Self::WithStops(terms) = self { Some(terms.facts) } else { None }
+    }
+}
+
+impl StopTerms {
+    fn allow(&self, limit: u32) -> bool {
+        limit <= self.most && (self.facts.has_stopped || limit >= self.least)
+    }
 }
 
 impl EarlierOrder {
@@ -113,8 +189,17 @@ impl EarlierOrder {
     pub fn header(&self, cluster: ClusterId, user: PartyKey) -> OrderHeader {
         let Self { nonce, server, model, tariff, expires_at, audit, .. } = *self;
         let task = self.task();
-        let order =
-            Order { nonce, server, model, task, tariff, expires_at, audit, shortened_by: 0 };
+        let order = Order {
+            nonce,
+            server,
+            model,
+            task,
+            tariff,
+            expires_at,
+            audit,
+            shortened_by: 0,
+            stop_seal: None,
+        };
         OrderHeader { form: OrderForm::Earlier(self.clone().into()), ..order.header(cluster, user) }
     }
 }
@@ -123,7 +208,7 @@ impl Signable for OrderHeader {
     const PURPOSE: &'static str = "tollgate 2 order";
 
     /// An earlier order's signature serves only for the one header that follows from it. A permit's serves for
-    /// every length limit in its range.
+    /// every length limit in its range. That of an order with stop strings also serves for a run that one has ended.
     fn digest(&self, cluster: ClusterId, signer: PartyKey) -> [u8; 32] {
         match &self.form {
             OrderForm::Earlier(order) if order.header(cluster, signer) == *self => {
@@ -132,8 +217,14 @@ impl Signable for OrderHeader {
             &OrderForm::Ended { least, most } if (least..=most).contains(&self.max_tokens) => {
                 digest(Self::PURPOSE, cluster, signer, &Self { max_tokens: most, ..self.clone() })
             }
+            OrderForm::WithStops(terms) if terms.allow(self.max_tokens) => {
+                let form = OrderForm::with_stops(terms.facts.seal, terms.least, terms.most);
+                let signed = Self { max_tokens: terms.most, form, ..self.clone() };
+                digest(Self::PURPOSE, cluster, signer, &signed)
+            }
             OrderForm::Full
             | OrderForm::Shortened
+            | OrderForm::WithStops(_)
             | OrderForm::Earlier(_)
             | OrderForm::Ended { .. } => digest(Self::PURPOSE, cluster, signer, self),
         }
@@ -173,8 +264,8 @@ pub struct PlacedOrder {
     pub signature: [u8; 64],
     /// What the user would like besides the answer.
     pub logprobs: Option<WantedLogprobs>,
-    /// The text at which the run is to end.
-    pub stops: Option<OrderedStops>,
+    /// The one that the order has sealed.
+    pub stop_rule: Option<Arc<StopRule>>,
     /// Whether the user expects that the nonce is unspent and the balance suffices. The server may then
     /// begin before it has asked the judge, and so may decline after it has sent tokens.
     pub is_fresh: bool,
@@ -182,22 +273,6 @@ pub struct PlacedOrder {
     pub is_streamed: bool,
     /// Only those of a user's orders that have the same one may share a cached prefix, whose timing shows a prompt.
     pub cache_salt: Option<[u8; 32]>,
-}
-
-/// An order's stop strings. They are in no signature and no claim.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OrderedStops {
-    /// An honest server ends the run at the token that completes the first of them.
-    pub strings: Vec<String>,
-    /// The user's signature on the [permit](crate::EndPermit::for_stop_strings) for that.
-    pub permit: [u8; 64],
-}
-
-impl OrderedStops {
-    /// The most strings that a server looks for.
-    pub const MAX_STRINGS: usize = 16;
-    /// The most bytes in one.
-    pub const MAX_BYTES: usize = 1024;
 }
 
 const PLACING: &str = "tollgate 1 placing";
@@ -217,7 +292,7 @@ impl Identity {
             order,
             signature,
             logprobs: None,
-            stops: None,
+            stop_rule: None,
             is_fresh: false,
             is_streamed: false,
             cache_salt: None,
@@ -246,8 +321,17 @@ impl PlacedOrder {
             salt: Salt::NONE,
         };
         let expires_at = LogTime(0);
-        let order =
-            Order { nonce, server, model, task, tariff, expires_at, audit: false, shortened_by: 0 };
+        let order = Order {
+            nonce,
+            server,
+            model,
+            task,
+            tariff,
+            expires_at,
+            audit: false,
+            shortened_by: 0,
+            stop_seal: None,
+        };
         (Identity::from_secret([0; 32]).place(cluster, order), prompt)
     }
 
@@ -335,6 +419,7 @@ mod tests {
             expires_at: LogTime(6),
             audit: true,
             shortened_by: 0,
+            stop_seal: None,
         }
     }
 

@@ -180,7 +180,7 @@ pub enum BadPayload {
     /// It is past a stated limit.
     #[error(
         "the payload is over a limit: 131,072 tokens of prompt or of output, 16,384 words of \
-         steering, 8 stop tokens, or a model whose proofs fit 4 KiB"
+         steering, 8 stop tokens, a stop rule of 512 KiB, or a model whose proofs fit 4 KiB"
     )]
     OverLimit,
     /// The prompt is empty, or has another length or root than the task states.

@@ -5,7 +5,7 @@ use tollgate_merkle::{LEAF_BYTES, Tree, empty, parent, parent_of_each};
 use crate::{Root, Token};
 
 /// The most that one step hashes, not counting the nodes that it makes itself.
-const STEP_BYTES: usize = 4 << 10;
+pub(crate) const STEP_BYTES: usize = 4 << 10;
 /// The most tokens in one step.
 pub const STEP_TOKENS: usize = STEP_BYTES / size_of::<Token>();
 pub(crate) const STEP_LEAVES: usize = STEP_BYTES / LEAF_BYTES;

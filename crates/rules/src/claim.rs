@@ -82,6 +82,7 @@ impl State {
                 is_cut_short: claim.is_cut_short(),
                 is_refundable: true,
                 sealed: Some(Sealed { max_tokens: order.max_tokens, pass_lock: claim.pass_lock }),
+                stops: order.form.stop_facts(),
             },
         };
         self.check_cap(server, Side::Server, &answer)?;
@@ -122,6 +123,7 @@ impl State {
             output_root: answer.output_root,
             root: answer.root,
             max_tokens: answer.flags.sealed.map(|sealed| sealed.max_tokens),
+            stops: answer.flags.stops,
         };
         facts.id()
     }

@@ -76,6 +76,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         expires_at: LogTime(0),
         audit: false,
         shortened_by: 0,
+        stop_seal: None,
     };
     let mut answers = 0;
     while Instant::now() < end {

@@ -8,7 +8,6 @@ use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds};
 use tollgate_protocol::{AnswerId, CertifiedReceipt, Lengths, Manifest, PartyKey, Refusal, Speed};
 use tollgate_vm::MAX_STEERING;
 
-use crate::early_end::StopFinder;
 use crate::outbox::Outbox;
 use crate::runner::Runner;
 
@@ -22,8 +21,6 @@ pub struct Config {
     pub endpoint: String,
     /// Runs orders.
     pub runner: Arc<dyn Runner>,
-    /// Finds stop strings in their outputs.
-    pub stop_finder: StopFinder,
     /// Must be defending every provider already: deadlines do not wait for a server to open.
     pub player_runtime: PlayerRuntime<Defender>,
     /// Keeps unacknowledged claims across a restart.

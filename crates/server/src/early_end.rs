@@ -1,6 +1,6 @@
 //! Ending a run before its length limit, under its user's permit.
 //!
-//! An order with stop strings brings its permit along. A user whose reader has left, or whose credits are running
+//! An order with stop strings is its own permit to end at one. A user whose reader has left, or whose credits are running
 //! out, sends one later. Either way the run ends where it stands and waits for no reply, so no timer decides a
 //! bill. The claim holds every token that was made, so the user gets none for nothing.
 
@@ -8,43 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tollgate_model_import::{StopScanner, Stops, Tokenizer};
-use tollgate_protocol::{ClusterId, EndPermit, OrderedStops, PlacedOrder, Refusal, Signed, Token};
-
-/// Starts a search for an order's stop strings. It must find them where the buyer does.
-pub type StopFinder = Box<dyn Fn(&[String]) -> StopScanner + Send + Sync>;
-
-/// Finds stop strings as a gateway with this `tokenizer` does.
-pub fn stop_finder(tokenizer: Tokenizer) -> StopFinder {
-    let tokenizer = Arc::new(tokenizer);
-    Box::new(move |strings| Stops::scanner(tokenizer.clone(), strings))
-}
-
-/// An order's stop strings, and the permit to end at one.
-#[derive(Clone, Debug)]
-pub(crate) struct StopRule {
-    pub strings: Vec<String>,
-    permit: Signed<EndPermit>,
-}
-
-impl StopRule {
-    /// That of `placed`, checked.
-    pub fn of(placed: &PlacedOrder, cluster: ClusterId) -> Result<Option<Arc<Self>>, Refusal> {
-        let Some((OrderedStops { strings, .. }, permit)) =
-            placed.stops.as_ref().zip(placed.stop_permit())
-        else {
-            return Ok(None);
-        };
-        let is_sound = |stop: &String| (1..=OrderedStops::MAX_BYTES).contains(&stop.len());
-        if strings.len() > OrderedStops::MAX_STRINGS || !strings.iter().all(is_sound) {
-            return Err(Refusal::malformed(
-                "an order may have 16 stop strings, of 1 to 1,024 bytes",
-            ));
-        }
-        permit.verify(cluster)?;
-        Ok(Some(Arc::new(Self { strings: strings.clone(), permit })))
-    }
-}
+use tollgate_protocol::{EndPermit, Order, Signed, StopRule, StopScanner, Token};
 
 /// Of the permits that a sale's user has sent since its order, the one that ends it soonest. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -79,21 +43,34 @@ pub enum Next {
 #[derive(Default)]
 pub struct EarlyEnd {
     later: LaterPermit,
-    stops: Option<(Arc<StopRule>, StopScanner)>,
+    stops: Option<Box<Stops>>,
     scanned: usize,
     has_stopped: bool,
     /// How many tokens the sale could claim. The run waits there until that rises.
     covered: Option<Arc<AtomicU32>>,
 }
 
+struct Stops {
+    rule: Arc<StopRule>,
+    scanner: StopScanner,
+    permit: Signed<EndPermit>,
+}
+
 impl EarlyEnd {
     pub(crate) fn new(
         later: LaterPermit,
+        order: &Signed<Order>,
         rule: Option<Arc<StopRule>>,
-        finder: &StopFinder,
     ) -> Self {
-        let scanner = rule.as_ref().map(|rule| finder(&rule.strings));
-        Self { later, stops: rule.zip(scanner), ..Self::default() }
+        let stops = rule.map(|rule| {
+            Stops { scanner: rule.scanner(), rule, permit: order.stop_permit() }.into()
+        });
+        Self { later, stops, ..Self::default() }
+    }
+
+    /// The order's, for a runner that makes a whole output at once.
+    pub fn stop_rule(&self) -> Option<&Arc<StopRule>> {
+        self.stops.as_ref().map(|stops| &stops.rule)
     }
 
     pub(crate) fn within(self, covered: Arc<AtomicU32>) -> Self {
@@ -102,11 +79,11 @@ impl EarlyEnd {
 
     /// Call this before each new token, with the `output` so far.
     pub fn next(&mut self, output: &[Token]) -> Next {
-        if let Some((rule, scanner)) = &mut self.stops {
+        if let Some(stops) = &mut self.stops {
             let unread = &output[std::mem::replace(&mut self.scanned, output.len())..];
-            self.has_stopped |= unread.iter().copied().any(scanner);
+            self.has_stopped |= unread.iter().any(|&token| stops.scanner.push(token));
             if self.has_stopped {
-                return Next::End(rule.permit.clone().into());
+                return Next::End(stops.permit.clone().into());
             }
         }
         if let Some(permit) = self.later.allowing(output.len()) {
@@ -119,39 +96,40 @@ impl EarlyEnd {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_model_import::{Catalog, ModelName};
-    use tollgate_protocol::{Credits, Identity, Root, Tariff};
+    use tollgate_protocol::{
+        ClusterId, Credits, Identity, PlacedOrder, Root, StopText, Tariff, TokenKind,
+    };
 
     use super::*;
 
     const CLUSTER: ClusterId = ClusterId([0; 32]);
 
-    fn placed(stops: &[&str]) -> PlacedOrder {
+    fn order() -> Signed<Order> {
         let user = Identity::from_secret([1; 32]);
         let tariff = Tariff { prompt_token: Credits(1), output_token: Credits(1) };
         let (probe, _) = PlacedOrder::probe(CLUSTER, [0; 16], user.key(), Root::default(), tariff);
         let mut order = probe.order.body;
         order.task.max_tokens = 100;
-        let permit = user.sign(CLUSTER, EndPermit::for_stop_strings(order.clone())).signature;
-        let strings = stops.iter().map(|&it| it.to_owned()).collect();
-        PlacedOrder { stops: Some(OrderedStops { strings, permit }), ..user.place(CLUSTER, order) }
+        user.sign(CLUSTER, order)
     }
 
     fn permit(least: u32) -> Signed<EndPermit> {
-        let mut permit = placed(&["a"]).stop_permit().unwrap();
+        let mut permit = order().stop_permit();
         permit.body.least = least;
         permit
     }
 
     #[test]
     fn a_run_ends_at_the_token_that_completes_a_stop_string_even_one_for_invalid_bytes() {
-        let finder = stop_finder(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap());
+        let bytes = Vec::from_iter(0..=u8::MAX);
+        let spelling = |token| (TokenKind::Text, &bytes[token as usize..][..1]);
         let output = [b'a', 0xc3, 0xa9, 0xff, b'b', b'c'].map(Token::from);
         for (stop, length) in [("aé", 3), ("\u{fffd}b", 5)] {
-            let rule = StopRule::of(&placed(&["x", stop]), CLUSTER).unwrap();
-            let mut end = EarlyEnd::new(LaterPermit::default(), rule, &finder);
+            let text = StopText::plain(["x", stop].map(str::to_owned));
+            let rule = StopRule::compile(&text, 256, spelling).map(Arc::new);
+            let mut end = EarlyEnd::new(LaterPermit::default(), &order(), rule);
             assert!((0..length).all(|made| end.next(&output[..made]) == Next::Run));
-            assert_eq!(end.next(&output[..length]), Next::End(permit(1).into()));
+            assert_eq!(end.next(&output[..length]), Next::End(permit(100).into()));
         }
     }
 
@@ -164,16 +142,5 @@ mod tests {
         assert_eq!(end.next(&[0; 4]), Next::End(permit(3).into()));
         later.offer(permit(0));
         assert_eq!(end.next(&[]), Next::Run);
-    }
-
-    #[test]
-    fn stop_strings_are_refused_past_their_limits_or_without_their_users_permit() {
-        let long = "a".repeat(OrderedStops::MAX_BYTES + 1);
-        let mut forged = placed(&["a"]);
-        forged.stops.as_mut().unwrap().permit = forged.order.signature;
-        for order in [placed(&[""]), placed(&[&long]), placed(&["a"; 17]), forged] {
-            assert!(StopRule::of(&order, CLUSTER).is_err());
-        }
-        assert!(StopRule::of(&placed(&[&long[1..]; 16]), CLUSTER).is_ok());
     }
 }

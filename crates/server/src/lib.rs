@@ -37,7 +37,7 @@ mod tariffs;
 pub use batcher::Batcher;
 pub use capacity::Full;
 pub use config::{Config, FilingReport, Limits, OpenError};
-pub use early_end::{EarlyEnd, Next, StopFinder, stop_finder};
+pub use early_end::{EarlyEnd, Next};
 pub use listing::Confinement;
 pub use outbox::{FileOutbox, Outbox};
 pub use provider::Provider;

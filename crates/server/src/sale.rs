@@ -12,12 +12,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Decline, Delivery, EndPermit,
-    Filing, Fund, LogTime, Order, Receipt, Refusal, Side, Signed, SignedTokens, Token, Transcript,
-    WantedLogprobs,
+    Filing, Fund, LogTime, Order, Receipt, Refusal, Side, Signed, SignedTokens, StopRule, Token,
+    Transcript, WantedLogprobs,
 };
 
 use crate::advance::Sponsor;
-use crate::early_end::{EarlyEnd, LaterPermit, StopRule};
+use crate::early_end::{EarlyEnd, LaterPermit};
 use crate::filing::file;
 use crate::funding::Funding;
 use crate::holdings::{BUSY, Deal, Room};
@@ -144,7 +144,7 @@ impl Sale {
         let is_paused = Arc::<AtomicBool>::default();
         let covered = Arc::new(AtomicU32::new(self.run_limit(room.covered.min(funded))));
         let early_end =
-            EarlyEnd::new(self.later_permit.clone(), self.stop_rule.clone(), &config.stop_finder);
+            EarlyEnd::new(self.later_permit.clone(), &self.order, self.stop_rule.clone());
         let left_ms = self.order.body.expires_at.since(config.client.now());
         let time_left = Duration::from_millis(left_ms.saturating_sub(FILING_MS / 2));
         let job = Job {
@@ -186,7 +186,8 @@ impl Sale {
             }
             None => Filing::new(cluster, &self.order, manifest, prompt, &output, cache_root),
         };
-        let filing = filing.with_pass_lock(&cache_children);
+        let filing =
+            filing.with_stop_rule(self.stop_rule.as_deref()).with_pass_lock(&cache_children);
         let made = output.len() as u32;
         let tokens = self.deal().tokens(made);
 

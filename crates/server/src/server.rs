@@ -19,7 +19,7 @@ use crate::advance::{Advances, Sponsor};
 use crate::capacity::{FULL_FOR, Full};
 use crate::claimant::Claimant;
 use crate::config::{Config, OpenError};
-use crate::early_end::{LaterPermit, StopRule};
+use crate::early_end::LaterPermit;
 use crate::exposure::Exposures;
 use crate::filing::{LeftOver, file_left_over, refile};
 use crate::holdings::BUSY;
@@ -167,14 +167,14 @@ impl Server {
     ) -> Result<(Option<Delivery>, Sent), Decline> {
         let shared = &self.0;
         shared.check(&placed, &prompt)?;
-        let stop_rule = StopRule::of(&placed, shared.config.client.cluster())?;
-        let PlacedOrder { order, logprobs, is_fresh, is_streamed, cache_salt, .. } = placed;
+        let PlacedOrder { order, logprobs, stop_rule, is_fresh, is_streamed, cache_salt, .. } =
+            placed;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
             if let Some(open) = sales.get(&key) {
                 // Only one of two orders with the same nonce could be claimed.
-                if open.serves(id, stop_rule.as_deref()) {
+                if open.serves(id, &order.body) {
                     let joined = Delivery::Joined(open.order.clone().into());
                     found = Ok((Some(joined), open.deliveries.clone()));
                 }
@@ -186,7 +186,6 @@ impl Server {
                     id,
                     order: order.clone(),
                     deliveries: deliveries.clone(),
-                    stop_rule: stop_rule.clone(),
                     later_permit: later_permit.clone(),
                 };
                 sales.insert(key, open);

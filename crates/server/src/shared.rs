@@ -1,7 +1,6 @@
 //! What a server's sales have in common, and the table of those under way.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -12,7 +11,7 @@ use tollgate_protocol::{
 
 use crate::advance::Advances;
 use crate::config::Config;
-use crate::early_end::{LaterPermit, StopRule};
+use crate::early_end::LaterPermit;
 use crate::exposure::Exposures;
 use crate::losses::Losses;
 use crate::provider::OpenProvider;
@@ -28,15 +27,13 @@ pub struct OpenSale {
     pub id: AnswerId,
     pub order: Signed<Order>,
     pub deliveries: Sent,
-    pub stop_rule: Option<Arc<StopRule>>,
     pub later_permit: LaterPermit,
 }
 
 impl OpenSale {
-    /// Whether it makes the answer that an order with this `id` and `stop_rule` asks for.
-    pub fn serves(&self, id: AnswerId, stop_rule: Option<&StopRule>) -> bool {
-        self.id == id
-            && self.stop_rule.as_ref().map(|it| &it.strings) == stop_rule.map(|it| &it.strings)
+    /// Whether it makes the answer that `order`, which has this `id`, asks for.
+    pub fn serves(&self, id: AnswerId, order: &Order) -> bool {
+        self.id == id && self.order.body.stop_seal == order.stop_seal
     }
 }
 
@@ -92,6 +89,15 @@ impl Shared {
             return Err(Refusal::malformed("the prompt is not the one that the order names").into());
         }
         manifest.admits_tokens(order.task.prompt_in(prompt))?;
+        let rule = placed.stop_rule.as_ref();
+        if rule.is_some_and(|rule| !rule.serves(manifest.vocabulary)) {
+            return Err(Refusal::malformed("the stop rule is over a limit, or hides tokens").into());
+        }
+        if rule.map(|rule| rule.seal(order.task.salt)) != order.stop_seal {
+            return Err(
+                Refusal::malformed("the stop rule is not the one that the order names").into()
+            );
+        }
         Ok(placed.verify(self.config.client.cluster())?)
     }
 

@@ -77,6 +77,7 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
             expires_at: LogTime(0),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let (progress, mut reports) = mpsc::unbounded_channel();
         assert!(batcher.start(Job {

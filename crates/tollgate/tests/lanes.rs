@@ -36,6 +36,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
             expires_at: LogTime(0),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {

@@ -18,7 +18,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_listener::Listener;
 use tollgate_protocol::{
     BusyCause, ClusterId, Credits, Decline, Delivery, EndPermit, Identity, LogTime, Order,
-    OrderedStops, PartyKey, PlacedOrder, Salt, Sampling, Signed, Tariff, Task, Token,
+    PartyKey, PlacedOrder, Salt, Sampling, Signed, StopRule, StopText, Tariff, Task, Token,
+    TokenKind,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{
@@ -90,6 +91,7 @@ fn order(user: &Identity) -> PlacedOrder {
         expires_at: LogTime(0),
         audit: false,
         shortened_by: 0,
+        stop_seal: None,
     };
     user.place(ClusterId([0; 32]), order)
 }
@@ -243,11 +245,11 @@ async fn a_later_connection_resumes_the_session() {
 }
 
 /// Joins every order that has come with these stop strings to a sale, which then fails.
-struct Joiner(OrderedStops);
+struct Joiner(Arc<StopRule>);
 
 impl OrderTaker for Joiner {
     fn take(&self, placed: PlacedOrder, _: Vec<Token>, _: Option<PartyKey>) -> TakenOrder {
-        assert_eq!(placed.stops.as_ref(), Some(&self.0));
+        assert_eq!(placed.stop_rule.as_ref(), Some(&self.0));
         let sent = [Delivery::Joined(placed.order.into()), Delivery::Declined(Decline::NotOffered)];
         TakenOrder { is_funded: ready(true).boxed(), deliveries: stream::iter(sent).boxed() }
     }
@@ -259,10 +261,11 @@ impl OrderTaker for Joiner {
 async fn stop_strings_reach_the_server_and_a_sale_goes_on_after_its_buyer_has_joined_it() {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
-    let stops = OrderedStops { strings: vec!["é\n".into(), "b".into()], permit: [7; 64] };
+    let text = StopText::plain(["é\n".into(), "b".into()]);
+    let stops = Arc::new(StopRule::compile(&text, 300, |_| (TokenKind::Text, b"\n")).unwrap());
     let server = Arc::new(Joiner(stops.clone()));
     tokio::spawn(serve(Listener::for_many(socket, 64 << 20), tls(), server, pending()));
-    let placed = PlacedOrder { stops: Some(stops), ..order(&new_identity()) };
+    let placed = PlacedOrder { stop_rule: Some(stops), ..order(&new_identity()) };
     let remote = Connections::new(Reach::anywhere()).at(seller(1).key(), &endpoint);
     let sent: Vec<_> = remote.sell(placed.clone(), vec![1]).collect().await;
     assert_eq!(

@@ -38,6 +38,7 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
         expires_at: LogTime(0),
         audit: false,
         shortened_by: 0,
+        stop_seal: None,
     };
     let sale = Connections::new(reach)
         .at(user.key(), endpoint)

@@ -93,6 +93,7 @@ impl Arena {
             expires_at: LogTime(u64::MAX),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         self.user.sign(self.genesis.cluster, order)
     }

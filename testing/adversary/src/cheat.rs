@@ -8,8 +8,8 @@ use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::{Honest, Line, Strategy, Trace, respond};
 use tollgate_player_runtime::Setup;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Bisection, Interval, PendingMove, Task, Token, Transaction, Transcript,
-    Turn, encode,
+    AnswerId, AnswerNo, Bisection, Interval, PendingMove, StopRule, Task, Token, Transaction,
+    Transcript, Turn, encode,
 };
 
 use crate::lie::coarsened;
@@ -73,6 +73,31 @@ impl Cheat {
         }
         forgery.edit.inspect(|&edit| remember(&self.edits, id, edit));
         Some(forgery)
+    }
+
+    /// The same for an order with stop strings. The judge refuses an answer that does not end at the first.
+    pub fn forge_to_stop(
+        &self,
+        id: AnswerId,
+        task: &Task,
+        prompt: &[Token],
+        rule: &Arc<StopRule>,
+    ) -> Option<Forgery> {
+        let engine = &self.honest.0.clone().with_own_count();
+        let ending = |run: Forgery| {
+            let max_tokens = rule.stop_in(&run.output).map_or(task.max_tokens, |it| it as u32);
+            Task { max_tokens, ..task.clone() }
+        };
+        let edit =
+            self.forge(id, &ending(Assignment { engine, task, prompt }.truth()), prompt)?.edit;
+        let tell = |task: &Task| match edit {
+            Some(it) => {
+                Some(Forgery::of(Assignment { engine, task, prompt }.edited(&[], it), edit))
+            }
+            None => self.forge(id, task, prompt),
+        };
+        // The lie may move the stop.
+        tell(&ending(tell(task)?))
     }
 
     /// The run that it defends an answer with.

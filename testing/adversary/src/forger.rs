@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use tollgate_player::Trace;
 use tollgate_player_runtime::Workers;
-use tollgate_server::{Finished, Job, Progress, Runner};
+use tollgate_server::{Finished, Job, Next, Progress, Runner};
 
 use crate::cheat::lock;
 use crate::{Cheat, Forgery};
@@ -56,10 +56,20 @@ fn next(queue: &Mutex<Queue>) -> Option<Job> {
     queue.jobs.pop_front()
 }
 
-fn forge(cheat: &Cheat, Job { id, order, prompt, progress, .. }: Job) {
+fn forge(cheat: &Cheat, Job { id, order, prompt, progress, mut early_end, .. }: Job) {
+    let task = &order.task;
+    let forgery = match early_end.stop_rule() {
+        Some(rule) => cheat.forge_to_stop(id, task, &prompt, rule),
+        None => cheat.forge(id, task, &prompt),
+    };
     let Forgery { streamed, output, cache_root, mut trace, .. } =
-        cheat.forge(id, &order.task, &prompt).expect("a plan does not change its mind");
+        forgery.expect("a plan does not change its mind");
     let _ = progress.send(Progress::Tokens(streamed));
+    let is_whole = output.len() == task.max_tokens as usize
+        || output.last().is_some_and(|it| task.stop.contains(it));
+    if !is_whole && let Next::End(permit) = early_end.next(&output) {
+        let _ = progress.send(Progress::Shortened(permit));
+    }
     let cache_children = trace.cache_children();
     let finished = Finished { output, cache_root, cache_children, trace: Box::new(trace) };
     let _ = progress.send(Progress::Finished(finished));

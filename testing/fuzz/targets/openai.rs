@@ -18,6 +18,7 @@ use openai::request::{Endpoint, Prompt, Request};
 use openai::stop::Stops;
 use tollgate_gateway::{buyer, directory};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
+use tollgate_protocol::{StopText, TokenKind};
 
 const SEEDS: [&str; 6] = [
     r#"{"model":"m","messages":[{"role":"system","content":"aé"},{"role":"user","content":
@@ -47,9 +48,9 @@ fuzz_target!(init: tollgate_fuzz::sow("openai", SEEDS), |body: &[u8]| {
         };
         // The prompt stands in for an output.
         let text = tokens.and_then(|tokens| TOKENIZER.decode(&tokens)).unwrap_or_default();
-        let mut stopper = Stops::new(request.stop.clone(), |_| false);
-        let shown: String = text.chars().map(|letter| stopper.push(&letter.to_string(), true)).collect();
-        let shown = shown + &stopper.flush();
+        let mut stopper = Stops::new(StopText::plain(request.stop.clone()));
+        let shown: String = text.bytes().map(|byte| stopper.push(TokenKind::Text, &[byte])).collect();
+        let shown = shown + &stopper.finish();
         assert!(text.starts_with(&shown) && request.stop.iter().all(|stop| !shown.contains(stop)));
     }
 });

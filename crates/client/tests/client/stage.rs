@@ -446,6 +446,7 @@ pub fn piece(server: &Party) -> Transaction {
         expires_at: LogTime(0),
         audit: false,
         shortened_by: 0,
+        stop_seal: None,
     };
     Transaction::from(Claim {
         order: server.identity().sign(CLUSTER, order).header(CLUSTER),

@@ -1,13 +1,15 @@
 //! One purchase, from server to server until one of them has claimed it.
 
+use std::sync::Arc;
+
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{
     AnswerId, AnswerRef, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline,
-    Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OrderedStops, OutputKey, PartyKey,
-    PlacedOrder, Refusal, Side, Signed, Task, Token,
+    Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal,
+    Side, Signed, StopRule, Task, Token,
 };
 
 use super::cost::Cost;
@@ -31,6 +33,7 @@ pub struct Buying<'a, R> {
     buyer: &'a Buyer,
     purchase: &'a Purchase<R>,
     task: Task,
+    stop_rule: Option<Arc<StopRule>>,
     evidence: Evidence,
     lookout: Lookout,
     file: Option<OrderFile>,
@@ -48,8 +51,6 @@ pub struct Buying<'a, R> {
     is_noted_as_abandoned: bool,
     /// Whether an earlier try may have had the answer end early, for reasons of its own.
     is_retry: bool,
-    /// The servers that have begun a sale for this try, so that no earlier one can have ended it.
-    began_anew: Vec<PartyKey>,
     /// The orders whose links have broken. Their runs may go on.
     left_running: Vec<(Listing, Order)>,
     /// The length limit of its orders. It is under the task's only if the user cannot afford that.
@@ -104,6 +105,7 @@ impl<'a, R: Route> Buying<'a, R> {
             buyer,
             purchase,
             task,
+            stop_rule: purchase.early_end.stop_strings.as_ref().and_then(|it| it.rule()),
             file: buyer.unclaimed.file(purchase.user.key(), evidence.id),
             hold: purchase.audit.map(|_| buyer.unclaimed.hold(evidence.id)),
             lookout: Lookout::new(evidence.clone()),
@@ -115,7 +117,6 @@ impl<'a, R: Route> Buying<'a, R> {
             has_run_on: false,
             is_noted_as_abandoned: false,
             is_retry: false,
-            began_anew: vec![],
             left_running: vec![],
             limit: purchase.max_tokens,
             funded: None,
@@ -312,13 +313,12 @@ impl<'a, R: Route> Buying<'a, R> {
         let has_streamed = self.evidence.count() > excerpts_before;
         let service = match service(&result, has_streamed) {
             Service::Sold if self.has_run_on => Service::Failed,
-            _ if result == Err(Failure::CutShort { server: listing.server }) => Service::Failed,
             service => service,
         };
         self.purchase.servers.ended(listing.server, service, started.elapsed());
 
         let failure = match result {
-            Ok(_) | Err(Failure::JudgeAway | Failure::CutShort { .. }) => return result,
+            Ok(_) | Err(Failure::JudgeAway) => return result,
             Err(Failure::Declined(_)) if service == Service::Declined => return result,
             Err(failure) => failure,
         };
@@ -338,7 +338,7 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match attempt {
             Attempt::Confirmed(signed, output, logprobs) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                let wanted = self.wanted(server, &output).await?;
+                let wanted = self.wanted(&output).await?;
                 self.stream(wanted);
                 return Ok(Bought {
                     server,
@@ -351,10 +351,6 @@ impl<'a, R: Route> Buying<'a, R> {
                 });
             }
             Attempt::Declined(Decline::Refused(Refusal::Superseded { by })) => {
-                // The server is rated only once it is known whose claim that is, and whether it is whole.
-                if by == self.evidence.id && self.purchase.early_end.stop_strings.is_some() {
-                    self.check_length().await?;
-                }
                 self.spent_on(by).await?
             }
             Attempt::Declined(
@@ -366,31 +362,10 @@ impl<'a, R: Route> Buying<'a, R> {
         })
     }
 
-    /// Fails if the judge has a claim that is no answer to this request.
-    async fn check_length(&self) -> Result<(), Failure> {
-        match self.patiently(self.evidence.examine()).await?? {
-            Some((view, output)) => self.wanted(view.server, &output).await.map(drop),
-            None => Ok(()),
-        }
-    }
-
-    /// The part of the `output` claimed by `server` that is for the user, if it is an answer to this request.
-    async fn wanted<'o>(
-        &self,
-        server: PartyKey,
-        output: &'o [Token],
-    ) -> Result<&'o [Token], Failure> {
+    /// The part of a claimed `output` that is for the user, if it is an answer to this request.
+    async fn wanted<'o>(&self, output: &'o [Token]) -> Result<&'o [Token], Failure> {
         let early_end = &self.purchase.early_end;
         let mut wanted = early_end.wanted(&self.task, output);
-        let has_stops = early_end.stop_strings.is_some();
-        if wanted.is_none()
-            && has_stops
-            && output.len() < self.lowest_limit() as usize
-            && (!self.is_retry || self.began_anew.contains(&server))
-        {
-            self.buyer.abandoned.note(self.evidence.id, self.lowest_limit()).await;
-            return Err(Failure::CutShort { server });
-        }
         // A request with the same key and other stop strings must not take this for an end at the last credit.
         if self.is_retry
             && early_end.fits_balance
@@ -468,7 +443,7 @@ impl<'a, R: Route> Buying<'a, R> {
         if OutputKey::of(self.task.salt).root(&output) != view.receipt.output_root {
             return Ok(None);
         }
-        let wanted = self.wanted(view.server, &output).await?;
+        let wanted = self.wanted(&output).await?;
         self.stream(wanted);
         let signing = self.buyer.client.certify(&view.receipt, view.server);
         let signed = Some(self.patiently(signing).await?.ok_or(Failure::JudgeAway)?);
@@ -546,9 +521,6 @@ impl<'a, R: Route> Buying<'a, R> {
                     if let Some(at) = sent_at.take() {
                         self.purchase.servers.began(at.elapsed());
                         shortening.ask_again();
-                    }
-                    if joined.is_none() && !self.began_anew.contains(&listing.server) {
-                        self.began_anew.push(listing.server);
                     }
                     let first = self.evidence.count();
                     self.evidence.add(excerpt);
@@ -662,6 +634,7 @@ impl<'a, R: Route> Buying<'a, R> {
             expires_at: self.buyer.client.now().after(self.lifetime_ms(self.task.max_tokens)),
             audit: self.purchase.audit.is_some(),
             shortened_by: 0,
+            stop_seal: self.stop_rule.as_ref().map(|rule| rule.seal(self.task.salt)),
         };
         full.shortened_to(self.lowest_limit()).unwrap_or(full)
     }
@@ -676,13 +649,9 @@ impl<'a, R: Route> Buying<'a, R> {
     fn place_order(&self, order: Order) -> PlacedOrder {
         let Purchase { user, early_end, logprobs, stream, .. } = self.purchase;
         let cluster = self.buyer.client.cluster();
-        let stops = early_end.stop_strings.as_ref().map(|stops| OrderedStops {
-            strings: stops.strings(),
-            permit: user.sign(cluster, EndPermit::for_stop_strings(order.clone())).signature,
-        });
         PlacedOrder {
             logprobs: *logprobs,
-            stops,
+            stop_rule: self.stop_rule.clone(),
             is_fresh: !self.is_in_doubt && early_end.share.is_none() && order.shortened_by == 0,
             is_streamed: stream.is_some(),
             cache_salt: self.buyer.cache_salt,

@@ -3,7 +3,8 @@
 //! An id covers the model's root, the prompt and the steering. An upgrade may retire the model, and releases
 //! make different ones of one chat or schema. So the judge's transcript is held against the request instead.
 
-use tollgate_protocol::{AnswerId, AnswerRef, Salt, Task, Transcript};
+use tollgate_protocol::{AnswerId, AnswerRef, Salt, Task, Token, Transcript};
+use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::{Buyer, Purchase, Route};
 
@@ -35,6 +36,15 @@ impl Buyer {
             salt,
             ..purchase.task(self.client.cluster())
         };
+        // Earlier releases made a stop token of every stop string that is one token.
+        let stop = &earlier.task.stop;
+        let is_asked =
+            |it: &Token| asked.stop.contains(it) || purchase.early_end.ended_earlier_run(&[*it]);
+        let lacks_none =
+            stop.len() == MAX_STOP_TOKENS || asked.stop.iter().all(|it| stop.contains(it));
+        if lacks_none && stop.iter().all(is_asked) {
+            asked.stop.clone_from(stop);
+        }
         if let Some(seed) = self.written_seed.filter(|_| salt == Salt::NONE) {
             asked.sampling.seed = seed;
         }

@@ -1,8 +1,7 @@
 //! Ending a purchase before its length limit: at a stop string, when its reader has gone, or at its user's last credit.
 //!
-//! The judge knows nothing of text or of readers. So the buyer signs a permit for the server to end the run early:
-//! with the order if that has stop strings, and otherwise when the need arises. Nothing can force a server to stop
-//! at the right token, so one that runs on or stops short counts as having failed.
+//! Stop strings are in the order, and the judge holds a claim to them. For the other two the buyer signs a permit when
+//! the need arises. Nobody can prove that a server has heard one, so a server that runs on only counts as having failed.
 
 use std::fmt::Debug;
 use std::future::pending;
@@ -13,8 +12,7 @@ use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tollgate_client::Client;
-pub use tollgate_model_import::StopScanner;
-use tollgate_protocol::{Credits, EndPermit, Signed, Task, Token};
+use tollgate_protocol::{Credits, EndPermit, Signed, StopRule, Task, Token};
 use tollgate_wire::Backoff;
 use tollgate_wire::market::Seller;
 
@@ -32,13 +30,21 @@ pub trait HeldCredits: Debug + Send + Sync {
     fn grow_to(&self, total: Credits) -> BoxFuture<'_, Credits>;
 }
 
+/// Takes an output's tokens one by one, and says whether they hold a stop string by now.
+pub type StopScanner = Box<dyn FnMut(Token) -> bool + Send>;
+
 /// The strings at which an answer's text ends.
 pub trait StopStrings: Debug + Send + Sync {
-    /// What the server is to look for.
-    fn strings(&self) -> Vec<String>;
+    /// What the server and the judge are to apply. It may miss a string, but must find none that the scanner does not.
+    fn rule(&self) -> Option<Arc<StopRule>>;
 
     /// A new scanner. It decides where the text ends, whatever the server finds.
     fn scanner(&self) -> StopScanner;
+
+    /// Whether a release that looked for them in reasoning too would have ended a run just after `tokens`.
+    fn ended_earlier_run(&self, _tokens: &[Token]) -> bool {
+        false
+    }
 }
 
 /// Why a purchase may end early. By default it never does.
@@ -77,8 +83,16 @@ impl EarlyEnd {
     pub(super) fn wanted<'a>(&self, task: &Task, output: &'a [Token]) -> Option<&'a [Token]> {
         match Shortening::new(self, task).stop_in(output) {
             Some(end) => Some(&output[..end]),
-            None => (is_whole(task, output) || self.is_abandoned()).then_some(output),
+            None if is_whole(task, output) || self.is_abandoned() => Some(output),
+            // A hang-up could have come at such a token by chance.
+            None => {
+                (self.is_abandoned.is_none() && self.ended_earlier_run(output)).then_some(output)
+            }
         }
+    }
+
+    pub(super) fn ended_earlier_run(&self, tokens: &[Token]) -> bool {
+        self.stop_strings.as_ref().is_some_and(|it| it.ended_earlier_run(tokens))
     }
 }
 
@@ -143,7 +157,7 @@ impl<'a> Shortening<'a> {
         let is_overdue = is_unwanted && now >= *self.unwanted_since.get_or_insert(now) + NOTICE;
         self.wanted_len = stop.unwrap_or(if is_overdue { self.wanted_len } else { output.len() });
 
-        // A server with another release's tokenizer may have missed a stop string.
+        // A rule that is at its limits may miss a stop string.
         let missed_stop = stop.filter(|&stop| output.len() > stop);
         let least = [missed_stop, hang_up, last_credit].into_iter().flatten().min()? as u32;
         if least >= self.asked || is_whole(self.task, output) {

@@ -145,14 +145,6 @@ pub enum Failure {
     /// One server's tokens were streamed, and then another claimed different ones.
     #[error("the tokens sent so far are not those claimed; discard them and try again, at no cost")]
     Diverged,
-    /// A server has used its permit to end at a stop string where the text has none.
-    #[error(
-        "server {server} ended it too soon, and was paid for the tokens up to there; buy it anew"
-    )]
-    CutShort {
-        /// The server that claimed it.
-        server: PartyKey,
-    },
     /// The nonce has bought something else, or only a part of this answer, or bought it so long ago that
     /// its tokens are gone.
     #[error("this purchase was used up by answer {by}")]

@@ -19,7 +19,6 @@ pub fn service(result: &Result<Bought, Failure>, has_streamed: bool) -> Service 
             | Failure::Unrecorded(_)
             | Failure::Spent { .. }
             | Failure::Diverged
-            | Failure::CutShort { .. }
             | Failure::Declined(Decline::Unfunded { .. }),
         ) => Service::Excused,
         Err(Failure::Declined(

@@ -12,7 +12,6 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tollgate_model_import::Decoder;
 use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
@@ -29,7 +28,7 @@ use super::payer::{self, LoggedPurchase, Payer};
 use super::reply::{self, Ending, Marks, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
 use super::retry_table::Nonce;
-use super::stop::{RequestedStops, Stops};
+use super::stop::Stops;
 use super::{Gateway, budget, logprobs};
 use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase};
 use crate::directory::Lottery;
@@ -61,7 +60,6 @@ pub struct Completion {
     /// The prompt that was bought under that id, if it was another.
     earlier_prompt: Option<Arc<[Token]>>,
     stop_tokens: Vec<Token>,
-    decoder: Decoder,
     stops: Stops,
     marks: Marks,
     echo: Option<Echo>,
@@ -94,6 +92,8 @@ impl Completion {
         mut permit: Place,
     ) -> Result<Self, ApiError> {
         let model = gateway.models.named(&request.model)?.clone();
+        let first_section = Section::first(&request);
+        let requested = model.stop_rules.of(&request.stop, first_section.reasoning()).await;
         let ticket = &dispatch.ticket;
         let lengths = input.lengths;
         let mut shortage = None;
@@ -118,8 +118,6 @@ impl Completion {
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let echo = request.echo.then(|| echo_of(&model, &request, &input.prompt));
         let (hang_up, is_abandoned) = HangUp::new();
-        let requested =
-            RequestedStops { strings: request.stop.clone(), tokenizer: model.tokenizer.clone() };
         let stops = requested.search();
         let early_end = EarlyEnd {
             stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
@@ -128,7 +126,6 @@ impl Completion {
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),
         };
-        let first_section = Section::first(&request);
         let purchase = Purchase {
             early_end,
             servers,
@@ -160,7 +157,6 @@ impl Completion {
             )),
             _waiting: waiting,
             hides_output: request.hides_output,
-            decoder: Decoder::default(),
             stops,
             marks: Marks::new(&request),
             hang_up,
@@ -254,7 +250,6 @@ impl Completion {
                 | Err(Failure::Contradicted
                     | Failure::Overturned
                     | Failure::Spent { .. }
-                    | Failure::CutShort { .. }
                     | Failure::Challenged { .. }
                     | Failure::Unaudited { .. })
         ) {
@@ -282,7 +277,7 @@ impl Completion {
         let has_text = tokens.last().is_some_and(|&last| !matches!(tokenizer.piece(last), Ok([])));
         let tokens = if has_ended && has_text { tokenizer.without_end(tokens) } else { tokens };
         for &token in tokens.iter().filter(|_| !self.hides_output) {
-            let released = self.stops.push_token(tokenizer, &mut self.decoder, token);
+            let released = self.stops.push_token(tokenizer, token);
             if !self.stops.has_stopped() {
                 self.marks.note(tokenizer, token);
             }
@@ -293,8 +288,7 @@ impl Completion {
 
     /// The text that was held back, and how the completion ended.
     fn end(&mut self, bought: Bought) -> (String, Ending) {
-        let rest = self.stops.push(&std::mem::take(&mut self.decoder).finish(), true)
-            + &self.stops.flush();
+        let rest = self.stops.finish();
         let rest = self.marks.show(&rest);
         let has_stopped = self.stops.has_stopped()
             || bought.output.last().is_some_and(|last| self.stop_tokens.contains(last));
@@ -424,22 +418,15 @@ async fn buy(
     (id, result)
 }
 
-/// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
-/// ends by itself, and no order need be shortened.
+/// The model's own stop tokens, and those that stand for stop strings.
 fn stop_tokens(model: &Model, request: &Request) -> Vec<Token> {
     let tokenizer = &model.tokenizer;
-    let single = |stop: &String| {
-        let last = tokenizer.encode(stop).ok()?.pop()?;
-        // A control token has no text in which its name could be found later. Bytes are compared, since
-        // any part of a character decodes to U+FFFD.
-        (tokenizer.literal(last) == Some(stop) || tokenizer.piece(last).ok()? == stop.as_bytes())
-            .then_some(last)
-    };
     let own = match request.prompt {
         _ if request.ignore_eos => Vec::new(),
         // A chat's may be text, such as the end of a line, which a constraint does not allow for.
         Prompt::Messages(_) if !request.is_constrained => tokenizer.chat_stop_tokens(),
         _ => tokenizer.stop_tokens().to_vec(),
     };
-    own.into_iter().chain(request.stop.iter().filter_map(single)).take(MAX_STOP_TOKENS).collect()
+    let requested = model.stop_rules.tokens(&request.stop, Section::first(request).reasoning());
+    own.into_iter().chain(requested).take(MAX_STOP_TOKENS).collect()
 }

@@ -85,9 +85,6 @@ impl ApiError {
             Failure::Unrecorded(why) => Self::from(*why).of_retry(id),
             Failure::Contradicted => Self::new(StatusCode::BAD_GATEWAY, "overturned", about_answer),
             Failure::Diverged => Self::new(StatusCode::BAD_GATEWAY, "diverged", about_answer),
-            Failure::CutShort { .. } => {
-                Self::new(StatusCode::BAD_GATEWAY, "cut_short", about_answer)
-            }
             Failure::NoAuditor => Self::unavailable("no_auditor", failure),
             Failure::Challenged { .. } => {
                 Self::new(StatusCode::BAD_GATEWAY, "audit_failed", about_answer)

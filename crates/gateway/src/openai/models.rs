@@ -11,6 +11,7 @@ use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{Lengths, Manifest, Tariff};
 
 use super::error::ApiError;
+use super::stop::StopRules;
 use crate::buyer::Buyer;
 use crate::directory::Directory;
 
@@ -33,6 +34,7 @@ pub struct ModelConfig {
 pub struct Model {
     pub buyer: Buyer,
     pub tokenizer: Arc<Tokenizer>,
+    pub stop_rules: StopRules,
     pub revision: Revision,
     pub directory: Directory,
 }
@@ -54,7 +56,8 @@ impl Models {
             let tokenizer = Arc::new(tokenizer);
             let buyer = buyer.for_model(manifest).with_tokenizer(tokenizer.clone());
             let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
-            Arc::new(Model { buyer, tokenizer, revision, directory })
+            let stop_rules = StopRules::new(tokenizer.clone());
+            Arc::new(Model { buyer, tokenizer, stop_rules, revision, directory })
         };
         Self(join_all(configs.into_iter().map(open)).await)
     }

@@ -138,13 +138,7 @@ impl LoggedPurchase {
                     bought.output.last().is_some_and(|it| self.stop_tokens.contains(it));
                 return log.note_receipt(claim(bought, prompt_tokens), has_stopped);
             }
-            Ok(_)
-            | Err(
-                Failure::Contradicted
-                | Failure::Overturned
-                | Failure::Diverged
-                | Failure::CutShort { .. },
-            ) => id,
+            Ok(_) | Err(Failure::Contradicted | Failure::Overturned | Failure::Diverged) => id,
             Err(
                 Failure::Challenged { id }
                 | Failure::AuditOverdue { id }

@@ -59,7 +59,6 @@ pub fn count_purchases(probes: &Probes) -> Observer {
                 Failure::Contradicted
                 | Failure::Overturned
                 | Failure::Diverged
-                | Failure::CutShort { .. }
                 | Failure::Challenged { .. },
             ) => "cheated",
         };

@@ -14,7 +14,8 @@ async fn saying(square: &Square, text: &'static str) -> Router {
     let server = square.rogue("server", move |deal| async move {
         let limit = deal.order.body.task.max_tokens as usize;
         let output = Vec::from_iter(text.bytes().take(limit).map(Token::from));
-        vec![deal.says(&output), Delivery::Receipt(deal.claim(&output).await.unwrap())]
+        let output = deal.up_to_stop(&output);
+        vec![deal.says(output), Delivery::Receipt(deal.claim(output).await.unwrap())]
     });
     server.await;
     gateway(square, &square.party(PLENTY).await).await
@@ -120,8 +121,17 @@ async fn a_call_that_a_stop_string_cuts_off_is_not_said_to_be_ready() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a stop string has ended the reasoning")]
 async fn a_stop_string_applies_only_to_the_answer() {
-    let choice = choice_for(THOUGHTFUL, json!({"stop": "hm"})).await;
-    assert_eq!(choice["message"]["content"], "yes", "a stop string has ended the reasoning");
+    for (stop, content) in
+        [("hm", "yes"), ("\n", "yes"), ("\n\ny", "yes"), ("s", "ye"), ("es", "y")]
+    {
+        let message = choice_for(THOUGHTFUL, json!({"stop": stop})).await["message"].take();
+        assert_eq!([&message["reasoning"], &message["content"]], ["hm", content], "{stop:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_string_that_names_the_end_of_reasoning_ends_the_run_there() {
+    let choice = choice_for(THOUGHTFUL, json!({"stop": "</think>"})).await;
+    assert_eq!([&choice["message"]["reasoning"], &choice["finish_reason"]], ["hm\n", "stop"]);
 }

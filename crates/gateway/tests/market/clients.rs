@@ -63,10 +63,11 @@ async fn market_that_says(text: &'static str) -> (Square, Router) {
     let square = Square::open().await;
     let server = square.rogue("server", move |deal| async move {
         let output = Vec::from_iter(text.bytes().map(Token::from).chain([END]));
+        let output = deal.up_to_stop(&output);
         let parts = output.chunks(7).zip((0..).step_by(7));
         let mut sent =
             Vec::from_iter(parts.map(|(it, at)| Delivery::Excerpt(deal.excerpt(at, it))));
-        sent.push(Delivery::Receipt(deal.claim(&output).await.unwrap()));
+        sent.push(Delivery::Receipt(deal.claim(output).await.unwrap()));
         sent
     });
     server.await;

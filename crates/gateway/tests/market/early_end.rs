@@ -19,7 +19,7 @@ use tollgate_gateway::openai::Gateway;
 use tollgate_model::{Replay, seeded_spelling};
 use tollgate_protocol::{
     AnswerRef, Credits, Delivery, EndPermit, Lengths, LogTime, Order, PartyKey, PlacedOrder,
-    Refusal, Signed, Status, Tariff, Task, Token,
+    Signed, Status, StopRule, StopText, Tariff, Task, Token, TokenKind,
 };
 use tollgate_server::{Finished, Job, Next, Progress, Server};
 use tollgate_wire::market::Seller;
@@ -280,7 +280,10 @@ async fn a_server_takes_no_permit_that_would_leave_its_run_unpaid() {
 
 /// A purchase whose stop string ends at its fifth token.
 async fn purchase_with_a_stop(square: &Square, server: &Listing) -> Purchase {
-    let early_end = EarlyEnd { stop_strings: Some(Arc::new(After(5))), ..EarlyEnd::default() };
+    let early_end = EarlyEnd {
+        stop_strings: Some(Arc::new(Spelling(square.truth()[2..5].to_vec()))),
+        ..EarlyEnd::default()
+    };
     Purchase { early_end, ..purchase(&square.party(PLENTY).await, &[server]) }
 }
 
@@ -309,8 +312,7 @@ fn losing(square: &Square, server: &Listing, calls: i64) -> Listing {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_bill_ends_at_a_stop_string_though_the_server_never_hears_from_the_buyer_again() {
     let square = Square::open().await;
-    let server =
-        square.server("server", |it| it.stop_finder = Box::new(|_| After(5).scanner())).await;
+    let server = square.server("server", |_| {}).await;
     let purchase = purchase_with_a_stop(&square, &losing(&square, &server, i64::MAX)).await;
     let bought = square.buyer.buy(Purchase { retry_for: PATIENCE, ..purchase }).await.unwrap();
     assert_eq!((&bought.output[..], bought.receipt.price), (&square.truth()[..5], price(5)));
@@ -366,56 +368,60 @@ async fn a_retry_at_a_new_price_can_end_the_sale_that_it_joins_and_pays_the_old_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_answer_that_its_server_ends_before_any_stop_string_is_refused_and_the_server_has_failed()
- {
+async fn a_server_that_ends_before_or_after_the_stop_string_is_unpaid_and_the_next_one_serves() {
     let square = Square::open().await;
-    for hides_receipt in [false, true] {
-        let name = format!("hasty-{hides_receipt}");
+    let mut servers = vec![];
+    for length in [5, 1, 4, 6, OUTPUT_LEN as usize] {
         let script = move |deal: Deal| async move {
-            let start = &deal.truth[..3];
-            let receipt = deal.claim_as_stopped(start).await.unwrap();
-            let spent = Delivery::Declined(Refusal::Superseded { by: receipt.body.id }.into());
-            vec![deal.says(start), if hides_receipt { spent } else { Delivery::Receipt(receipt) }]
+            let output = &deal.truth[..length];
+            let receipt = deal.claim_as_stopped(output).await.or(deal.claim(output).await);
+            [deal.says(output)].into_iter().chain(receipt.map(Delivery::Receipt)).collect()
         };
-        let server = square.rogue(&name, script).await;
+        servers.push(square.rogue(&format!("ends-at-{length}"), script).await);
+    }
+    let honest = servers.remove(0);
+    for server in servers {
         for (fits_balance, is_retry) in [(false, false), (false, true), (true, false), (true, true)]
         {
             let mut purchase = purchase_with_a_stop(&square, &server).await;
             purchase.early_end.fits_balance = fits_balance;
+            purchase.servers.push(honest.clone());
+            let user = purchase.user.clone();
             let ratings = Arc::default();
-            let first = rated(purchase.clone(), &ratings);
-            let result = match is_retry {
-                true => square.buyer.buy_again(first).await,
-                false => square.buyer.buy(first).await,
+            let bought = match is_retry {
+                true => square.buyer.buy_again(rated(purchase, &ratings)).await,
+                false => square.buyer.buy(rated(purchase, &ratings)).await,
             };
-            assert_eq!(result, Err(Failure::CutShort { server: server.server }));
-            assert_eq!(*ratings.lock().unwrap(), [Service::Failed]);
-            let again = square.buyer.buy_again(purchase).await;
-            assert!(matches!(again, Err(Failure::Spent { .. })), "{again:?}");
+            assert_eq!(bought.unwrap().server, honest.server);
+            assert_eq!(*ratings.lock().unwrap(), [Service::Failed, Service::Sold]);
+            assert_eq!(square.funds(&user).await.balance, PLENTY - price(5));
         }
     }
 }
 
-/// Fires after so many tokens.
+/// The stop string that these tokens spell, where each token has a character of its own.
 #[derive(Debug)]
-struct After(usize);
+struct Spelling(Vec<Token>);
 
-impl StopStrings for After {
-    fn strings(&self) -> Vec<String> {
-        vec!["stop".into()]
+impl StopStrings for Spelling {
+    fn rule(&self) -> Option<Arc<StopRule>> {
+        let letters = Vec::from_iter(('a'..).take(512).map(String::from));
+        let text = StopText::plain([self.0.iter().map(|&it| &*letters[it as usize]).collect()]);
+        StopRule::compile(&text, 512, |it| (TokenKind::Text, letters[it as usize].as_bytes()))
+            .map(Arc::new)
     }
 
     fn scanner(&self) -> StopScanner {
-        let mut earlier = 1..self.0;
-        Box::new(move |_| earlier.next().is_none())
+        let mut scanner = self.rule().unwrap().scanner();
+        Box::new(move |token| scanner.push(token))
     }
 }
 
-struct Rated(Listing, Arc<Mutex<Vec<Service>>>);
+pub struct Rated(Vec<Listing>, Arc<Mutex<Vec<Service>>>);
 
 impl Route for Rated {
     fn next(&self, tried: &[PartyKey]) -> Option<Listing> {
-        tried.is_empty().then(|| self.0.clone())
+        Route::next(&self.0, tried)
     }
 
     fn shun(&mut self, _: PartyKey) -> bool {
@@ -427,24 +433,37 @@ impl Route for Rated {
     }
 }
 
+/// The same, for a request whose rule would be too large.
+#[derive(Debug)]
+struct Unruled(Spelling);
+
+impl StopStrings for Unruled {
+    fn rule(&self) -> Option<Arc<StopRule>> {
+        None
+    }
+
+    fn scanner(&self) -> StopScanner {
+        self.0.scanner()
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
     let square = Square::open().await;
-    let server = square.rogue("deaf", async |deal| {
-        vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
-    });
-    let (server, user, ratings) = (server.await, square.party(PLENTY).await, Arc::default());
+    let server = square.plain_server("deaf").await;
+    let (user, ratings) = (square.party(PLENTY).await, Arc::default());
     for max_tokens in [OUTPUT_LEN, LONG] {
-        let early_end = EarlyEnd { stop_strings: Some(Arc::new(After(1))), ..EarlyEnd::default() };
+        let stop = Unruled(Spelling(square.truth()[..1].to_vec()));
+        let early_end = EarlyEnd { stop_strings: Some(Arc::new(stop)), ..EarlyEnd::default() };
         let purchase = Purchase { early_end, max_tokens, ..purchase(&user, &[&server]) };
         square.buyer.buy(rated(purchase, &ratings)).await.unwrap();
     }
     assert_eq!(*ratings.lock().unwrap(), [Service::Sold, Service::Failed]);
 }
 
-fn rated(purchase: Purchase, ratings: &Arc<Mutex<Vec<Service>>>) -> Purchase<Rated> {
+pub fn rated(purchase: Purchase, ratings: &Arc<Mutex<Vec<Service>>>) -> Purchase<Rated> {
     Purchase {
-        servers: Rated(purchase.servers[0].clone(), ratings.clone()),
+        servers: Rated(purchase.servers, ratings.clone()),
         early_end: purchase.early_end,
         retry_for: Duration::ZERO,
         logprobs: None,
@@ -645,33 +664,23 @@ async fn a_chat_with_no_limit_that_its_reader_cut_short_is_not_given_out_by_a_pe
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "tokens past the stop string are billed")]
-async fn a_server_that_ignores_a_stop_string_is_not_paid_past_it() {
+#[should_panic(expected = "tokens past the hang-up are billed")]
+async fn a_server_that_ignores_a_hang_up_is_not_paid_past_it() {
     let square = Square::open().await;
-    let purchase = purchase_with_a_stop(&square, &square.plain_server("deaf").await).await;
-    let user = purchase.user.clone();
-    _ = square.buyer.buy(Purchase { retry_for: PATIENCE, ..purchase }).await;
-    assert!(
-        square.funds(&user).await.balance >= PLENTY - price(5),
-        "tokens past the stop string are billed"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an answer that was cut short is billed")]
-async fn a_server_that_ends_an_answer_before_any_stop_string_is_not_paid() {
-    let square = Square::open().await;
-    let server = square.rogue("hasty", async |deal| {
-        let start = &deal.truth[..3];
-        [deal.says(start)]
-            .into_iter()
-            .chain(deal.claim_as_stopped(start).await.map(Delivery::Receipt))
-            .collect()
-    });
-    let purchase = purchase_with_a_stop(&square, &server.await).await;
-    let user = purchase.user.clone();
-    square.buyer.buy(Purchase { retry_for: PATIENCE, ..purchase }).await.unwrap_err();
-    assert_eq!(square.funds(&user).await.balance, PLENTY, "an answer that was cut short is billed");
+    let (user, mut runs) = (square.party(PLENTY).await, None);
+    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let running = async {
+        let mut run = Stepped::new(&square, runs.unwrap().next().await);
+        run.made = 3;
+        run.send(0);
+        eventually("a permit to end", async || matches!(run.next(), Next::End(_))).await;
+        run.made = run.truth.len();
+        run.send(3);
+        run.finish(&run.job.order.task);
+    };
+    _ = tokio::join!(hang_up(&square, purchase(&user, &[&server])), running);
+    let balance = square.funds(&user).await.balance;
+    assert!(balance >= PLENTY - price(3), "tokens past the hang-up are billed");
 }
 
 /// Asks again while a slow judge is in the way.

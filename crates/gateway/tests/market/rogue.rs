@@ -8,8 +8,8 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    CertifiedReceipt, Decline, Delivery, EndPermit, Filing, LogTime, Manifest, Offer, Order,
-    PlacedOrder, Refusal, Signed, SignedTokens, Task, Token,
+    CertifiedReceipt, Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder,
+    Refusal, Signed, SignedTokens, StopRule, Task, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -23,7 +23,7 @@ pub struct Deal {
     /// What an honest server would answer.
     pub truth: Vec<Token>,
     pub wants_logprobs: bool,
-    stop_permit: Option<Signed<EndPermit>>,
+    stop_rule: Option<Arc<StopRule>>,
     model: Arc<Model>,
     manifest: Manifest,
 }
@@ -71,8 +71,7 @@ where
     Sent: Future<Output = Vec<Delivery>> + Send + 'static,
 {
     fn sell(&self, placed: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        let stop_permit = placed.stop_permit();
-        let PlacedOrder { order, logprobs, .. } = placed;
+        let PlacedOrder { order, logprobs, stop_rule, .. } = placed;
         if order.body.expires_at == LogTime(0) {
             // It answers probes as an honest server would.
             return stream::iter([Delivery::Declined(Decline::Expiring { needed_ms: 1 })]).boxed();
@@ -83,7 +82,7 @@ where
             order,
             prompt,
             truth,
-            stop_permit,
+            stop_rule,
             wants_logprobs: logprobs.is_some(),
             model: self.model.clone(),
             manifest: self.manifest.clone(),
@@ -115,6 +114,7 @@ impl Deal {
         let (engine, run) = run(&self.model, &self.order.body.task, &self.prompt);
         let (cluster, cache_root) = (self.party.client().cluster(), engine.commit(&run).cache_root);
         Filing::new(cluster, &self.order, &self.manifest, &self.prompt, output, cache_root)
+            .with_stop_rule(self.stop_rule.as_deref())
     }
 
     /// Claims `output`, the start of the truth, as if it ended in a stop string.
@@ -123,13 +123,26 @@ impl Deal {
         let (engine, run) = run(&self.model, &task, &self.prompt);
         let cache_root = engine.commit(&run).cache_root;
         let cluster = self.party.client().cluster();
-        let permit = self.stop_permit.as_ref().unwrap();
+        let permit = &self.order.stop_permit();
         let filing =
             Filing::ended_early(cluster, permit, &self.manifest, &self.prompt, output, cache_root);
-        self.party.claim(&filing).await
+        self.party.claim(&filing.with_stop_rule(self.stop_rule.as_deref())).await
+    }
+
+    /// As much of `output` as the order's stop strings allow.
+    pub fn up_to_stop<'a>(&self, output: &'a [Token]) -> &'a [Token] {
+        &output[..self.stop_in(output).unwrap_or(output.len())]
+    }
+
+    fn stop_in(&self, output: &[Token]) -> Option<usize> {
+        self.stop_rule.as_ref()?.stop_in(output)
     }
 
     pub async fn claim(&self, output: &[Token]) -> Result<CertifiedReceipt, Refusal> {
+        let has_stop_token = output.last().is_some_and(|it| self.order.body.task.stop.contains(it));
+        if self.stop_in(output) == Some(output.len()) && !has_stop_token {
+            return self.claim_as_stopped(output).await;
+        }
         self.party.claim(&self.claim_of(output)).await
     }
 }

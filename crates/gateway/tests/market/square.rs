@@ -12,7 +12,7 @@ use tollgate_gateway::buyer::{Buyer, Listing, Purchase};
 use tollgate_gateway::openai::ModelConfig;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Kernels, Model, Run};
-use tollgate_model_import::{Catalog, ModelName, Tokenizer};
+use tollgate_model_import::Tokenizer;
 use tollgate_player::Honest;
 use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
@@ -138,9 +138,6 @@ impl Square {
             )),
             outbox: Arc::new(FileOutbox::open(self.dir.path().join(&provider.name)).unwrap()),
             limits: Limits::for_model(&self.manifest),
-            stop_finder: tollgate_server::stop_finder(
-                Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap(),
-            ),
             on_filing: Box::new(|_| {}),
             client,
         }
@@ -184,6 +181,7 @@ impl Square {
             expires_at: self.client.now().after(600_000),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         adapt(&mut order);
         user.place(self.client.cluster(), order)

@@ -31,6 +31,7 @@ async fn choice(output: &'static [Token], extra: Value) -> Value {
 pub async fn claiming(square: &Square, specimen: Specimen, output: &'static [Token]) -> Router {
     let server = square.rogue("server", move |deal| async move {
         let prompt = deal.order.body.task.prompt_in(&deal.prompt);
+        let output = deal.up_to_stop(output);
         let scored = prompt[1..].iter().chain(output);
         let lists = scored.map(|&token| vec![Logprob { token, surprise_q16: 0 }]).collect();
         let logprobs = deal.wants_logprobs.then_some(Delivery::Logprobs(lists));

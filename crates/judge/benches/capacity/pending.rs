@@ -167,6 +167,7 @@ impl Shop {
             expires_at: LogTime(u64::MAX),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let signer = party(SERVERS + random.random_range(0..USERS));
         let order = Signed { body, signer, signature: [0; 64] };

@@ -155,6 +155,7 @@ impl TestMarket {
             expires_at: LogTime(u64::MAX),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = user.sign(self.cluster, order);
         Filing::new(self.cluster, &order, &self.manifest, prompt, output, made_up(nonce, 0))

@@ -160,6 +160,7 @@ impl World {
             expires_at: self.rules.now().after(1000),
             audit,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = identity(USER).sign(CLUSTER, order);
         let Filing { claim, payload } =

@@ -1,12 +1,13 @@
 //! What is public about a payload. The hash of that is the payload's id.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::Domain;
 use tollgate_vm::Image;
 
-use crate::{AnswerId, Lengths, PartyKey, PayloadId, Root};
+use crate::{AnswerId, Lengths, PartyKey, PayloadId, Root, encode};
 
 const PAYLOAD: Domain = Domain::new("tollgate payload");
+const WITH_STOPS: Domain = Domain::new("tollgate payload with stops");
 
 /// All that a claim states about its payload. A payload's check works the same out from the tokens,
 /// so the two ids are equal only if every statement is true.
@@ -31,6 +32,18 @@ pub struct PayloadFacts {
     /// The order's length limit. None for an [upgraded](crate::Origin::Upgraded) payload, so that no
     /// claim can name one.
     pub max_tokens: Option<u32>,
+    /// None if the order has no stop strings.
+    #[borsh(skip)]
+    pub stops: Option<StopFacts>,
+}
+
+/// What a claim states of its order's stop strings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StopFacts {
+    /// The [seal](crate::StopRule::seal) of a rule that finds none before the last token.
+    pub seal: Root,
+    /// Whether the last token completes one, and is no stop token.
+    pub has_stopped: bool,
 }
 
 impl PayloadFacts {
@@ -38,6 +51,8 @@ impl PayloadFacts {
     pub fn id(&self) -> PayloadId {
         let mut bytes = [0; 224];
         self.serialize(&mut &mut bytes[..]).expect("the buffer is longer than the fields");
-        PayloadId(*PAYLOAD.hash(&bytes).as_bytes())
+        let plain = PAYLOAD.hash(&bytes);
+        let id = self.stops.map_or(plain, |stops| WITH_STOPS.hash(&encode(&(plain, stops))));
+        PayloadId(*id.as_bytes())
     }
 }

@@ -6,16 +6,18 @@
 mod facts;
 mod packing;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::Tree;
 use tollgate_meter::{Unit, charge};
 use tollgate_vm::{Image, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, TOKEN_DEPTH};
 
-pub use self::facts::PayloadFacts;
+pub use self::facts::{PayloadFacts, StopFacts};
 use crate::steps::Steps;
 use crate::{
     AnswerId, BadPayload, ClusterId, Lengths, OutputKey, PartyKey, PayloadId, Root, STEP_TOKENS,
-    Task, Token,
+    StopRule, Task, Token,
 };
 
 /// No payload that passes its check has a longer encoding: 1 MiB of tokens, and 2 KiB for the rest.
@@ -28,7 +30,7 @@ const CONTEXT_BYTES: usize = size_of::<PartyKey>() + 256;
 pub struct Payload {
     /// Who bought the answer.
     pub user: PartyKey,
-    /// The rest of what is not tokens: under 256 bytes.
+    /// The rest of what is not tokens: under 256 bytes, and any stop rule.
     pub context: PayloadContext,
     /// The prompt's tokens, and then the steering. At most [`MAX_TOKENS`] in all.
     #[borsh(serialize_with = "packing::write", deserialize_with = "packing::read")]
@@ -52,7 +54,7 @@ pub struct PayloadContext {
 }
 
 /// How a payload came to be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Origin {
     /// A server sent it with a claim.
     Claimed {
@@ -71,6 +73,23 @@ pub enum Origin {
         /// The claimed last state.
         root: Root,
     },
+    /// A server sent it with the claim of an order that has stop strings.
+    ClaimedWithStops {
+        /// As in [`Claimed`](Self::Claimed).
+        nonce: [u8; 16],
+        /// Likewise.
+        shortened_by: u32,
+        /// Likewise.
+        cache_root: Root,
+        /// The order's rule, with as much of its table as the output needs.
+        rule: Arc<StopRule>,
+    },
+}
+
+impl Origin {
+    fn stop_rule(&self) -> Option<&Arc<StopRule>> {
+        if let Self::ClaimedWithStops { rule, .. } = self { Some(rule) } else { None }
+    }
 }
 
 impl Payload {
@@ -123,7 +142,25 @@ impl Payload {
             let has_stopped = task.stop.iter().any(|stop| tokens.contains(stop));
             if has_stopped { Err(BadPayload::StopRule) } else { check_known(tokens) }
         })?;
-        Ok(self.facts(cluster, plain_root, steps))
+        let stops = self.check_stop_strings(steps)?;
+        Ok(PayloadFacts { stops, ..self.facts(cluster, plain_root, steps) })
+    }
+
+    pub(crate) fn check_stop_strings(
+        &self,
+        steps: &mut Steps,
+    ) -> Result<Option<StopFacts>, BadPayload> {
+        let PayloadContext { vocabulary, task, origin, .. } = &self.context;
+        let Some(rule) = origin.stop_rule() else { return Ok(None) };
+        // A context of tokens of three bytes, and its steering, leave a payload room for the largest rule.
+        let has_room =
+            *vocabulary <= 1 << 24 && task.prompt_len as usize + self.output.len() <= MAX_TOKENS;
+        steps.make_room(CONTEXT_BYTES);
+        if !has_room || !rule.is_sound() {
+            return Err(BadPayload::OverLimit);
+        }
+        let has_stopped = rule.check(task, &self.output, steps)?;
+        Ok(Some(StopFacts { seal: rule.seal_in_steps(task.salt, steps), has_stopped }))
     }
 
     fn check_lengths(&self) -> Result<(), BadPayload> {
@@ -144,19 +181,20 @@ impl Payload {
         Ok(())
     }
 
-    /// `plain_root` is the unsalted root of the output.
+    /// All but those of its stop strings. `plain_root` is the unsalted root of the output.
     pub(crate) fn facts(
         &self,
         cluster: ClusterId,
         plain_root: Root,
         steps: &mut Steps,
     ) -> PayloadFacts {
-        let PayloadContext { image, vocabulary, ref task, origin } = self.context;
+        let PayloadContext { image, vocabulary, ref task, ref origin } = self.context;
         let lengths = Lengths::of(task, self.output.len() as u32);
         let masked_root = OutputKey::of(task.salt).masked_root(&self.output, steps);
         steps.make_room(CONTEXT_BYTES);
-        let (id, root, max_tokens) = match origin {
-            Origin::Claimed { nonce, shortened_by, cache_root } => (
+        let (id, root, max_tokens) = match *origin {
+            Origin::Claimed { nonce, shortened_by, cache_root }
+            | Origin::ClaimedWithStops { nonce, shortened_by, cache_root, .. } => (
                 AnswerId::of_shortened(cluster, self.user, nonce, image.root, task, shortened_by),
                 image.final_root(task, lengths.output, plain_root, cache_root),
                 Some(task.max_tokens),
@@ -173,6 +211,7 @@ impl Payload {
             output_root: masked_root.unwrap_or(plain_root),
             root,
             max_tokens,
+            stops: None,
         }
     }
 }

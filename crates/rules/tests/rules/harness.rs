@@ -211,6 +211,7 @@ impl<S: Store> Harness<S> {
             expires_at: self.rules.now().after(200_000),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         }
     }
 

@@ -14,6 +14,7 @@ mod counting;
 mod crowds;
 mod damage;
 mod deadlines;
+mod early_ends;
 mod extremes;
 mod finality;
 mod followers;

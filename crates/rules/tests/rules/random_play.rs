@@ -482,6 +482,7 @@ impl RandomPlay {
             expires_at: LogTime(self.mostly(expiry)),
             audit: self.rng.random_ratio(1, 3),
             shortened_by: 0,
+            stop_seal: None,
         };
         let user = *[USER, USER, server, self.rogue()].choose(&mut self.rng).unwrap();
         let order = signed(user, order);

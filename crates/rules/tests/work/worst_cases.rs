@@ -5,7 +5,8 @@ use std::ops::Range;
 use tollgate_protocol::{
     Admission, AnswerNo, AssertionNo, Batch, Bisection, Credits, Dissection, Economics, Effect,
     Entropy, Equivocation, Filing, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, PassLock,
-    Permit, Root, SignedTokens, Status, Task, Transaction, Transcript, encoded_len,
+    Permit, Root, SignedTokens, Status, StopRule, StopText, Task, TokenKind, Transaction,
+    Transcript, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
@@ -361,6 +362,7 @@ impl WorstCases<'_> {
         let task =
             Task { prompt_len: len, prompt_root: tokens_root, stop, max_tokens: len, ..task() };
         let order = Order { model: manifest.root(), ..self.room.order(task) };
+        self.search_for_stop_strings(&manifest);
         let Filing { claim, payload } = filing(&manifest, order, &tokens, &tokens, &Run::honest());
         (self.meter)("step of a payload", &mut |inspector| {
             payload.check_in_steps(CLUSTER, || inspector.checked()).unwrap();
@@ -369,6 +371,25 @@ impl WorstCases<'_> {
         self.precheck_and_transact("longest claim", SERVER, claim.into());
         let kept = self.room.rules.kept_claim(answer).unwrap();
         (kept.join((*payload).clone()), manifest)
+    }
+
+    /// Every string stays half matched, and the output needs every other page of the table.
+    fn search_for_stop_strings(&mut self, manifest: &Manifest) {
+        let text = StopText::plain(["b", "c", "d", "e"].map(|end| "a".repeat(1023) + end));
+        let output = Vec::from_iter((0..2000).map(|it| it % 512 * 512 + 100));
+        for spelling in [&b""[..], b"z", b"a", b"\xff", &[b'a'; 8]] {
+            let rule = StopRule::compile(&text, 1 << 18, |it| {
+                (TokenKind::Text, if it % 2 == 0 { spelling } else { b"z" })
+            })
+            .unwrap();
+            let mut order = self.room.order(Task { max_tokens: 2000, ..task() });
+            order.stop_seal = Some(rule.seal(order.task.salt));
+            let filing = filing(manifest, order, &crate::toy::PROMPT, &output, &Run::honest());
+            let payload = filing.with_stop_rule(Some(&rule)).payload;
+            (self.meter)("step of a payload", &mut |inspector| {
+                payload.check_in_steps(CLUSTER, || inspector.checked()).unwrap();
+            });
+        }
     }
 
     /// Every challenger heads for a place of its own, and the server makes up its roots.

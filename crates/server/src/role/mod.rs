@@ -166,7 +166,6 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             meters: Meters::publish(probes, account.clone(), engine.clone()),
             player_runtime: player_runtime.clone(),
             listen: args.listen,
-            model: args.model.clone(),
             outbox: args.outbox(),
             memory_bytes: args.sales_mib.map_or(sales_bytes(&engine), |mib| (mib as usize) << 20),
             checks_endpoint: args.endpoint.is_some() && !args.skip_endpoint_check,

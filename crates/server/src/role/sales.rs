@@ -18,12 +18,11 @@ use tokio::task::JoinSet;
 use tollgate_client::Client;
 use tollgate_client::Party;
 use tollgate_model::Engine;
-use tollgate_model_import::{Catalog, ModelName};
 use tollgate_party::account::Account;
 use tollgate_party::device;
 use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
-use tollgate_party::startup::{RETRY, name_in_market};
+use tollgate_party::startup::RETRY;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
 use tollgate_protocol::{Manifest, Side, Speed};
 use tollgate_service::{Probes, Stop, in_bulkhead};
@@ -33,7 +32,6 @@ use super::endpoint::Reception;
 use super::hooks::Hooks;
 use super::prices::Asked;
 use crate::config::{Config, FilingReport, Limits};
-use crate::early_end::stop_finder;
 use crate::listing::Confinement;
 use crate::outbox::FileOutbox;
 use crate::provider::Provider;
@@ -50,7 +48,6 @@ pub struct Sales {
     /// It goes before the provider's tariff.
     pub asked: watch::Receiver<Asked>,
     pub engine: Engine,
-    pub model: ModelName,
     pub manifest: Manifest,
     pub runner: Arc<dyn Runner>,
     pub player_runtime: PlayerRuntime<Defender>,
@@ -234,15 +231,11 @@ impl Sales {
     ) -> anyhow::Result<Server> {
         let outbox = FileOutbox::open(self.outbox.clone())
             .with_context(|| format!("cannot write in {}; check --data", self.outbox.display()))?;
-        let model = name_in_market(&self.client, &self.model, Some(&self.manifest.name)).await;
-        let tokenizer = tokio::task::spawn_blocking(move || Catalog::from_env().tokenizer(&model));
-        let tokenizer = tokenizer.await?.context("cannot read the model's tokenizer")?;
         let config = Config {
             client: self.client.apart(),
             manifest: self.manifest.clone(),
             endpoint: self.endpoint.clone(),
             runner: self.runner.clone(),
-            stop_finder: stop_finder(tokenizer),
             player_runtime: self.player_runtime.clone(),
             outbox: Arc::new(outbox),
             limits: Limits {

@@ -185,6 +185,7 @@ impl Parties {
             expires_at: self.client.now().after(600_000),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = self.user.sign(self.client.cluster(), order);
         Filing::new(

@@ -107,6 +107,7 @@ impl Hand {
             expires_at: client.now().after(600_000),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);

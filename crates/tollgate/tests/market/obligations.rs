@@ -53,6 +53,7 @@ fn claim_on(dir: &Path, client: &Client, manifest: &Manifest) -> Filing {
         expires_at: client.now().after(600_000),
         audit: false,
         shortened_by: 0,
+        stop_seal: None,
     };
     let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
     Filing::new(client.cluster(), &order, manifest, &TOKENS, &TOKENS, prompt_root)

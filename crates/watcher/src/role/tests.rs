@@ -65,6 +65,7 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
         expires_at: client.now().after(600_000),
         audit: false,
         shortened_by: 0,
+        stop_seal: None,
     };
     let order = user.identity().place(client.cluster(), order).order;
     let manifest = tollgate_player::manifest(&model, "tiny");

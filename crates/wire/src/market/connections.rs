@@ -158,17 +158,14 @@ impl Seller for Remote {
         let placing = order.signature.to_vec().into();
         let logprobs = (order.logprobs)
             .map(|it| proto::WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
-        let stop_permit = order.stops.iter().flat_map(|it| it.permit).collect();
-        let stop_strings =
-            order.stops.into_iter().flat_map(|it| it.strings).map(Into::into).collect();
+        let stop_rule = order.stop_rule.as_ref().map(encode).unwrap_or_default().into();
         let order = encode(&order.order).into();
         let request = SellRequest {
             order,
             prompt,
             placing,
             logprobs,
-            stop_strings,
-            stop_permit,
+            stop_rule,
             is_fresh,
             is_streamed,
             cache_salt: cache_salt.into_iter().flatten().collect(),

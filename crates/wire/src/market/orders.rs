@@ -26,7 +26,7 @@ use tollgate_listener::{
     Displaced, FairSemaphore, Listener, Owner, Place, RequestBudget, Reservation, Usage, http2,
 };
 use tollgate_protocol::{
-    BusyCause, Decline, Delivery, EndPermit, OrderedStops, PartyKey, PlacedOrder, Signed, Token,
+    BusyCause, Decline, Delivery, EndPermit, PartyKey, PlacedOrder, Signed, StopRule, Token,
     WantedLogprobs,
 };
 use tonic::body::Body;
@@ -197,44 +197,28 @@ async fn read_order(
         mut prompt,
         placing,
         logprobs,
-        stop_strings,
-        stop_permit,
+        stop_rule,
         is_fresh,
         is_streamed,
         cache_salt,
     } = request;
     prompt.shrink_to_fit();
-    let stop_bytes: usize = stop_strings.iter().map(|it| size_of_val(it) + it.len()).sum();
+    let stop_rule = (!stop_rule.is_empty()).then(|| borsh::from_slice(&stop_rule)).transpose();
+    let stop_rule: Option<Arc<StopRule>> = stop_rule
+        .map_err(|_| Status::invalid_argument("`stop_rule` is not a stop rule in Borsh"))?;
+    let stop_bytes = stop_rule.as_ref().map_or(0, |rule| rule.memory_bytes());
     hold(CALL_BYTES + order.len() + size_of_val(&prompt[..]) + stop_bytes)?;
     let logprobs =
         logprobs.map(|it| WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
     let order = borsh::from_slice(&order)
         .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))?;
-    let stops = decode_stops(&stop_strings, &stop_permit)?;
     let signature = placing[..].try_into();
     let signature = signature.map_err(|_| Status::invalid_argument("`placing` is not 64 bytes"))?;
     let cache_salt = (!cache_salt.is_empty()).then(|| cache_salt[..].try_into()).transpose();
     let cache_salt =
         cache_salt.map_err(|_| Status::invalid_argument("`cache_salt` is not 32 bytes"))?;
     Ok((
-        PlacedOrder { order, signature, logprobs, stops, is_fresh, is_streamed, cache_salt },
+        PlacedOrder { order, signature, logprobs, stop_rule, is_fresh, is_streamed, cache_salt },
         prompt,
     ))
-}
-
-fn decode_stops(
-    strings: &[impl AsRef<[u8]>],
-    permit: &[u8],
-) -> Result<Option<OrderedStops>, Status> {
-    if strings.is_empty() {
-        return Ok(None);
-    }
-    let permit =
-        permit.try_into().map_err(|_| Status::invalid_argument("`stop_permit` is not 64 bytes"))?;
-    // One too many is enough for the server to decline them.
-    let strings = strings.iter().take(OrderedStops::MAX_STRINGS + 1);
-    let strings = strings.map(|it| str::from_utf8(it.as_ref()).map(str::to_owned));
-    let strings = Result::from_iter(strings)
-        .map_err(|_| Status::invalid_argument("a stop string is not UTF-8"))?;
-    Ok(Some(OrderedStops { strings, permit }))
 }

@@ -86,6 +86,7 @@ impl Storm {
                 expires_at: LogTime(1),
                 audit: false,
                 shortened_by: 0,
+                stop_seal: None,
             };
             let order = user.sign(CLUSTER, order);
             let claim =

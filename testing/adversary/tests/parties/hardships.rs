@@ -279,7 +279,6 @@ pub fn server_parts(
         player_runtime,
         outbox: Arc::new(FileOutbox::open(outbox.into()).unwrap()),
         limits: Limits::for_model(&manifest),
-        stop_finder: Box::new(|_| unreachable!("no order has a stop string")),
         on_filing: Box::new(|_| {}),
         manifest,
     };
@@ -298,6 +297,7 @@ fn order(test_market: &TestMarket, user: &Party, tariff: Tariff, input: &[Token]
         expires_at: LogTime(u64::MAX),
         audit: false,
         shortened_by: 0,
+        stop_seal: None,
     };
     user.identity().place(test_market.client.cluster(), order)
 }

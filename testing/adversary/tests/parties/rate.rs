@@ -86,6 +86,7 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
             expires_at: LogTime(u64::MAX),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
         let claim = Filing::new(

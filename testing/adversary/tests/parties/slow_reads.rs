@@ -51,6 +51,7 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
             expires_at: LogTime(u64::MAX),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
         let claim = Filing::new(

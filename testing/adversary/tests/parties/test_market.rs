@@ -83,6 +83,7 @@ impl TestMarket {
             expires_at: LogTime(u64::MAX),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let answer = (self.cheat.forge(order.id(self.client.cluster()), task, prompt))

@@ -79,7 +79,17 @@ impl Wish {
     /// For a claim that the driver files itself. It never expires, however long that takes.
     pub fn order(&self, ticket: Ticket, server: PartyKey, model: Root, tariff: Tariff) -> Order {
         let (nonce, task, expires_at) = (ticket.nonce(), self.task.clone(), LogTime(u64::MAX));
-        Order { nonce, server, model, task, tariff, expires_at, audit: false, shortened_by: 0 }
+        Order {
+            nonce,
+            server,
+            model,
+            task,
+            tariff,
+            expires_at,
+            audit: false,
+            shortened_by: 0,
+            stop_seal: None,
+        }
     }
 }
 

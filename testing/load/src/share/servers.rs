@@ -8,12 +8,11 @@ use tokio::net::TcpListener;
 use tollgate_adversary::Forger;
 use tollgate_client::Party;
 use tollgate_listener::Listener;
-use tollgate_model_import::Catalog;
 use tollgate_player::{Honest, Vouching};
 use tollgate_player_runtime::{PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{Credits, Side, Speed};
 use tollgate_server::{
-    Batcher, Config, FileOutbox, FilingReport, Limits, Provider, Runner, Server, stop_finder,
+    Batcher, Config, FileOutbox, FilingReport, Limits, Provider, Runner, Server,
 };
 
 use super::hold_back::HoldBack;
@@ -54,7 +53,6 @@ pub async fn start(
         player_runtime: player_runtime.clone(),
         outbox: Arc::new(FileOutbox::open(options.data.join("outbox"))?),
         limits: Limits { speeds, ..Limits::for_model(&stage.manifest) },
-        stop_finder: stop_finder(Catalog::from_env().tokenizer(&stage.briefing.workload.model)?),
         on_filing: Box::new(move |filing| note_filing(&recorder, &clock, filing)),
     };
     let provider = |(index, member): (usize, &Member)| Provider {

@@ -38,6 +38,7 @@ impl Actor {
             expires_at: client.overview().await.now.after(ORDER_LIFETIME_MS),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let short = full.shortened_to(1).expect("it orders several tokens");
 

@@ -125,8 +125,8 @@ fn is_complete(purchase: &Purchase, output: &[Token]) -> bool {
 
 /// `output` up to its first stop string. None if it has none and ends too soon.
 fn text_of<'a>(purchase: &Purchase, output: &'a [Token]) -> Option<&'a [Token]> {
-    let stops = Vec::from_iter(purchase.early_end.stop_strings.iter().flat_map(|it| it.strings()));
-    match output.iter().position(|&token| stops.contains(&char::from(token as u8).into())) {
+    let scanner = purchase.early_end.stop_strings.as_ref().map(|it| it.scanner());
+    match scanner.and_then(|scanner| output.iter().copied().position(scanner)) {
         Some(last) => Some(&output[..=last]),
         None => is_complete(purchase, output).then_some(output),
     }

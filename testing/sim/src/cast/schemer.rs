@@ -122,6 +122,7 @@ impl Schemer {
             expires_at: self.client.ready().await.after(60_000),
             audit: false,
             shortened_by: 0,
+            stop_seal: None,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let claim = Filing::new(

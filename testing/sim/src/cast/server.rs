@@ -11,7 +11,7 @@ use tollgate_server::{Config, Finished, Job, Limits, Next, Progress, Provider, R
 
 use super::{Actor, sleep_ms};
 use crate::checks::Promise;
-use crate::scenario::{MODEL, STAKE, find_stops};
+use crate::scenario::{MODEL, STAKE};
 use crate::world::{Drive, Node, World};
 
 impl Actor {
@@ -42,7 +42,6 @@ impl Actor {
             limits: Limits { speeds, queued, ..Limits::for_model(&manifest) },
             endpoint: node.to_string(),
             outbox: Drive::new(world, *node),
-            stop_finder: Box::new(find_stops),
             on_filing: Box::new(|_| {}),
             client,
             manifest,

@@ -30,7 +30,7 @@ pub use self::crowd::Crowd;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
 pub use self::kinds::{Kind, PartyMachine, SLOWEST_READ_MS, Standby};
 pub use self::scheme::{Ending, MoveOrder, Scheme};
-pub use self::shortening::{Shortening, find_stops};
+pub use self::shortening::Shortening;
 use crate::rng::SharedRng;
 use crate::world::Node;
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tollgate_gateway::buyer::{StopScanner, StopStrings};
+use tollgate_protocol::{StopRule, StopText, Token, TokenKind};
 
 use super::{LONGEST, Scenario};
 use crate::rng::SharedRng;
@@ -18,24 +19,21 @@ pub enum Shortening {
     Fraud,
 }
 
-/// Stop strings of one byte. Each of the simulated model's tokens is spelt as its own number.
+/// The tokens of the simulated model whose text holds a stop string.
 #[derive(Debug)]
-struct StopBytes(Vec<u8>);
+struct StopTokens(Vec<Token>);
 
-impl StopStrings for StopBytes {
-    fn strings(&self) -> Vec<String> {
-        self.0.iter().map(|&byte| char::from(byte).into()).collect()
+impl StopStrings for StopTokens {
+    fn rule(&self) -> Option<Arc<StopRule>> {
+        let text = |token| if self.0.contains(&token) { "a stop." } else { "word" };
+        let spelling = |token| (TokenKind::Text, text(token).as_bytes());
+        StopRule::compile(&StopText::plain(["stop".into()]), 256, spelling).map(Arc::new)
     }
 
     fn scanner(&self) -> StopScanner {
-        find_stops(&self.strings())
+        let tokens = self.0.clone();
+        Box::new(move |token| tokens.contains(&token))
     }
-}
-
-/// Stands in for a tokenizer's search.
-pub fn find_stops(strings: &[String]) -> StopScanner {
-    let letters = strings.concat();
-    Box::new(move |token| letters.contains(char::from(token as u8)))
 }
 
 impl Scenario {
@@ -50,8 +48,8 @@ impl Scenario {
             errand.shortening = Some(shortening);
             errand.purchase.max_tokens = LONGEST.output;
             if shortening == Shortening::Stop {
-                let byte = |_| rng.within(0..=u64::from(self.manifest.vocabulary) - 1) as u8;
-                let stops = StopBytes((0..12).map(byte).collect());
+                let token = |_| rng.within(0..=u64::from(self.manifest.vocabulary) - 1) as Token;
+                let stops = StopTokens((0..12).map(token).collect());
                 errand.purchase.early_end.stop_strings = Some(Arc::new(stops));
             }
         }

@@ -10,9 +10,7 @@ use tollgate_model_import::{CallFormat, Decoder, Tokenizer};
 use tollgate_protocol::Token;
 
 use crate::openai::request::{Endpoint, Request};
-
-/// Mistral's names for [`REASONING_TAGS`].
-const OTHER_REASONING_TAGS: [&str; 2] = ["[THINK]", "[/THINK]"];
+use crate::openai::stop::OTHER_REASONING_TAGS;
 
 pub struct Marks {
     /// All the text that the parsers look for.

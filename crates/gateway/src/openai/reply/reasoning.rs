@@ -4,6 +4,7 @@
 //! White space around either tag is dropped.
 
 use tollgate_constraints::REASONING_TAGS;
+use tollgate_protocol::Reasoning;
 
 use crate::openai::request::{Endpoint, Request};
 
@@ -30,6 +31,16 @@ impl Section {
         } else {
             Self::Start
         }
+    }
+
+    /// Tells a search for stop strings about the reasoning of an output that begins here.
+    pub fn reasoning(self) -> Option<Reasoning> {
+        let has_begun = self == Self::Reasoning;
+        (self != Self::Answer).then(|| Reasoning {
+            open: OPEN.into(),
+            close: CLOSE.into(),
+            has_begun,
+        })
     }
 }
 

@@ -26,8 +26,8 @@ use super::steering_cache::SteeringCache;
 
 /// Each choice is a purchase, and takes a place at the gateway.
 const MAX_CHOICES: usize = 128;
-const MAX_STOPS: usize = 4;
-const MAX_STOP_BYTES: usize = 1024;
+const MAX_STOPS: usize = tollgate_protocol::StopText::MAX_STRINGS;
+const MAX_STOP_BYTES: usize = tollgate_protocol::StopText::MAX_BYTES;
 
 /// Which endpoint was called. All but [`Text`](Self::Text) are chats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

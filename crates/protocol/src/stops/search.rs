@@ -1,0 +1,281 @@
+//! The search for stop strings in an output's text. Buyer, server and judge all run this one.
+//!
+//! A control token has no text. Only the strings that name one see its name. The other strings apply to the answer
+//! alone, so they count neither in a model's reasoning nor in the white space after that.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The text at which a run ends.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct StopText {
+    /// The first to be completed ends it.
+    #[borsh(deserialize_with = "read_at_most::<_, { Self::MAX_STRINGS }>")]
+    pub strings: Vec<StopString>,
+    /// None if the whole output is the answer.
+    pub reasoning: Option<Reasoning>,
+}
+
+/// One stop string.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct StopString {
+    /// It is not empty.
+    pub text: String,
+    /// Whether it is looked for with control tokens spelt out.
+    pub sees_names: bool,
+}
+
+/// How an output marks the reasoning that comes before its answer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Reasoning {
+    /// Begins it, if only white space has come before.
+    pub open: String,
+    /// Ends it.
+    pub close: String,
+    /// Whether the prompt has begun it.
+    pub has_begun: bool,
+}
+
+/// What a token's spelling stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TokenKind {
+    /// Bytes of the text.
+    Text,
+    /// A control token's name.
+    Control,
+    /// The name of one that begins reasoning.
+    Opening,
+    /// The name of one that ends reasoning.
+    Closing,
+}
+
+impl StopText {
+    /// The most strings in an order.
+    pub const MAX_STRINGS: usize = 4;
+    /// The most bytes in one, or in a tag.
+    pub const MAX_BYTES: usize = 1024;
+
+    /// Strings that name no control token, for an output with no reasoning.
+    pub fn plain(strings: impl IntoIterator<Item = String>) -> Self {
+        let strings = strings.into_iter().map(|text| StopString { text, sees_names: false });
+        Self { strings: strings.collect(), reasoning: None }
+    }
+
+    pub(super) fn tags(&self) -> impl Iterator<Item = &str> {
+        self.reasoning.iter().flat_map(|it| [&*it.open, &*it.close])
+    }
+
+    /// All that a search looks for.
+    pub(super) fn patterns(&self) -> impl Iterator<Item = &str> {
+        self.strings.iter().map(|it| &*it.text).chain(self.tags())
+    }
+
+    /// Whoever names a tag or a control token means the output's structure, and not its answer.
+    pub fn counts_in_reasoning(&self, string: &StopString) -> bool {
+        string.sees_names || self.tags().any(|tag| string.text.contains(tag))
+    }
+}
+
+/// A list's items take more memory than bytes, so its length is checked first.
+pub(super) fn read_at_most<T: BorshDeserialize, const MOST: usize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let len = u32::deserialize_reader(reader)? as usize;
+    if len > MOST {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a stop rule's list is too long"));
+    }
+    (0..len).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Section {
+    /// Reasoning may yet begin. So many bytes of its tag have come.
+    Start(usize),
+    Reasoning,
+    BeforeAnswer,
+    Answer,
+}
+
+/// A search through one output. No string or tag may be empty.
+#[derive(Debug)]
+pub struct StopSearch {
+    sought: StopText,
+    matchers: Vec<Matcher>,
+    closing: Matcher,
+    section: Section,
+    /// For each byte, a bit for each string that begins with it.
+    starting_with: Box<[u16; 256]>,
+    /// A bit for each string whose start is at the end of the text.
+    begun: u16,
+    /// A bit for each string that counts in reasoning.
+    structural: u16,
+    /// The start of a character whose end has not come yet.
+    unfinished: Vec<u8>,
+    last_read: String,
+    has_stopped: bool,
+    comparisons: usize,
+}
+
+impl StopSearch {
+    /// # Panics
+    /// If there are more than [`StopText::MAX_STRINGS`].
+    pub fn new(sought: StopText) -> Self {
+        assert!(sought.strings.len() <= StopText::MAX_STRINGS);
+        let mut starting_with = Box::new([0; 256]);
+        let mut structural = 0;
+        for (index, string) in sought.strings.iter().enumerate() {
+            starting_with[usize::from(string.text.as_bytes()[0])] |= 1 << index;
+            structural |= u16::from(sought.counts_in_reasoning(string)) << index;
+        }
+        let (section, close) = match &sought.reasoning {
+            Some(Reasoning { has_begun: true, close, .. }) => (Section::Reasoning, &**close),
+            Some(Reasoning { close, .. }) => (Section::Start(0), &**close),
+            None => (Section::Answer, ""),
+        };
+        Self {
+            matchers: sought.strings.iter().map(|it| Matcher::new(&it.text)).collect(),
+            closing: Matcher::new(close),
+            sought,
+            section,
+            starting_with,
+            begun: 0,
+            structural,
+            unfinished: vec![],
+            last_read: String::new(),
+            has_stopped: false,
+            comparisons: 0,
+        }
+    }
+
+    /// Takes the next token. Gives the characters that it completes, up to the end of a stop string.
+    /// Bytes that can never be UTF-8 become U+FFFD.
+    pub fn push(&mut self, kind: TokenKind, spelling: &[u8]) -> &str {
+        if kind != TokenKind::Text {
+            self.read(&String::from_utf8_lossy(spelling), false);
+            if (kind, self.section) == (TokenKind::Opening, Section::Start(0)) {
+                self.begin_reasoning();
+            } else if (kind, self.section) == (TokenKind::Closing, Section::Reasoning) {
+                self.section = Section::BeforeAnswer;
+            }
+            return &self.last_read;
+        }
+        let mut bytes = std::mem::take(&mut self.unfinished);
+        bytes.extend_from_slice(spelling);
+        let is_unfinished =
+            |tail: &&[u8]| str::from_utf8(tail).is_err_and(|error| error.error_len().is_none());
+        let tail = bytes.utf8_chunks().last().map(|chunk| chunk.invalid()).filter(is_unfinished);
+        let ready = bytes.len() - tail.map_or(0, <[u8]>::len);
+        self.read(&String::from_utf8_lossy(&bytes[..ready]), true);
+        bytes.drain(..ready);
+        self.unfinished = bytes;
+        &self.last_read
+    }
+
+    /// The output has ended. Gives U+FFFD if that was inside a character.
+    pub fn finish(&mut self) -> &str {
+        let rest = std::mem::take(&mut self.unfinished);
+        self.read(&String::from_utf8_lossy(&rest), true);
+        &self.last_read
+    }
+
+    /// Whether a stop string has been found. Nothing is read after that.
+    pub fn has_stopped(&self) -> bool {
+        self.has_stopped
+    }
+
+    /// Each string, with how many of its first bytes are at the end of what has been read.
+    pub fn matches(&self) -> impl Iterator<Item = (&StopString, usize)> {
+        self.sought.strings.iter().zip(self.matchers.iter().map(|it| it.matched))
+    }
+
+    /// Its work so far: one for each byte, and one for each string that the byte was held against.
+    pub(super) fn comparisons(&self) -> usize {
+        self.comparisons
+    }
+
+    fn read(&mut self, piece: &str, is_text: bool) {
+        let mut rest = piece;
+        while let Some(character) = rest.chars().next().filter(|_| !self.has_stopped) {
+            let is_answer = is_text && self.follow_section(character, rest);
+            let counted = if is_answer { u16::MAX } else { self.structural };
+            let (read, unread) = rest.split_at(character.len_utf8());
+            read.bytes().for_each(|byte| self.compare(byte, counted, is_text));
+            rest = unread;
+        }
+        piece[..piece.len() - rest.len()].clone_into(&mut self.last_read);
+    }
+
+    /// Says whether `character`, with which the `rest` of a token begins, may belong to the answer.
+    fn follow_section(&mut self, character: char, rest: &str) -> bool {
+        let Some(Reasoning { open, .. }) = &self.sought.reasoning else { return true };
+        match self.section {
+            Section::Start(seen) if rest.starts_with(&open[seen..]) => self.begin_reasoning(),
+            Section::Start(seen) if open[seen..].starts_with(character) => {
+                self.section = Section::Start(seen + character.len_utf8());
+            }
+            Section::Start(0) | Section::BeforeAnswer if character.is_whitespace() => {}
+            Section::Reasoning => {
+                if rest.bytes().take(character.len_utf8()).any(|byte| self.closing.push(byte)) {
+                    self.section = Section::BeforeAnswer;
+                }
+            }
+            Section::Start(_) | Section::BeforeAnswer | Section::Answer => {
+                self.section = Section::Answer;
+            }
+        }
+        matches!(self.section, Section::Start(_) | Section::Answer)
+    }
+
+    fn begin_reasoning(&mut self) {
+        self.section = Section::Reasoning;
+        bits(self.begun & !self.structural).for_each(|index| self.matchers[index].matched = 0);
+        self.begun &= self.structural;
+    }
+
+    fn compare(&mut self, byte: u8, counted: u16, is_text: bool) {
+        self.comparisons += 1;
+        for index in bits((self.begun | self.starting_with[usize::from(byte)]) & counted) {
+            self.comparisons += 1;
+            if is_text || self.sought.strings[index].sees_names {
+                let matcher = &mut self.matchers[index];
+                self.has_stopped |= matcher.push(byte);
+                self.begun = self.begun & !(1 << index) | u16::from(matcher.matched > 0) << index;
+            }
+        }
+    }
+}
+
+fn bits(set: u16) -> impl Iterator<Item = usize> {
+    let sets = std::iter::successors(Some(set), |set| Some(set & set.wrapping_sub(1)));
+    sets.take_while(|&set| set != 0).map(|set| set.trailing_zeros() as usize)
+}
+
+/// Knuth, Morris and Pratt's search for one string. Unlike a library's, it tells how much has matched, and its work can be metered.
+#[derive(Debug)]
+struct Matcher {
+    pattern: Vec<u8>,
+    /// For each length of a match, that of the longest shorter one at its end.
+    borders: Vec<u16>,
+    matched: usize,
+}
+
+impl Matcher {
+    fn new(pattern: &str) -> Self {
+        let mut matcher = Self { pattern: pattern.into(), borders: vec![0, 0], matched: 0 };
+        for byte in pattern.bytes().skip(1) {
+            matcher.push(byte);
+            matcher.borders.push(matcher.matched as u16);
+        }
+        Self { matched: 0, ..matcher }
+    }
+
+    /// Says whether the string is complete.
+    fn push(&mut self, byte: u8) -> bool {
+        while self.matched > 0 && self.pattern.get(self.matched) != Some(&byte) {
+            self.matched = self.borders[self.matched].into();
+        }
+        self.matched += usize::from(self.pattern[self.matched] == byte);
+        self.matched == self.pattern.len()
+    }
+}

@@ -1,0 +1,95 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+
+use super::*;
+
+/// Few characters, so that strings, tags and tokens often overlap. Parts of `é` and of a wide space are among them.
+fn spelling() -> impl Strategy<Value = (TokenKind, Vec<u8>)> {
+    let parts = select(vec![&b"\xc3"[..], b"\xa9a", b"\xff", b"\xe3\x80", b"\x80"]);
+    let names = select(vec![TokenKind::Control, TokenKind::Opening, TokenKind::Closing]);
+    prop_oneof![
+        8 => "[abxé<>/ \n]{0,4}".prop_map(|text| (TokenKind::Text, text.into())),
+        3 => " ?</?a>[ b]{0,2}".prop_map(|text| (TokenKind::Text, text.into())),
+        2 => parts.prop_map(|bytes| (TokenKind::Text, bytes.to_vec())),
+        2 => (names, "[#ax]{1,3}").prop_map(|(kind, name)| (kind, name.into())),
+    ]
+}
+
+fn text() -> impl Strategy<Value = StopText> {
+    let string = "[abé<>/ \n#\u{fffd}]{1,3}|</a>"
+        .prop_map(|text: String| StopString { sees_names: text.contains('#'), text });
+    let reasoning = |has_begun| Reasoning { open: "<a>".into(), close: "</a>".into(), has_begun };
+    (vec(string, 1..4), any::<Option<bool>>())
+        .prop_map(move |(strings, begun)| StopText { strings, reasoning: begun.map(reasoning) })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1024))]
+
+    #[test]
+    fn a_rule_stops_where_the_whole_text_does_and_so_does_its_pruned_copy(
+        text in text(),
+        spellings in vec(spelling(), 23),
+        outputs in vec(vec(0..1200_u32, 1..12), 32),
+    ) {
+        let spelling = |token| &spellings[token as usize % spellings.len()];
+        let spelling = |token| (spelling(token).0, &spelling(token).1[..]);
+        let rule = Arc::new(StopRule::compile(&text, 1200, spelling).unwrap());
+        prop_assert!(rule.serves(1200) && !rule.serves(1281));
+        for output in outputs {
+            let mut search = StopSearch::new(text.clone());
+            let last = output.iter().map(|&it| spelling(it)).position(|(kind, bytes)| {
+                search.push(kind, bytes);
+                search.has_stopped()
+            });
+            let pruned = Arc::new(rule.pruned_to(&output));
+            prop_assert_eq!(rule.stop_in(&output), last.map(|last| last + 1), "{:?}", output);
+            prop_assert_eq!(pruned.stop_in(&output), rule.stop_in(&output));
+            prop_assert_eq!(pruned.seal(Salt::NONE), rule.seal(Salt::NONE));
+        }
+    }
+}
+
+fn rule(stop: &str, spelling: &'static str) -> Arc<StopRule> {
+    let spelling =
+        |token| (TokenKind::Text, if token % 2 == 1 { spelling } else { "z" }.as_bytes());
+    StopRule::compile(&StopText::plain([stop.to_owned()]), 1030, spelling).unwrap().into()
+}
+
+#[test]
+fn no_other_bytes_pass_for_a_pruned_rule() {
+    let (probe, _) = crate::PlacedOrder::probe(
+        crate::ClusterId([0; 32]),
+        [0; 16],
+        crate::PartyKey([0; 32]),
+        Root::default(),
+        crate::Tariff { prompt_token: crate::Credits(1), output_token: crate::Credits(1) },
+    );
+    let (whole, output) = (rule("aa", "a"), [2, 1025, 1027]);
+    let passes = |rule: StopRule| {
+        let rule = Arc::new(rule);
+        rule.is_sound()
+            && rule.check(&probe.order.body.task, &output, &mut Steps::new(&mut || ())).is_ok()
+            && rule.seal(Salt::NONE) == whole.seal(Salt::NONE)
+    };
+    assert!(passes(whole.pruned_to(&output)));
+    assert!(!passes(StopRule::clone(&whole)) && !passes(whole.pruned_to(&output[1..])));
+    let sound = encode(&whole.pruned_to(&output));
+    for (place, bit) in (0..sound.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+        let mut bytes = sound.clone();
+        bytes[place] ^= 1 << bit;
+        assert!(!borsh::from_slice(&bytes).is_ok_and(passes), "bit {bit} of byte {place}");
+    }
+    assert_ne!(whole.seal(Salt([1; 16])), whole.seal(Salt([2; 16])));
+}
+
+#[test]
+fn the_longest_string_is_found_but_no_token_costs_a_search_much_on_average() {
+    let longest = "a".repeat(StopText::MAX_BYTES);
+    assert_eq!(rule(&longest, "a").stop_in(&[1; 2000]), Some(StopText::MAX_BYTES));
+
+    let mut scanner = rule(&format!("{}b", &longest[1..]), "a".repeat(1000).leak()).scanner();
+    assert!(!(0..100_000).any(|_| scanner.push(1)));
+    assert!(scanner.search.comparisons() < 100_000 * COMPARISONS_A_TOKEN);
+}
