@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline,
     Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal,
@@ -18,7 +18,7 @@ use super::evidence::{Evidence, Lookout};
 use super::outcome::{PAUSE, least_pause, rank, retry_after, service};
 use super::queue::Place;
 use super::received::Received;
-use super::silence::{self, JUDGE_PATIENCE, Standstill};
+use super::silence::{self, Deadline, JUDGE_PATIENCE, LONGEST_READ, Standstill};
 use super::unclaimed::{Excerpts, Hold, OrderFile};
 use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service, Unrecorded};
 
@@ -311,11 +311,17 @@ impl<'a, R: Route> Buying<'a, R> {
             }
         };
         let has_streamed = self.evidence.count() > excerpts_before;
+        // Only an order for the rest of the context takes its room as it grows.
+        let may_give_way =
+            self.task.prompt_len + self.task.max_tokens >= self.buyer.manifest.context;
+        let is_crowded =
+            matches!(result, Err(Failure::Declined(Decline::Busy { cause: BusyCause::Sales, .. })));
         let service = match service(&result, has_streamed) {
             Service::Sold if self.has_run_on => Service::Failed,
             service => service,
         };
-        self.purchase.servers.ended(listing.server, service, started.elapsed());
+        let rating = if may_give_way && is_crowded { Service::Declined } else { service };
+        self.purchase.servers.ended(listing.server, rating, started.elapsed());
 
         let failure = match result {
             Ok(_) | Err(Failure::JudgeAway) => return result,
@@ -467,7 +473,7 @@ impl<'a, R: Route> Buying<'a, R> {
         }
         let cost = self.purchase.early_end.fits_balance.then(|| self.cost(listing));
         let cost = OptionFuture::from(cost).await.transpose()?;
-        let ordered_at = client.now();
+        let ordered_at = Deadline::now(client.now());
         let order = self.order(listing);
         self.record(listing, &order).await?;
         self.last_expiry = order.expires_at;
@@ -548,7 +554,7 @@ impl<'a, R: Route> Buying<'a, R> {
                     self.furthest = self.furthest.max(received.output.len());
                     return Ok(Attempt::declined(
                         decline,
-                        client.now().since(ordered_at),
+                        client.now().since(ordered_at.log),
                         &received.output,
                     ));
                 }
@@ -679,11 +685,11 @@ impl<'a, R: Route> Buying<'a, R> {
     async fn next(
         &self,
         deliveries: &mut BoxStream<'static, Delivery>,
-        due: LogTime,
+        due: Deadline,
     ) -> Result<Option<Delivery>, Failure> {
         let client = &self.buyer.client;
         let excerpt_ms = self.floor_ms(self.task.max_tokens.min(CHUNK_TOKENS));
-        let deadline = client.now().after(PATIENCE_MS + excerpt_ms).min(due);
+        let deadline = Deadline::now(client.now()).after(PATIENCE_MS + excerpt_ms).min(due);
         let waiting = silence::wait_for(
             deliveries.next(),
             deadline,
@@ -709,7 +715,8 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     async fn patiently<T>(&self, from_judge: impl Future<Output = T>) -> Result<T, Failure> {
-        self.buyer.client.patiently(JUDGE_PATIENCE, from_judge).await.ok_or(Failure::JudgeAway)
+        let reply = timeout(LONGEST_READ, self.buyer.client.patiently(JUDGE_PATIENCE, from_judge));
+        reply.await.ok().flatten().ok_or(Failure::JudgeAway)
     }
 }
 

@@ -18,8 +18,8 @@ use tollgate_gateway::buyer::{
 use tollgate_gateway::openai::Gateway;
 use tollgate_model::{Replay, seeded_spelling};
 use tollgate_protocol::{
-    AnswerRef, Credits, Delivery, EndPermit, Lengths, LogTime, Order, PartyKey, PlacedOrder,
-    Signed, Status, StopRule, StopText, Tariff, Task, Token, TokenKind,
+    AnswerRef, BusyCause, Credits, Decline, Delivery, EndPermit, Lengths, LogTime, Order, PartyKey,
+    PlacedOrder, Signed, Status, StopRule, StopText, Tariff, Task, Token, TokenKind,
 };
 use tollgate_server::{Finished, Job, Next, Progress, Server};
 use tollgate_wire::market::Seller;
@@ -767,4 +767,21 @@ async fn a_user_who_has_spent_an_ample_balance_elsewhere_gets_a_402() {
         402,
         "an old balance is believed"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_gives_way_is_no_failure_of_its_server_unless_its_limit_was_stated() {
+    let square = Square::open().await;
+    let server = square.rogue("crowded", async |deal| {
+        vec![deal.says(&deal.truth[..1]), Delivery::Declined(Decline::busy(BusyCause::Sales, 250))]
+    });
+    let server = server.await;
+    let user = square.party(PLENTY).await;
+    let ratings = Arc::default();
+    for max_tokens in [square.manifest.context - PROMPT.len() as u32, OUTPUT_LEN] {
+        let purchase =
+            Purchase { max_tokens, stop: vec![square.truth()[2]], ..purchase(&user, &[&server]) };
+        square.buyer.buy(rated(purchase, &ratings)).await.unwrap_err();
+    }
+    assert_eq!(*ratings.lock().unwrap(), [Service::Declined, Service::Failed]);
 }
