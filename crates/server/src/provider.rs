@@ -97,7 +97,11 @@ impl Provider {
                 .await;
         let (capacity, is_withdrawn) = (Arc::new(capacity), Arc::<AtomicBool>::default());
         let is_new = view.offer.as_ref() != Some(&offer);
-        let tariffs = Arc::new(Mutex::new(Tariffs::new(self.tariff)));
+        // Gateways order at the last process's price until they have read the offers again.
+        let is_listed =
+            |it: &&Offer| it.model == offer.model && client.now() < view.offer_expires_at;
+        let replaced = view.offer.as_ref().filter(is_listed).map(|it| it.tariff);
+        let tariffs = Arc::new(Mutex::new(Tariffs::new(self.tariff, replaced)));
         let mut listing = Listing {
             tariffs: tariffs.clone(),
             party: party.clone(),

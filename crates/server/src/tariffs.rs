@@ -19,8 +19,9 @@ pub(crate) struct Tariffs {
 }
 
 impl Tariffs {
-    pub fn new(listed: Tariff) -> Self {
-        Self { listed, proposed: None, earlier: vec![] }
+    pub fn new(listed: Tariff, just_replaced: Option<Tariff>) -> Self {
+        let earlier = Vec::from_iter(just_replaced.map(|it| (it, Instant::now())));
+        Self { listed, proposed: None, earlier }
     }
 
     pub fn propose(&mut self, tariff: Tariff) {
@@ -50,7 +51,7 @@ async fn a_replaced_tariff_is_good_for_a_while_and_a_refused_one_is_not() {
 
     let all = [1, 2, 3].map(|it| Tariff { prompt_token: Credits(it), output_token: Credits(it) });
     let good = |tariffs: &Tariffs| all.map(|it| tariffs.check(it).is_ok());
-    let mut tariffs = Tariffs::new(all[0]);
+    let mut tariffs = Tariffs::new(all[0], None);
     tariffs.propose(all[1]);
     assert_eq!(good(&tariffs), [true, true, false]);
     tariffs.handle_reply(false);

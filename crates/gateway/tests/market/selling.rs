@@ -440,3 +440,18 @@ async fn a_server_that_is_stopping_renews_no_offer() {
     server.stop_renewing();
     eventually("the offer lapses", async || square.client.offers().await.is_empty()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_restarts_at_a_new_price_serves_those_who_have_read_only_the_old_one() {
+    let square = Square::open().await;
+    let first = square.provider("server").await;
+    drop(Server::open(square.config(&first), vec![first.clone()]).await.unwrap());
+    let mut second = first.clone();
+    second.name = "restarted".into();
+    second.tariff.output_token.0 += 1;
+    let server = Server::open(square.config(&second), vec![second]).await.unwrap();
+    let listing = square.list("server", &first.identity, server);
+    let mut purchase = purchase(&square.party(PLENTY).await, &[&listing]);
+    purchase.retry_for = std::time::Duration::from_secs(60);
+    assert_eq!(square.buyer.buy(purchase).await.unwrap().receipt.price, PRICE);
+}
