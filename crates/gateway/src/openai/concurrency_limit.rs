@@ -18,9 +18,9 @@ const PLACES: usize = 24 << 10;
 /// A retry's lock is an open file. Connections take half of a small limit on files, and locks half of the rest.
 const FILES_PER_PLACE: u64 = 4;
 const OTHER_FILES: usize = 7 << 10;
-/// One in so many of the places that there are files for is kept for no user. Most users are idle, and enough of
-/// them would otherwise hold each busy one to a single request at a time.
-const LEAST_SHARED_PART: usize = 8;
+/// Beyond those, there is one spare place for so many. Most users are idle, and enough of them would otherwise hold
+/// each busy one to a single request at a time. The spare places' files are taken from the connections.
+const PLACES_PER_SPARE: usize = 8;
 
 /// An overload has ended once nobody has been refused for this long.
 const CALM: Duration = Duration::from_secs(2);
@@ -30,7 +30,12 @@ const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// How many connections the API's port may hold. The other files are for servers' connections, and for locks.
 pub fn port_capacity() -> usize {
     let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) as usize;
-    (files / 2).max(files.saturating_sub(OTHER_FILES))
+    let spare = spare_places(files / FILES_PER_PLACE as usize).min(INTAKE_PLACES / 2);
+    (files / 2).max(files.saturating_sub(OTHER_FILES)) - spare
+}
+
+fn spare_places(with_files: usize) -> usize {
+    with_files / PLACES_PER_SPARE
 }
 
 pub struct ConcurrencyLimit {
@@ -112,11 +117,12 @@ impl Pool {
         let each = (most / 2 / users.max(1)).max(1);
         let reserved = each * users;
         let unreserved =
-            self.with_files.saturating_sub(reserved).max(self.with_files / LEAST_SHARED_PART);
+            self.with_files.saturating_sub(reserved).max(spare_places(self.with_files));
         let shared = (most - reserved.min(most / 2)).min(unreserved);
         let mut taken = self.taken.lock();
-        let is_own = taken.own.get(&user).is_none_or(|&own| own < each);
-        if taken.all >= self.with_files || (!is_own && taken.shared >= shared) {
+        let is_own = taken.own.get(&user).is_none_or(|&own| own < each)
+            && taken.all - taken.shared < self.with_files;
+        if !is_own && taken.shared >= shared {
             return None;
         }
         taken.all += 1;
@@ -186,15 +192,19 @@ mod tests {
         if !few_files::is_limited() {
             return;
         }
-        for count in [50, 56, 200] {
+        for count in [50, 56, 64, 200] {
             let users = (0..count).map(|no| PartyKey([no; 32]));
             let places = &ConcurrencyLimit::new();
             let take_all =
                 |user| Vec::from_iter(std::iter::from_fn(|| places.take(user, count.into())));
             let taken = Vec::from_iter(users.map(take_all));
-            assert_eq!(taken.iter().flatten().count(), few_files::LIMIT / 4);
+            let files = taken.iter().flatten().count();
+            assert!(
+                files >= few_files::LIMIT / 4
+                    && files + port_capacity() <= few_files::LIMIT / 4 * 3
+            );
             let served = taken.iter().filter(|it| !it.is_empty()).count();
-            assert_eq!(served, usize::from(count).min(few_files::LIMIT / 4 * 7 / 8));
+            assert_eq!(served, usize::from(count).min(few_files::LIMIT / 4));
         }
     }
 }
