@@ -29,6 +29,8 @@ pub struct Connection {
     pub(crate) file: Option<OwnedSemaphorePermit>,
     /// What [TLS](crate::tls) has written since all content was sent. None while some is unsent, and without TLS.
     pub(crate) trailing_bytes: Option<usize>,
+    /// What to send if it is evicted before anything has been read.
+    pub(crate) refusal: Option<&'static [u8]>,
 }
 
 impl Connection {
@@ -76,6 +78,17 @@ impl Connection {
         polled
     }
 
+    /// It does not wait. Some of the request is read first, since a close with bytes unread is a reset.
+    fn send_refusal(&self, refusal: &[u8]) {
+        let mut bytes = [0; 16 << 10];
+        for _ in 0..16 {
+            if !rustix::io::read(&self.stream, &mut bytes).is_ok_and(|read| read == bytes.len()) {
+                break;
+            }
+        }
+        _ = rustix::io::write(&self.stream, refusal);
+    }
+
     fn count_as_received(&self) {
         self.usage.take_on_loss();
         self.usage.note_end(None);
@@ -84,6 +97,10 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        if let Some(refusal) = self.refusal.filter(|_| self.eviction.is_due.load(Ordering::Acquire))
+        {
+            self.send_refusal(refusal);
+        }
         match unreceived::bytes_after_close(&self.stream) {
             Ok(unreceived) => self.usage.note_end(unreceived),
             Err(_) => self.count_as_received(),
@@ -114,6 +131,7 @@ impl AsyncRead for Connection {
         }
         std::task::ready!(poll_turn(cx));
         let polled = self.stream(cx)?.poll_read(cx, into);
+        self.refusal.take_if(|_| polled.is_ready());
         self.note_reset(polled)
     }
 }

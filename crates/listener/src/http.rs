@@ -29,12 +29,17 @@ use crate::{Charge, Connection, Listener, Usage};
 const BUFFER_BYTES: usize = 32 << 10;
 /// A body is held as it arrived, in one piece, and as what it means.
 const COPIES: usize = 3;
+/// For a connection that loses its place before its first turn.
+const PORT_FULL: &[u8] =
+    b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 5\r\nconnection: close\r\n\
+    content-length: 0\r\n\r\n";
 
 /// Serves `router` until `stop` resolves, and then until the requests under way are answered.
 ///
 /// Each request has its connection's [`Usage`] among its extensions.
 pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output = ()>) {
-    let serve_one = move |connection: Connection, stopping| {
+    let serve_one = move |mut connection: Connection, stopping| {
+        connection.refusal = Some(PORT_FULL);
         converse(connection.tab().clone(), connection, router.clone(), stopping)
     };
     listener.serve(serve_one, stop).await;

@@ -80,6 +80,7 @@ impl MemoryBudget {
             file: None,
             unread: <_>::default(),
             trailing_bytes: None,
+            refusal: None,
         }
     }
 }

@@ -154,3 +154,15 @@ async fn idle_connections_time_out_and_a_slow_request_does_not() {
     release.notify_one();
     assert!(until_hung_up(&mut busy).await.starts_with("HTTP/1.1 200"));
 }
+
+#[tokio::test]
+async fn a_connection_that_is_evicted_before_its_first_turn_is_told_when_to_come_back() {
+    let address = start().await;
+    let mut crowd = Vec::new();
+    for _ in 0..2 * ROOM_BYTES / CONNECTION_BYTES {
+        crowd.push(send(address, "").await);
+    }
+    let mut response = String::new();
+    eventually("it is refused", crowd[0].read_to_string(&mut response)).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 503") && response.contains("retry-after: 5\r\n"));
+}
