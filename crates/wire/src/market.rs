@@ -4,6 +4,7 @@ mod connections;
 mod orders;
 mod reach;
 mod tls;
+mod unproven;
 
 use std::sync::Arc;
 

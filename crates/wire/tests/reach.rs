@@ -5,7 +5,8 @@ use std::net::IpAddr;
 use futures::{FutureExt, StreamExt};
 use tokio::net::{TcpListener, UnixListener};
 use tollgate_protocol::{
-    ClusterId, Credits, Economics, GameParams, LogTime, Order, Root, Salt, Sampling, Tariff, Task,
+    ClusterId, Credits, Economics, GameParams, LogTime, Order, PlacedOrder, Root, Salt, Sampling,
+    Tariff, Task,
 };
 use tollgate_wire::market::{Connections, Reach, Sellers};
 use tollgate_wire::{Addresses, Cluster, REPLICAS, found, new_identity};
@@ -90,4 +91,24 @@ fn a_local_cluster_opens_no_network_but_loopback() {
     assert_eq!(closed.split(' ').find(|ip| allows(ip)), None);
     let open = "127.0.0.1 ::1 8.8.8.8 172.32.0.1 2606:4700::1 ::ffff:8.8.8.8 64:ff9b::808:808";
     assert_eq!(open.split(' ').find(|ip| !allows(ip)), None);
+}
+
+#[tokio::test]
+async fn one_key_sends_a_buyer_to_only_a_few_ports_that_are_not_its_own() {
+    let connections = Connections::new(Reach::for_cluster(&cluster_at("127.0.0.1"), vec![]));
+    let is_probed = async |server, listener: &TcpListener| {
+        let tariff = Tariff { prompt_token: Credits(1), output_token: Credits(1) };
+        let (probe, prompt) =
+            PlacedOrder::probe(ClusterId([0; 32]), [0; 16], server, Root::default(), tariff);
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let sale = connections.at(server, &endpoint).sell(probe, prompt);
+        tokio::select! { biased; _ = listener.accept() => true, _ = sale.count() => false }
+    };
+    let scanner = new_identity().key();
+    let mut listeners = vec![];
+    for number in 0..40 {
+        listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        assert_eq!(is_probed(scanner, &listeners[number]).await, number < 16, "port {number}");
+    }
+    assert!(is_probed(new_identity().key(), &listeners[39]).await, "another key is held up");
 }

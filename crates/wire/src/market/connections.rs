@@ -21,6 +21,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Response, Streaming};
 
 use super::tls::connector;
+use super::unproven::Unproven;
 use super::{Reach, Seller, Sellers};
 use crate::convert::Convert;
 use crate::proto::seller_client::SellerClient;
@@ -67,42 +68,67 @@ impl Sellers for Connections {
 pub struct Dialler {
     reach: Reach,
     lookups: Arc<Semaphore>,
+    unproven: Mutex<Unproven>,
 }
 
 impl Dialler {
     /// One that dials whatever is within `reach`.
     pub fn new(reach: Reach) -> Arc<Self> {
-        Arc::new(Self { reach, lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)) })
+        Arc::new(Self {
+            reach,
+            lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
+            unproven: Mutex::default(),
+        })
     }
 
     /// The address that is checked is the one that is dialled. So a name gains nothing by resolving
     /// to a public address at one time, and to a private one at another.
     pub async fn dial(self: Arc<Self>, uri: Uri) -> io::Result<TokioIo<TcpStream>> {
-        let mut addresses = self.resolve(&uri).await?;
+        self.connect(&uri, |_| true).await.map(TokioIo::new)
+    }
+
+    /// Tries each address in turn, if it `is_admitted` by then.
+    async fn connect(
+        &self,
+        uri: &Uri,
+        is_admitted: impl Fn(SocketAddr) -> bool,
+    ) -> io::Result<TcpStream> {
+        let mut addresses = self.resolve(uri).await?;
         addresses.retain(|address| self.reach.allows(address.ip()));
         if addresses.is_empty() {
             tracing::warn!(%uri, "not dialled: the address is neither public nor in an allowed network");
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let socket = TcpStream::connect(&addresses[..]).await?;
-        socket.set_nodelay(true)?;
-        Ok(TokioIo::new(socket))
+        let mut failure =
+            io::Error::other("this key has named too many addresses that are not its own");
+        for address in addresses.into_iter().filter(|&address| is_admitted(address)) {
+            match TcpStream::connect(address).await {
+                Ok(socket) => return socket.set_nodelay(true).map(|()| socket),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
     }
 
     async fn dial_tls(
         self: Arc<Self>,
+        server: PartyKey,
         uri: Uri,
         tls: TlsConnector,
     ) -> io::Result<TlsStream<TcpStream>> {
         // The name is only for proxies. A host that TLS cannot spell is left out, as an address is.
         let name = ServerName::try_from(host(&uri).to_owned());
         let name = name.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-        tls.connect(name, self.dial(uri).await?.into_inner()).await
+        let unproven = || self.unproven.lock().expect("no holder panics");
+        let socket = self.connect(&uri, |address| unproven().admit(server, address)).await?;
+        let address = socket.peer_addr()?;
+        tls.connect(name, socket).await.inspect(|_| unproven().prove(server, address))
     }
 
     /// Whether a handshake at `uri` is signed by a key other than that of `server`.
     pub async fn meets_another_key(self: Arc<Self>, server: PartyKey, uri: Uri) -> bool {
-        let Ok(Err(error)) = timeout(2 * TIMEOUT, self.dial_tls(uri, connector(server))).await
+        let Ok(Err(error)) =
+            timeout(2 * TIMEOUT, self.dial_tls(server, uri, connector(server))).await
         else {
             return false;
         };
@@ -139,8 +165,9 @@ impl Remote {
         let tls = connector(server);
         // The connector ignores this address. With `https` in it, tonic would add TLS of its own.
         let endpoint = Endpoint::from_static("http://server").origin(uri.clone());
-        let connect =
-            move |_| dialler.clone().dial_tls(uri.clone(), tls.clone()).map_ok(TokioIo::new);
+        let connect = move |_| {
+            dialler.clone().dial_tls(server, uri.clone(), tls.clone()).map_ok(TokioIo::new)
+        };
         let channel = endpoint
             // A round trip for TCP, and one for TLS.
             .connect_timeout(2 * TIMEOUT)
