@@ -61,6 +61,22 @@ impl ReplayRates {
         Work(needed_us.min(at_floor.0).saturating_sub(speed.time_for(at_floor).0))
     }
 
+    /// The most that answers of unknown lengths can fall short by together, if they add up to this `load`.
+    pub fn worst_shortfall(&self, manifest: &Manifest, load: Work, speed: Speed) -> Work {
+        // Every answer's work is a mixture of the work of these.
+        let longest = manifest.context - 1;
+        let extremes =
+            [(1, 1), (longest, 1), (1, longest)].into_iter().flat_map(|(prompt, output)| {
+                [0, 1].map(|steering| Lengths { prompt, steering, output })
+            });
+        let cost = |it| {
+            self.time_for(manifest, it).0 as f64 / manifest.worst_move(Side::Server, it).0 as f64
+        };
+        let cost = extremes.map(cost).fold(1.0 / self.slowest().floors() as f64, f64::max);
+        let needed_us = (load.0 as f64 * cost * MARGIN) as u64;
+        Work(needed_us.min(load.0).saturating_sub(speed.time_for(load).0))
+    }
+
     /// The rate of the work that it is slowest at.
     pub fn slowest(&self) -> Speed {
         self.shortest.min(self.prompt).min(self.output).min(self.steered).min(self.late)

@@ -7,10 +7,10 @@
 //! the last user who was good for an order on the same connection. An order waits for the read if its
 //! connection has no sponsor, or one that has used up its limit.
 //!
-//! A sponsor could so give answers to keys with no credits. So any user but the sponsor is sent only a
-//! stream's first token until the judge has confirmed its order.
+//! A sponsor could so give answers to keys with no credits. So any user but the sponsor is sent nothing until the
+//! judge has confirmed its order. One who has been good for an earlier order gets a stream's first token.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ const LOSS_WEIGHT: u32 = 16;
 const FORGIVEN_IN: Duration = Duration::from_secs(600);
 
 const REMEMBERED_SALES: u64 = 4096;
+const REMEMBERED_CUSTOMERS: usize = 1 << 16;
 
 pub(crate) type Sponsor = PartyKey;
 
@@ -35,6 +36,7 @@ pub(crate) struct Advances {
     sponsors: Mutex<BTreeMap<Sponsor, Debt>>,
     /// The purchases of recent sales, each in a slot that its number decides.
     sold: Mutex<Vec<u64>>,
+    customers: Mutex<BTreeSet<PartyKey>>,
 }
 
 /// Both parts are measured in the time that they would take to run off.
@@ -64,7 +66,22 @@ impl Advances {
             limit_tokens: trusted_tokens.min(MOST_TOKENS),
             sponsors: Mutex::default(),
             sold: vec![0; REMEMBERED_SALES as usize].into(),
+            customers: Mutex::default(),
         }
+    }
+
+    /// The judge has shown that `user` was good for an order.
+    pub fn handle_customer(&self, user: PartyKey) {
+        let mut customers = self.customers.lock();
+        if customers.len() == REMEMBERED_CUSTOMERS {
+            customers.clear();
+        }
+        customers.insert(user);
+    }
+
+    /// Whether this server remembers that. Such a key has an account, which only the operator can open.
+    pub fn is_customer(&self, user: PartyKey) -> bool {
+        self.customers.lock().contains(&user)
     }
 
     /// The purchase of answer `id` is used up.

@@ -21,9 +21,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_client::Party;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, slack};
-use tollgate_protocol::{GameParams, Lengths, Side, Speed, Work};
+use tollgate_protocol::{AnswerNo, AnswerRef, GameParams, Lengths, Side, Speed, Status, Work};
 
-use crate::shortfalls::{Basis, Shortfalls};
+use crate::shortfalls::{Basis, Reading, Shortfalls};
 
 /// How long a server that is full stays so before it asks the judge again.
 pub(crate) const FULL_FOR: Duration = Duration::from_secs(1);
@@ -260,13 +260,20 @@ impl Capacity {
         let State { claimed_us, claims, .. } = *self.state.lock();
         let account = self.party.client().account(self.party.key()).await;
         let Some(account) = account else { return Ok(self.state.lock().needed(self.settings())) };
+        let answers: u64 = account.obligations.iter().map(|it| it.answers).sum();
+        let overtaken = self.count_overtaken(answers, claims).await;
         let (needed, chosen, speed) = {
             let mut state = self.state.lock();
             let speeds @ Speeds { rates, .. } = *self.speeds.lock();
             state.pending_us = account.load.0.saturating_add(state.claimed_us - claimed_us);
-            let answers: u64 = account.obligations.iter().map(|it| it.answers).sum();
             let answers = answers + (state.claims - claims);
-            state.shortfalls.handle_reading(answers, account.speed);
+            let load = Work(state.pending_us);
+            state.shortfalls.handle_reading(Reading {
+                answers,
+                load,
+                speed: account.speed,
+                overtaken,
+            });
 
             let needed = state.needed(self.settings());
             let usual = Basis { speed: speeds.opening, rates };
@@ -308,6 +315,24 @@ impl Capacity {
             tracing::warn!(key = %self.party.key(), "not selling: {why}");
         }
         verdict.map(|()| needed)
+    }
+
+    /// Gives [`Reading::overtaken`], for so many `answers` that were pending after so many `claims`. Unless a
+    /// dispute or an audit has held an answer up, that takes one read.
+    async fn count_overtaken(&self, answers: u64, claims: u64) -> u64 {
+        let newest = {
+            let state = self.state.lock();
+            state.shortfalls.newest(answers + (state.claims - claims))
+        };
+        let mut settled = 0;
+        while let Some(&answer) = newest.get(settled) {
+            let view = self.party.client().answer(AnswerRef::No(answer)).await;
+            if view.is_some_and(|it| it.status == Status::Pending) {
+                break;
+            }
+            settled = 2 * settled + 1;
+        }
+        settled.min(newest.len()) as u64
     }
 
     fn admit(&self, declared: Speed, needed: Speed) -> Result<(), Full> {
@@ -386,8 +411,8 @@ impl Reservation {
         self.speed.expect("a sale runs only once its reservation is granted")
     }
 
-    /// The sale has ended in a claim of these `lengths`.
-    pub fn claim(&mut self, lengths: Lengths) {
+    /// The sale has ended in this `answer`.
+    pub fn claim(&mut self, answer: AnswerNo, lengths: Lengths) {
         let load = self.capacity.load_of(lengths);
         let mut state = self.capacity.state.lock();
         state.pending_us = state.pending_us.saturating_add(load.0);
@@ -399,7 +424,7 @@ impl Reservation {
         if state.claim_times.back().is_none_or(|&at| now - at > SOON / 10) {
             state.claim_times.push_back(now);
         }
-        state.shortfalls.add_claim(lengths);
+        state.shortfalls.add_claim(answer, lengths);
         drop(state);
         self.set(None);
     }

@@ -3,6 +3,9 @@
 //! A balance is escrowed only by a claim, so a user can show one balance to many servers and pay
 //! only the first. No server can prevent that. Each can bound what it loses: a user gets only so
 //! many tokens on trust, and a run that goes unpaid keeps using up that trust for a good while.
+//!
+//! A run for which the user has paid nobody is a *default*. Waiting does not bring that trust back, and only
+//! paying does. A user with none left is served one order at a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +22,8 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 /// How long an order that has been paid for is held against a user who sends it again. Honest buyers
 /// do that in crowds when the judge has been away.
 const REPEAT_FORGIVEN_AFTER: Duration = Duration::from_secs(5);
+/// So many tokens that are paid for make up for one of a default.
+const PAID_PER_DEFAULTED: u64 = 4;
 /// About how soon a sale under way makes room.
 const SOON_MS: u32 = 200;
 
@@ -45,6 +50,7 @@ struct Exposure {
     read_at: Instant,
     unclaimed_tokens: u64,
     unpaid_tokens: u64,
+    defaulted_tokens: u64,
     forgiven_at: Instant,
     repeated_tokens: u64,
     repeats_forgiven_at: Instant,
@@ -80,6 +86,7 @@ impl Exposures {
             read_at: now,
             unclaimed_tokens: 0,
             unpaid_tokens: 0,
+            defaulted_tokens: 0,
             forgiven_at: now,
             repeated_tokens: 0,
             repeats_forgiven_at: now,
@@ -96,7 +103,9 @@ impl Exposures {
             now < it.forgiven_at.max(it.repeats_forgiven_at) || !it.covers(risk.price)
         });
         let advanced = self.advanced_to(risk.user) + risk.tokens;
-        if is_doubtful || exposure.map_or(0, |it| it.unclaimed_tokens) + advanced > self.cap_tokens
+        if is_doubtful
+            || exposure.map_or(0, |it| it.unclaimed_tokens + it.defaulted_tokens) + advanced
+                > self.cap_tokens
         {
             return false;
         }
@@ -124,7 +133,9 @@ impl Exposures {
     /// Fails if the user's unpaid runs leave too little trust for `risk`.
     pub fn check_unpaid(&self, risk: Risk, now: Instant) -> Result<(), Decline> {
         let debtor = self.users.get(&risk.user).filter(|it| now < it.forgiven_at);
-        if debtor.map_or(0, |it| it.unpaid_tokens) + risk.tokens <= self.cap_tokens {
+        if debtor.map_or(0, |it| it.unpaid_tokens.max(it.defaulted_tokens)) + risk.tokens
+            <= self.cap_tokens
+        {
             return Ok(());
         }
         let wait = debtor.map_or(Duration::ZERO, |it| it.forgiven_at - now);
@@ -149,10 +160,11 @@ impl Exposures {
                 available: exposure.balance.known(),
             });
         }
-        let trusted = exposure.unpaid_tokens
+        let under_way = exposure.unclaimed_tokens + advanced;
+        let defaulted = if under_way > 0 { exposure.defaulted_tokens } else { 0 };
+        let trusted = exposure.unpaid_tokens.max(defaulted)
             + exposure.repeated_tokens
-            + exposure.unclaimed_tokens
-            + advanced
+            + under_way
             + risk.tokens;
         if (risk.tokens > 0 && trusted > self.cap_tokens) || !exposure.covers(risk.price) {
             return Err(soon);
@@ -179,6 +191,21 @@ impl Exposures {
         }
     }
 
+    /// So many of the user's unpaid `tokens` are a default.
+    pub fn handle_default(&mut self, user: PartyKey, tokens: u64) {
+        if let Some(exposure) = self.users.get_mut(&user) {
+            exposure.defaulted_tokens = (exposure.defaulted_tokens + tokens).min(self.cap_tokens);
+        }
+    }
+
+    /// The user has paid for so many `tokens`.
+    pub fn handle_sale(&mut self, user: PartyKey, tokens: u64) {
+        if let Some(Exposure { defaulted_tokens, .. }) = self.users.get_mut(&user) {
+            *defaulted_tokens =
+                defaulted_tokens.saturating_sub(tokens.div_ceil(PAID_PER_DEFAULTED));
+        }
+    }
+
     /// The user has sent an order that it had paid for already. That counts as `tokens`, for a moment.
     pub fn handle_repeat(&mut self, user: PartyKey, tokens: u64, now: Instant) {
         let Some(exposure) = self.users.get_mut(&user) else { return };
@@ -191,13 +218,15 @@ impl Exposures {
 
     /// Whether no user has been heard from lately.
     pub fn is_empty(&self) -> bool {
-        self.users.is_empty()
+        let is_only_a_debt =
+            |it: &Exposure| it.defaulted_tokens > 0 && it.read_at.elapsed() > FORGIVEN_AFTER;
+        self.users.values().all(is_only_a_debt)
     }
 
     /// Forgets the users of whom there is nothing to remember.
     pub fn sweep(&mut self, now: Instant) {
         self.users.retain(|user, exposure| {
-            exposure.unclaimed_tokens > 0
+            exposure.unclaimed_tokens + exposure.defaulted_tokens > 0
                 || self.advanced_tokens.contains_key(user)
                 || now < exposure.forgiven_at
                 || now < exposure.read_at + 2 * BELIEVED_FOR
@@ -242,6 +271,28 @@ mod tests {
         exposures.sweep(now + FORGIVEN_AFTER / 2);
         assert_eq!(exposures.reserve(RISK, now).unwrap_err().retry_after(), Some(FORGIVEN_AFTER));
         assert_eq!(exposures.reserve(RISK, now + FORGIVEN_AFTER), Ok(()));
+    }
+
+    #[test]
+    fn a_user_who_has_defaulted_on_all_its_trust_gets_one_order_at_a_time_until_it_pays() {
+        let mut now = Instant::now();
+        let mut exposures = exposures(100, 1000, now);
+        let mut crowd = |exposures: &mut Exposures| {
+            now += 2 * FORGIVEN_AFTER;
+            exposures.sweep(now);
+            let asked = exposures.poll_reading(RISK, now).unwrap();
+            exposures.handle_reading(USER, asked, Credits(1000), now);
+            let orders = std::iter::from_fn(|| exposures.reserve(RISK, now).ok()).count();
+            for _ in 0..orders {
+                exposures.handle_default(USER, RISK.tokens);
+                exposures.release(RISK, Credits::ZERO, RISK.tokens, now);
+            }
+            assert!(exposures.check_unpaid(RISK, now).is_err());
+            orders
+        };
+        assert_eq!([(); 3].map(|()| crowd(&mut exposures)), [10, 1, 1]);
+        exposures.handle_sale(USER, 50 * PAID_PER_DEFAULTED);
+        assert_eq!(crowd(&mut exposures), 5);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Credits, Decline, Delivery, PurchaseView, Refusal};
+use tollgate_protocol::{Decline, Delivery, PurchaseView, Refusal};
 
 use crate::advance::{Advance, Sponsor};
 use crate::holdings::{AdvancedTrust, Credit, Deal, JUDGE_PATIENCE, NO_JUDGE, ROOM_AHEAD, ask};
@@ -91,9 +91,10 @@ impl<'a> Funding<'a> {
         result
     }
 
-    /// Whether what is [sent](Self::send) now has to wait.
-    pub fn is_withholding(&self) -> bool {
+    /// Whether what is [sent](Self::send) now has to wait, but a first token need not.
+    pub fn lends_first_token(&self) -> bool {
         self.withheld.lock().is_some()
+            && self.deal.shared.advances.is_customer(self.deal.order.signer)
     }
 
     /// Sends a part of the answer, once that cannot give it to a key with no credits.
@@ -126,8 +127,14 @@ impl<'a> Funding<'a> {
         }
     }
 
-    /// The judge has taken the claim, at this `price`.
-    pub async fn handle_payment(&self, price: Credits) {
+    /// The judge has taken the claim of so much `output`.
+    pub async fn handle_payment(&self, output: u32) {
+        let price = self.deal.charge(output);
+        self.deal
+            .shared
+            .exposures
+            .lock()
+            .handle_sale(self.deal.order.signer, self.deal.tokens(output));
         self.deal.shared.advances.handle_sale(self.deal.id);
         match &mut *self.credit.lock().await {
             Some(credit) => credit.paid = price,
@@ -141,6 +148,12 @@ impl<'a> Funding<'a> {
         self.credit.lock().await.iter_mut().for_each(|credit| credit.unpaid_tokens = tokens);
     }
 
+    /// The same, if the user has paid nobody for them.
+    pub async fn handle_default(&self, tokens: u64) {
+        self.handle_unpaid(tokens).await;
+        self.deal.shared.exposures.lock().handle_default(self.deal.order.signer, tokens);
+    }
+
     fn is_unconfirmed(&self) -> bool {
         self.unconfirmed.lock().is_some()
     }
@@ -148,6 +161,7 @@ impl<'a> Funding<'a> {
     fn confirm(&self) {
         self.release();
         if let Some((funded, advance)) = self.unconfirmed.lock().take() {
+            self.deal.shared.advances.handle_customer(self.deal.order.signer);
             let _ = funded.send(());
             advance.into_iter().for_each(Advance::repay);
         }

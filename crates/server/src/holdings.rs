@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
-    AccountView, AnswerId, BusyCause, Credits, Decline, Lack, Lengths, Order, PurchaseView, Signed,
-    Speed,
+    AccountView, AnswerId, BusyCause, Credits, Decline, Lack, Lengths, Order, PurchaseView,
+    Receipt, Signed, Speed,
 };
 use tollgate_rules::{Quote, audit_price};
 
@@ -274,12 +274,12 @@ impl<'a> Room<'a> {
         Ok(())
     }
 
-    /// The sale has ended in a claim of so much `output`, which `is_new` to the judge or is not.
-    pub fn claim(&mut self, output: u32, is_new: bool) {
+    /// The sale has ended in a claim that `is_new` to the judge or is not.
+    pub fn claim(&mut self, &Receipt { answer, output_len: output, .. }: &Receipt, is_new: bool) {
         if is_new {
             self.locked = self.deal.collateral(output, self.reservation.speed());
         }
-        self.reservation.claim(self.deal.lengths(output));
+        self.reservation.claim(answer, self.deal.lengths(output));
     }
 
     async fn hold_stake(&mut self, collateral: Credits) -> Result<(), Decline> {

@@ -196,15 +196,15 @@ impl Sale {
             Ok(CertifiedReceipt { body: receipt, .. })
                 if receipt.claimed_at >= running.started_at =>
             {
-                funding.handle_payment(self.deal().charge(made)).await;
-                running.room.claim(receipt.output_len, true);
+                funding.handle_payment(made).await;
+                running.room.claim(receipt, true);
                 config.player_runtime.keep(self.transcript(receipt, &filing, output).into(), trace);
             }
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(CertifiedReceipt { body: receipt, .. }) => {
                 funding.handle_unpaid(tokens).await;
                 funding.release();
-                running.room.claim(receipt.output_len, false);
+                running.room.claim(receipt, false);
             }
             // Not the user's doing.
             Err(Refusal::Unfunded { fund: Fund::Stake, .. } | Refusal::NotBonded { .. }) => {
@@ -212,10 +212,10 @@ impl Sale {
             }
             Err(Refusal::OverCap { .. }) => self.provider().capacity.doubt(),
             Err(Refusal::Unfunded { fund: Fund::Balance, .. }) => {
-                funding.handle_unpaid(BAD_FAITH * tokens).await;
+                funding.handle_default(BAD_FAITH * tokens).await;
             }
             Err(Refusal::Superseded { by }) if *by != self.id => {
-                funding.handle_unpaid(BAD_FAITH * tokens).await;
+                funding.handle_default(BAD_FAITH * tokens).await;
             }
             // Its buyer has turned to another server, and with good reason.
             Err(Refusal::Superseded { .. }) if running.pulse.beat() >= HOLD_UP => {
@@ -270,7 +270,7 @@ impl Sale {
                 finished.is_none() && permit.is_none() && self.order.body.task.max_tokens > 1;
             if streamed == 0
                 && self.is_streamed
-                && funding.is_withholding()
+                && funding.lends_first_token()
                 && let [first, others @ ..] = rest
                 && (may_go_on || !others.is_empty())
             {
@@ -359,7 +359,7 @@ impl Sale {
         if is_overdrawn(running) || (is_stuck && !is_making_room) {
             match decline {
                 Decline::Unfunded { .. } | Decline::Capped { .. } => {
-                    funding.handle_unpaid(self.deal().tokens(made)).await;
+                    funding.handle_default(self.deal().tokens(made)).await;
                 }
                 _ => self.note_loss(made),
             }

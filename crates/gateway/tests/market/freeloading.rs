@@ -5,7 +5,7 @@ use futures::stream::BoxStream;
 use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_protocol::{
     CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, PartyKey, PlacedOrder,
-    Refusal, Side, Tariff,
+    Refusal, Side, Tariff, Token,
 };
 use tollgate_server::{Next, Provider, Server};
 use tollgate_wire::market::{OrderTaker, Seller};
@@ -184,29 +184,53 @@ impl Victim {
         user: &Identity,
         adapt: impl FnOnce(&mut Order),
     ) -> BoxStream<'static, Delivery> {
-        let placed = self.square.order(user, &self.listing, adapt);
-        let sponsor = Some(PartyKey([1; 32]));
-        self.server
-            .take(
-                PlacedOrder { is_fresh: true, is_streamed: true, ..placed },
-                PROMPT.to_vec(),
-                sponsor,
-            )
-            .deliveries
+        self.sponsored(self.square.order(user, &self.listing, adapt), SPONSOR)
+    }
+
+    fn fresh_stream(&self, user: &Identity, max_tokens: u32) -> BoxStream<'static, Delivery> {
+        let placed = self.square.order(user, &self.listing, |it| it.task.max_tokens = max_tokens);
+        self.sponsored(PlacedOrder { is_streamed: true, ..placed }, SPONSOR)
+    }
+
+    fn sponsored(&self, placed: PlacedOrder, sponsor: PartyKey) -> BoxStream<'static, Delivery> {
+        let fresh = PlacedOrder { is_fresh: true, ..placed };
+        self.server.take(fresh, PROMPT.to_vec(), Some(sponsor)).deliveries
+    }
+
+    /// The first excerpt of a `sale` of 600 tokens, whose run may make only so many.
+    async fn advance(&mut self, mut sale: BoxStream<'static, Delivery>) -> Vec<Token> {
+        let mut job = self.runs.next().await;
+        let next = [511, 512].map(|made| job.early_end.next(&vec![0; made]));
+        assert_eq!(next, [Next::Run, Next::Wait]);
+        self.runs.release(job);
+        let Some(Delivery::Excerpt(first)) = sale.next().await else { panic!("it sends no token") };
+        first.body.tokens
     }
 }
+
+const SPONSOR: PartyKey = PartyKey([1; 32]);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fresh_order_gets_its_first_tokens_with_no_replica_up_but_only_so_many() {
     let mut victim = Victim::open(TARIFF, 1 << 20).await;
     let user = victim.square.party(PLENTY).await;
     (0..5).for_each(|replica| victim.square.judge.stop(replica));
-    let mut sale = victim.fresh_order(&user, |it| it.task.max_tokens = 600);
-    let mut job = victim.runs.next().await;
-    let next = [511, 512].map(|made| job.early_end.next(&vec![0; made]));
-    assert_eq!(next, [Next::Run, Next::Wait]);
+    for is_streamed in [false, true] {
+        let placed = victim.square.order(&user, &victim.listing, |it| it.task.max_tokens = 600);
+        victim.advance(victim.sponsored(PlacedOrder { is_streamed, ..placed }, user.key())).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_customers_stream_gets_one_token_on_anothers_advance_with_no_replica_up() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let user = victim.square.party(PLENTY).await;
+    let first = victim.fresh_order(&user, |_| {});
+    let job = victim.runs.next().await;
     victim.runs.release(job);
-    assert!(matches!(sale.next().await, Some(Delivery::Excerpt(_))));
+    assert!(matches!(last(first).await, Delivery::Receipt(_)));
+    (0..5).for_each(|replica| victim.square.judge.stop(replica));
+    assert_eq!(victim.advance(victim.fresh_stream(&user, 600)).await.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -250,15 +274,10 @@ async fn a_key_with_no_account_gets_no_run_on_a_connection_that_has_had_no_sale(
 async fn a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account() {
     let mut victim = Victim::open(TARIFF, 1 << 20).await;
     for limit in [1, 2, 12, 100].repeat(5) {
-        let sale = victim.fresh_order(&new_identity(), |it| it.task.max_tokens = limit);
+        let sale = victim.fresh_stream(&new_identity(), limit);
         let job = victim.runs.next().await;
         victim.runs.release(job);
-        match &sale.collect::<Vec<_>>().await[..] {
-            [Delivery::Declined(_)] => {}
-            [Delivery::Excerpt(first), Delivery::Declined(_)] if limit > 1 => {
-                assert_eq!(first.body.tokens.len(), 1);
-            }
-            sent => panic!("at a limit of {limit}: {sent:?}"),
-        }
+        let sent = sale.collect::<Vec<_>>().await;
+        assert!(matches!(sent[..], [Delivery::Declined(_)]), "at a limit of {limit}: {sent:?}");
     }
 }
