@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline,
     Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal,
-    Side, Signed, StopRule, Task, Token,
+    Side, Signed, StopRule, Tariff, Task, Token,
 };
 
 use super::cost::Cost;
@@ -57,6 +57,8 @@ pub struct Buying<'a, R> {
     limit: u32,
     /// The limit that it has signed in mid-run, because its user's other purchases have taken the rest of the balance.
     funded: Option<u32>,
+    /// The tariff at which either of those was last lowered.
+    limited_at: Option<Tariff>,
     /// Held from the front of the queue until a server has begun.
     place: Option<Place>,
 }
@@ -120,6 +122,7 @@ impl<'a, R: Route> Buying<'a, R> {
             left_running: vec![],
             limit: purchase.max_tokens,
             funded: None,
+            limited_at: None,
             place: None,
         })
     }
@@ -297,6 +300,11 @@ impl<'a, R: Route> Buying<'a, R> {
     async fn try_server(&mut self, listing: &Listing) -> Result<Bought, Failure> {
         let started = Instant::now();
         let excerpts_before = self.evidence.count();
+        // The same credits go further at a cheaper server.
+        if self.limited_at.take_if(|dear| !listing.tariff.covers(*dear)).is_some() {
+            self.limit = self.purchase.max_tokens;
+            self.funded = None;
+        }
         let result = loop {
             // No server can tell that a part of the balance is for other purchases.
             if let EarlyEnd { fits_balance: true, share: Some(_), .. } = self.purchase.early_end
@@ -410,6 +418,7 @@ impl<'a, R: Route> Buying<'a, R> {
         if self.purchase.early_end.fits_balance {
             let limits = self.streamed.len().max(1) as u32..self.limit;
             self.limit = cost.longest_within(available, limits).unwrap_or(self.limit);
+            self.limited_at = Some(listing.tariff);
         }
         Ok(Failure::Declined(Decline::Unfunded { needed, available }))
     }
@@ -431,6 +440,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let credits = held.grow_to(cost.of(ahead)).await;
         if credits < cost.of(ahead) {
             self.funded = cost.longest_within(credits, made..ahead).or(Some(made));
+            self.limited_at = Some(cost.tariff);
         }
     }
 

@@ -349,6 +349,13 @@ impl Lottery {
         state.candidates_of(self).map(|entry| entry.listing.tariff.price(self.lengths)).min()
     }
 
+    /// The same among those that have missed no probe, if there are any.
+    pub fn lowest_live_price(&self) -> Option<Credits> {
+        let state = self.directory.state.lock();
+        let offer = |it: &Entry| (it.reputation.misses > 0, it.listing.tariff.price(self.lengths));
+        state.candidates_of(self).map(offer).min().map(|(_, price)| price)
+    }
+
     /// What its dearest server asks, if it has any.
     pub fn highest_price(&self) -> Option<Credits> {
         let state = self.directory.state.lock();

@@ -56,7 +56,7 @@ impl<'a> Pricing<'a> {
         let servers = directory.route(self.request.only.as_deref(), lengths)?;
         let audit = self.terms.map(|it| tollgate_rules::audit_price(it, buyer.manifest(), lengths));
         let audit = audit.unwrap_or_default();
-        let [least, most] = [servers.lowest_price(), servers.highest_price()]
+        let [least, most] = [servers.lowest_live_price(), servers.highest_price()]
             .map(|price| price.unwrap_or_default() + audit);
         Ok(Quote { servers, audit, least, most })
     }
@@ -64,7 +64,9 @@ impl<'a> Pricing<'a> {
     /// What a balance must cover. A default limit gives way to it, so the user need only afford one token.
     pub fn quote_shortest(&self, lengths: Lengths) -> Result<Quote, ApiError> {
         let output = if self.request.max_tokens.is_some() { lengths.output } else { 1 };
-        self.quote(Lengths { output, ..lengths })
+        let quote = self.quote(Lengths { output, ..lengths })?;
+        // A user who can afford only a server that is away is not short of credits.
+        Ok(Quote { least: quote.servers.lowest_price().unwrap_or_default() + quote.audit, ..quote })
     }
 
     /// What one purchase asks of its user's balance. A stated limit is held whole.
