@@ -1,5 +1,8 @@
 //! Putting into words what keeps a run from ending.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use tollgate_protocol::LogTime;
 
 use super::tally::Tally;
@@ -18,6 +21,22 @@ pub fn describe_end(tally: &Tally, now: LogTime) -> String {
         format!("; {} contested answers were unsettled, such as {ticket:?}", tally.unsettled.len())
     });
     unsettled.unwrap_or_default() + &describe(tally, now)
+}
+
+/// What the purchases that never ended were last told, the commonest first. Ids and numbers make no difference.
+pub fn last_words(tally: &Tally) -> Vec<String> {
+    let mut groups = BTreeMap::new();
+    for (ticket, why) in &tally.overdue {
+        let why = why.as_deref().unwrap_or("nothing");
+        let gist = Vec::from_iter(why.split(' ').filter(|word| !word.contains(char::is_numeric)));
+        groups.entry(gist).or_insert((0, ticket, why)).0 += 1;
+    }
+    let mut groups = Vec::from_iter(groups.into_values());
+    groups.sort_by_key(|&(count, ..)| Reverse(count));
+    let line = |(count, ticket, why)| {
+        format!("{count} purchases, such as {ticket:?}, were last told: {why}")
+    };
+    groups.into_iter().map(line).collect()
 }
 
 fn purchases(tally: &Tally) -> Option<String> {

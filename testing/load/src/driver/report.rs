@@ -235,6 +235,7 @@ impl Run {
 }
 
 fn note_violations(tally: &mut Tally, judge: &JudgeReport, unfinished_purchases: usize) {
+    let last_words = super::awaited::last_words(tally);
     let Tally { purchases, fights, violations, .. } = tally;
     for Purchased { ticket, id, ending, .. } in purchases.values() {
         let is_wrong = fights.get(ticket).is_some_and(|fight| fight.contest.cheat.is_some());
@@ -249,6 +250,7 @@ fn note_violations(tally: &mut Tally, judge: &JudgeReport, unfinished_purchases:
     if unfinished_purchases > 0 {
         violations.add(Broken::Unfinished, format!("{unfinished_purchases} purchases never ended"));
     }
+    last_words.into_iter().for_each(|what| violations.add(Broken::Unfinished, what));
     if judge.largest_check_bytes > MAX_TRANSACTION_BYTES as u64 {
         violations.add(Broken::Check, format!("one took up {} bytes", judge.largest_check_bytes));
     }

@@ -5,6 +5,7 @@ mod files;
 mod gateway;
 mod hold_back;
 mod link;
+mod overheard;
 mod servers;
 mod solo;
 mod targets;

@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -17,6 +16,7 @@ use tollgate_protocol::{AccountView, Decline, Event, OutputKey, Refusal, Topics}
 use tollgate_wire::market::{Connections, Reach};
 
 use super::gateway::{Failed, Gateway};
+use super::overheard::{LastWord, LastWords, Overheard};
 use super::{PartyGroup, Stage};
 use crate::clock::Moment;
 use crate::control::{Ending, Note, Purchased, Stub};
@@ -30,6 +30,7 @@ const OVERDUE_INTERVAL: Duration = Duration::from_secs(15);
 struct Users {
     stage: Arc<Stage>,
     outlet: Outlet,
+    last_words: LastWords,
     /// One for each server, in order.
     listings: Vec<Listing>,
     /// Every purchase under way holds this, so the channel closes with the last of them.
@@ -44,15 +45,16 @@ enum Outlet {
 
 pub async fn start(stage: Arc<Stage>, turn: u32, data: &Path) -> Result<PartyGroup> {
     let listings = listings(&stage).await;
+    let last_words = LastWords::default();
     let outlet = if stage.briefing.split.shipped {
         Outlet::Gateway(Gateway::start(&stage, turn, data).await?.into())
     } else {
-        let sellers = Arc::new(Connections::new(Reach::anywhere()));
+        let sellers = Arc::new(Overheard(Connections::new(Reach::anywhere()), last_words.clone()));
         Outlet::Buyer(Buyer::new(stage.client.clone(), sellers, stage.manifest.clone()))
     };
     let (_under_way, mut all_done) = mpsc::channel(1);
     let (recorder, turns) = (stage.recorder.clone(), stage.briefing.split.users.get() as usize);
-    let users = Arc::new(Users { listings, stage, outlet, _under_way });
+    let users = Arc::new(Users { listings, stage, outlet, last_words, _under_way });
 
     if turn == 0 {
         tokio::spawn(note_refunds(users.stage.clone()));
@@ -177,10 +179,10 @@ impl Users {
         wish: &Wish,
         first_token: &OnceLock<Moment>,
     ) -> Result<Bought, Failed> {
-        let setback = Mutex::new(None);
+        let setback = LastWord::default();
         let mut buying = pin!(async {
             match &self.outlet {
-                Outlet::Buyer(buyer) => self.buy_directly(buyer, wish, first_token).await,
+                Outlet::Buyer(buyer) => self.buy_directly(buyer, wish, first_token, &setback).await,
                 Outlet::Gateway(gateway) => {
                     gateway.buy(wish, &self.servers(wish.server), first_token, &setback).await
                 }
@@ -209,6 +211,7 @@ impl Users {
         buyer: &Buyer,
         wish: &Wish,
         first_token: &OnceLock<Moment>,
+        setback: &LastWord,
     ) -> Result<Bought, Failed> {
         self.stage.begin_purchase(wish).await;
         let user = self.stage.briefing.cast.identity(Member::User(wish.user));
@@ -228,9 +231,12 @@ impl Users {
             stream: wish.is_streamed().then_some(stream),
             audit: None,
         };
+        let nonce = purchase.nonce;
+        self.last_words.lock().insert(nonce, setback.clone());
         let buying = async move {
             let mut result = buyer.buy(purchase.clone()).await;
             while result == Err(Failure::JudgeAway) {
+                *setback.lock() = Some(Failure::JudgeAway.to_string());
                 result = buyer.buy_again(purchase.clone()).await;
             }
             result
@@ -241,6 +247,7 @@ impl Users {
             }
         };
         let (result, ()) = tokio::join!(buying, timing);
+        self.last_words.lock().remove(&nonce);
         result.map_err(|failure| match failure {
             Failure::Contradicted
             | Failure::Overturned
