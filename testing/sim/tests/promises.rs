@@ -232,6 +232,11 @@ fn steered_orders_keep_every_promise() {
 }
 
 #[test]
+fn every_batch_is_served_whatever_its_server_is_short_of() {
+    assert_holds_through(&conduct(Kind::Batches, 48, cores()), &["purchases that waited for room"]);
+}
+
+#[test]
 fn shortened_orders_end_the_bill_and_cost_no_honest_server_its_collateral() {
     let events = [
         "orders that found a server full",
@@ -317,6 +322,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Reads, 500),
         (Kind::Steered, 1000),
         (Kind::Shortened, 1000),
+        (Kind::Batches, 500),
         (Kind::Restores, 1000),
         (Kind::Clock, 1000),
         (Kind::Leaders, 1000),

@@ -12,16 +12,15 @@ use tollgate_protocol::{AuditStatus, Token};
 use super::thief::WithThief;
 use super::{Actor, sleep_ms};
 use crate::checks::require;
-use crate::scenario::Shortening;
-use crate::world::Node;
+use crate::scenario::{QUEUE_WAIT, Shortening};
 
 impl Actor {
     pub(super) async fn buy(self) {
         let (client, scenario) = (self.connect().0, &self.world.scenario);
         let sellers = WithThief { sellers: self.interface(), world: self.world.clone() };
         let buyer = Buyer::new(client.clone(), Arc::new(sellers), scenario.manifest.clone());
-        let buyer =
-            buyer.with_queue(Duration::from_secs(if scenario.is_crowded() { 20 } else { 0 }));
+        let wait = Duration::from_secs(if scenario.is_crowded() { 20 } else { 0 });
+        let buyer = buyer.with_queue(scenario.shortages.map_or(wait, |_| QUEUE_WAIT));
         for errand in 0..scenario.errands.len() {
             tokio::spawn(self.clone().run_errand(client.clone(), buyer.clone(), errand));
         }
@@ -71,8 +70,10 @@ impl Actor {
                 let text = text_of(&errand.purchase, &bought.output);
                 let is_cut = text.is_some() && !is_complete(&errand.purchase, &bought.output);
                 history.story.count_many("purchases ended at a stop string", is_cut.into());
-                let is_honest = world.scenario.identities(Node::SERVER)[0].key() == bought.server;
-                let is_overbilled = is_honest && text.is_some_and(|text| text != bought.output);
+                let is_overbilled = text.is_some_and(|text| text != bought.output);
+                let has_waited = world.scenario.shortages.is_some()
+                    && world.now_ms() > opened_at_ms + errand.at_ms + 5000;
+                history.story.count_many("purchases that waited for room", has_waited.into());
                 require!(
                     history.story,
                     Delivery,
@@ -90,6 +91,8 @@ impl Actor {
                 if matches!(why, Challenged { .. } | Contradicted | Overturned) {
                     history.refunds_told.insert(number, why.to_string());
                 }
+                let shortages = world.scenario.shortages;
+                require!(history.story, Progress, shortages.is_none(), "{why}, with {shortages:?}");
                 history.story.count("purchases that failed");
                 history.story.tell(format_args!("a purchase fails: {why}"));
             }

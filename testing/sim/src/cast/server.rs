@@ -37,9 +37,12 @@ impl Actor {
         }
         // A server with no queue leaves the waiting to the gateway.
         let queued = [0, 2][world.scenario.errands.len() % 2];
+        let shortages = world.scenario.shortages.filter(|_| *node == Node::SERVER);
+        let limits =
+            shortages.map_or(Limits { queued, ..Limits::for_model(&manifest) }, |it| it.limits);
         let config = Config {
             player_runtime,
-            limits: Limits { speeds, queued, ..Limits::for_model(&manifest) },
+            limits: Limits { speeds, ..limits },
             endpoint: node.to_string(),
             outbox: Drive::new(world, *node),
             on_filing: Box::new(|_| {}),
@@ -51,7 +54,7 @@ impl Actor {
             identity,
             name: node.to_string(),
             tariff: world.scenario.tariff(),
-            stake: STAKE,
+            stake: shortages.map_or(STAKE, |it| it.stake),
         };
         let providers = world.scenario.identities(*node).into_iter().map(provider).collect();
         match Server::open(config, providers).await {
@@ -73,6 +76,7 @@ impl Runner for Dripper {
             return false;
         }
         let token_ms = self.0.rng.choose(&[0, 20, 100]);
+        let tokens_at_once = if self.0.scenario.shortages.is_some() { 32 } else { 1 };
         tokio::spawn(async move {
             let engine = &Engine::single_threaded(MODEL.clone());
             let truth = |task: &Task| Assignment { engine, task, prompt: &prompt }.truth();
@@ -81,7 +85,9 @@ impl Runner for Dripper {
             while made < run.output.len() {
                 match early_end.next(&run.output[..made]) {
                     Next::Run => {
-                        sleep_ms(token_ms).await;
+                        if made.is_multiple_of(tokens_at_once) {
+                            sleep_ms(token_ms).await;
+                        }
                         let _ = progress.send(Progress::Tokens(vec![run.output[made]]));
                         made += 1;
                     }

@@ -183,7 +183,7 @@ impl Nemesis {
             Kind::Leaders => (&LEADERS[..], [500, 1000, 2000]),
             Kind::Crowd => (&IN_A_CROWD[..], [6000, 12_000, 24_000]),
             Kind::Clock => (&OBSTACLES[..], [500, 1000, 2000]),
-            Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
+            Kind::Reads | Kind::Batches => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Restores | Kind::Salvages => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
             Kind::Tokens => (&FOR_TOKENS[..], [1500, 3000, 6000]),
             Kind::Vouches => (&FOR_VOUCHES[..], [3000, 6000, 12_000]),

@@ -66,6 +66,9 @@ pub enum Kind {
     /// their orders to cheat their server. Servers are often full, and purchases queue.
     /// Only when asked for.
     Shortened,
+    /// Users send batches to a server that is short of trust, memory, stake, speed or places. Nothing
+    /// fails but the lead changes, and every purchase must be served. Only when asked for.
+    Batches,
     /// In a market under faults, the cheater has the keys of two replicas. Only when asked for.
     Forgeries,
     /// All five disks are lost, and the judge is restored from a backup while its parties run on.
@@ -122,7 +125,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 24] = [
+    const ALL: [Self; 25] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -137,6 +140,7 @@ impl Kind {
         Self::Retries,
         Self::Steered,
         Self::Shortened,
+        Self::Batches,
         Self::Forgeries,
         Self::Restores,
         Self::Clock,
@@ -182,7 +186,7 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, retries, steered, shortened, forgeries, restores, clock, leaders, crowd, \
+             reads, retries, steered, shortened, batches, forgeries, restores, clock, leaders, crowd, \
              vouches, salvages, tokens, consents, rematches, orphans and finality",
         )
     }

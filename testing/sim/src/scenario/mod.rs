@@ -2,6 +2,7 @@
 
 mod absences;
 mod auditing;
+mod batches;
 mod consents;
 mod crowd;
 mod flood;
@@ -25,6 +26,7 @@ use tollgate_vm::tokens_root;
 pub use self::absences::Reporting;
 pub use self::auditing::Auditing;
 use self::auditing::BUYERS_PATIENCE;
+pub use self::batches::{QUEUE_WAIT, Shortages};
 pub use self::consents::{Consent, Consents};
 pub use self::crowd::Crowd;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
@@ -80,6 +82,7 @@ pub struct Scenario {
     pub watcher_stake: Credits,
     pub attack: Option<Attack>,
     pub standby: Option<Standby>,
+    pub shortages: Option<Shortages>,
     pub auditing: Option<Auditing>,
     /// When an honest server with no standby is lost for good, from when the market is open.
     pub server_lost_at_ms: Option<u64>,
@@ -169,6 +172,7 @@ impl Scenario {
             watcher_stake: STAKE,
             attack: None,
             standby: None,
+            shortages: None,
             auditing: None,
             server_lost_at_ms: None,
             accomplices: vec![],
@@ -181,6 +185,7 @@ impl Scenario {
         match kind {
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened | Kind::Forgeries => {}
             Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries => {}
+            Kind::Batches => scenario.send_batches(&rng),
             Kind::Clock => scenario.watch_the_clock(),
             Kind::Leaders => scenario.try_the_leader(),
             Kind::Crowd => scenario.gather_a_crowd(&rng),
@@ -309,6 +314,9 @@ impl Scenario {
         let games_ms = moves * (RESPONSE_WINDOW_MS + 1000)
             + 2 * ALLOWANCE_MS.max(self.genesis.settings.allowance_ms);
         let settling_ms = 70_000 + self.genesis.settings.challenge_window_ms + games_ms;
+        if self.shortages.is_some() {
+            return settling_ms + QUEUE_WAIT.as_millis() as u64;
+        }
         if self.kind == Kind::Siege {
             // Each move may wait for one of every member of the mob, on every answer.
             let lengths = Lengths::plain(self.manifest.context - 1, 1);
