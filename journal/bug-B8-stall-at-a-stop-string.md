@@ -31,6 +31,8 @@ token and `b` match `ab`. My next plan sent the missing spellings with each orde
 - The wire changes, so gateways and servers must be upgraded with the judge.
 - One more signature for an order with stop strings, and a tokenizer in each server's memory.
 
-**Tests.** gateway `the_bill_ends_at_a_stop_string_though_the_server_never_hears_from_the_buyer_again`, `a_hang_up_is_repeated_until_the_server_has_heard_it` and
-`an_answer_that_its_server_ends_before_any_stop_string_is_refused`; protocol `a_permit_serves_for_each_length_in_its_range`. The simulator's kind `shortened` now
+The permit for stop strings has since been replaced by [a rule that the judge applies](bug-B72-stopped-short-and-paid.md), which has none of these costs but the change to the wire.
+
+**Tests.** gateway `the_bill_ends_at_a_stop_string_though_the_server_never_hears_from_the_buyer_again` and `a_hang_up_is_repeated_until_the_server_has_heard_it`;
+ protocol `a_permit_serves_for_each_length_in_its_range`. The simulator's kind `shortened` now
 requires, under all its faults, that the honest server bills no token past a stop string.

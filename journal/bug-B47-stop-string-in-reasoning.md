@@ -1,0 +1,18 @@
+# B47: a stop string matched inside reasoning
+
+**Found by** an independent test of the gateway. It is one of [several smaller faults](bug-B47-smaller-faults-of-text.md).
+
+**How it showed.** A chat with a stop string, such as a newline, ended while its model was still reasoning. The answer was empty, and paid for.
+
+**Cause.** The search took the whole output for the answer. A string of one token also became a stop token, which ends a run anywhere.
+
+**Fix.** [The stop rule](bug-B72-stopped-short-and-paid.md) names the tags, and says whether the prompt has opened them. Strings count neither in reasoning nor in the white space after it.
+In a chat that may reason, a string of one token is no longer a stop token.
+
+A string that names a control token or holds a tag still counts anywhere, since programs stop at `</think>` to get the reasoning alone.
+I rejected holding a match back while the output might still open a tag. That would bill a token more for a stop at `<` or at a first newline, on every model.
+
+**Cost.** Such a chat has other stop tokens than before, and so another id. A keyed retry across the upgrade finds its answer through the judge, and gets it as it was bought.
+If that ended in its reasoning, the retry says `length`.
+
+**Tests.** gateway `a_stop_string_applies_only_to_the_answer`, which was expected to fail, and `a_stop_string_that_names_the_end_of_reasoning_ends_the_run_there`.
