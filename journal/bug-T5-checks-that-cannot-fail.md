@@ -1,6 +1,6 @@
 # T5: checks that could not fail, and tests that CI never ran
 
-Fixed, but for [two fault tests](#the-four-long-fault-tests) and one search that CI still leaves out.
+Fixed. CI runs [all four long fault tests](#all-four-in-ci). The ticker's longest search is run by hand.
 
 **Found by** the first survey's review of the fault tests, and its reading of the project's own records.
 
@@ -93,4 +93,11 @@ CI runs the two after all other tests, one at a time. A host that stops one proc
 It now leaves out empty files, in which it never flipped a bit. It has not been run to its end since. An earlier run is void, since the program was rebuilt under it with another format.
 An independent review read that change, and found the test as strict. `rot` already passed over a file with no byte but zeros, and the sizes are taken from a stopped replica, so they are those of the copy that is restored. The same bits are flipped, and no assertion changed.
 
-Tests: tollgate `each_long_fault_test_that_ci_names_exists`, since a name that matches nothing would pass. `ci_runs_every_ignored_fault_test` is expected to fail, and lists the two.
+## All four in CI
+
+A later try of `a_flipped_bit_in_any_file` was ended after eight minutes on a busy host. By then each restart fetched a state of 113 MB, which the traffic had kept growing.
+The files are now shared out by a hash of their paths among 16 new judges, four at a time. The flips, the traffic and the assertions are the same. It then ran to its end for the first time, in 303 s at a load average of 200 to 300.
+
+`every_promise_holds_through_every_kind_of_fault` is unchanged. CI gives it the machine to itself.
+
+Tests: tollgate `each_long_fault_test_that_ci_names_exists`, since a name that matches nothing would pass, and `ci_runs_every_ignored_fault_test`.

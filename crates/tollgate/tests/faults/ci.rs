@@ -34,9 +34,7 @@ fn each_long_fault_test_that_ci_names_exists() {
     }
 }
 
-/// Expected to fail: docs/guarantees.md lists this among the open bugs and limits.
 #[test]
-#[should_panic(expected = "CI leaves out")]
 fn ci_runs_every_ignored_fault_test() {
     let mut left_out = ignored_fault_tests();
     left_out.retain(|name| !named_by_ci().contains(&name.as_str()));

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::fs;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 
 use rustix::process::{Resource, Rlimit, prlimit};
@@ -82,7 +83,7 @@ async fn a_corrupt_log_stops_its_replica_and_emptying_the_disk_mends_it() {
 
 /// A flipped bit may lie where nothing reads it, or in a tail that is dropped and fetched again. So
 /// the replica may carry on, but only with the same state as the others.
-async fn rot_largest_files(count: usize, places: &[usize]) {
+async fn rot_largest_files(count: usize, places: &[usize], is_chosen: impl Fn(&Path) -> bool) {
     let mut judges = Judges::start_with(short_log).await;
     let traffic = Traffic::start(&judges).await;
     let [.., victim] = judges.by_rank(ALL).await;
@@ -94,6 +95,7 @@ async fn rot_largest_files(count: usize, places: &[usize]) {
     let mut all = files(&judges.data(victim));
     // An empty file has no bit to flip, and a restored disk lacks the one that marks its birth.
     all.retain(|file| file.metadata().unwrap().len() > 0);
+    all.retain(|file| is_chosen(file.strip_prefix(judges.data(victim)).unwrap()));
     all.sort_by_key(|file| Reverse(file.metadata().unwrap().len()));
     for file in all.into_iter().take(count) {
         for &eighths in places {
@@ -125,11 +127,26 @@ async fn rot_largest_files(count: usize, places: &[usize]) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_flipped_bit_stops_the_replica_or_does_no_harm() {
-    rot_largest_files(3, &[4]).await;
+    rot_largest_files(3, &[4], |_| true).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "restarts a replica a hundred times"]
-async fn a_flipped_bit_in_any_file_stops_the_replica_or_does_no_harm() {
-    rot_largest_files(usize::MAX, &[0, 4, 8]).await;
+/// Each restart fetches a state that the traffic has kept growing. So the files are shared out among new judges.
+#[test]
+#[ignore = "restarts replicas two hundred times"]
+fn a_flipped_bit_in_any_file_stops_the_replica_or_does_no_harm() {
+    const SHARES: u64 = 16;
+    const AT_ONCE: u64 = 4;
+    let share_of = |file: &Path| BuildHasherDefault::<DefaultHasher>::new().hash_one(file) % SHARES;
+    std::thread::scope(|scope| {
+        for first in 0..AT_ONCE {
+            scope.spawn(move || {
+                for share in (first..SHARES).step_by(AT_ONCE as usize) {
+                    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+                    let rotting =
+                        rot_largest_files(usize::MAX, &[0, 4, 8], |it| share_of(it) == share);
+                    runtime.worker_threads(2).enable_all().build().unwrap().block_on(rotting);
+                }
+            });
+        }
+    });
 }
