@@ -17,6 +17,8 @@
 The test's one tool that was not strict was enough: since [such arguments became free](bug-B34-loose-arguments-garbled.md), following them beside `json_object` had never fitted an order. With the branches apart it does.
 Where many such tools do not, they get no branch, since `json_object` allows their calls anyway.
 
+An independent test broke that: the JSON could then go on after a free call, and the parser took a strict call out of it. Whatever follows the calls of such an answer is now text.
+
 **Cost.** Where the format's JSON can begin as a call does, each strict tool takes 5 to 9 KiB of steering. So beside `json_object`, four with names of 18 letters fit, and six get a 400. Other automata are unchanged.
 
 **Tests.** `json_that_begins_as_a_strict_call_is_held_to_its_schema_and_other_json_is_no_call`, and `any_number_of_tools_that_are_not_strict_fit_beside_json_mode`.

@@ -7,9 +7,11 @@ refuses: its log "has gone on". Nothing is lost. Emptying the directory again, a
 
 **Cause.** The old replica takes a snapshot from its peers, at an entry just after the backup's. `find_loss` can read the entries that follow a backup, and excuse idle ones. It cannot read those that a snapshot has replaced.
 
-**Fix.** The upgrade notes where each log ends before it runs the old replica. If that was no later than the backup, a snapshot that has come since is no loss. The replica was closed to parties all that time,
-so the snapshot can hold an act only if another replica was open. That one has the act in its own log, and its own upgrade is refused. This covers a replica that merely lagged, too.
+**A fix that failed.** The upgrade noted where each log ended before it ran the old replica, and excused a snapshot that came later. An independent test broke that twice. Given a stale backup by mistake, such a host converted it and counted as whole.
+And a rerun after a kill was still refused.
 
-The note is kept in memory only. On disk it would also cover a rerun after a kill, but nothing could then tell that the old judge had not been opened in between. Such a rerun is still refused, and loses nothing.
+**Fix.** On a host whose directory is empty, the old replica runs on a scratch folder, which is then removed. The directory stays empty, and the new judge refills it.
+
+**Cost.** That disk counts as lost until it is refilled. A replica that was so far behind that it needed a snapshot can still be refused, and loses nothing. The refusal says what to do.
 
 **Test.** `a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_its_peers_send`.

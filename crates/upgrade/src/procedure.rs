@@ -3,7 +3,6 @@
 //! Nothing is changed for good until every directory has been held against the backup. All are then
 //! sealed, and only then converted. A backup on which a seal rests is never replaced.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -12,7 +11,6 @@ use anyhow::{Context, anyhow, bail, ensure};
 use serde::Serialize;
 use tollgate_devnet::{Ports, Role};
 use tollgate_evidence::earlier_receipts;
-use tollgate_judge_state::Position;
 use tollgate_judge_state::store::FORMAT as DIRECTORY_FORMAT;
 use tollgate_protocol::REPLICAS;
 use tollgate_rules::FORMAT;
@@ -20,7 +18,9 @@ use tollgate_wire::{Addresses, Cluster, Founding, ReplicaId};
 
 use crate::cluster_file::ClusterFile;
 use crate::conversion::{Conversion, unsettled};
-use crate::directory::{DataDirectory, OLDEST_FORMAT, Stage, UNDO_WAS_CUT_SHORT, lock};
+use crate::directory::{
+    DataDirectory, OLDEST_FORMAT, Stage, UNDO_WAS_CUT_SHORT, lock, unless_missing,
+};
 use crate::mirror::OldMirror;
 use crate::old_judge::{OldJudge, Replica};
 use crate::old_log::OldLog;
@@ -30,13 +30,11 @@ use crate::{receipts, replica};
 /// The replica whose host takes the backup. If two hosts took one each, the judge would split.
 const TAKER: ReplicaId = 0;
 const BACKUP: &str = "judge.backup";
+const SCRATCH: &str = "scratch-disk";
 const TOO_FEW_WHOLE: &str = "fewer than three disks are whole. A copy counts as lost, since it may \
     be of any age. Nothing has been converted. Upgrade the originals if you can. For a copy of a local \
     market, add --accept-loss, which gives up whatever only the originals hold. A judge on five hosts \
     needs the old program's `operator salvage` first";
-
-/// The last entry of a replica's log, by its data directory.
-type LogEnds<'a> = BTreeMap<&'a Path, Position>;
 
 /// What there is to upgrade on this machine.
 pub struct Upgrade {
@@ -186,8 +184,8 @@ impl Upgrade {
         }
 
         let backup = backup.map_or_else(|| self.work.join(BACKUP), Path::to_owned);
-        let at_start = self.log_ends()?;
-        let conversion = self.obtain_backup(&backup, old_binary, &due, &at_start)?;
+        let conversion = self.obtain_backup(&backup, old_binary, &due)?;
+        self.remove_scratch()?;
         // The old release founds a judge by itself on five empty directories.
         ensure!(
             conversion.has_served()?,
@@ -201,7 +199,7 @@ impl Upgrade {
         // No old replica or mirror may run between the last look at its log and its seal.
         let locks = due.iter().map(|data| about(data, data.lock_old_state()));
         let _locks = locks.collect::<anyhow::Result<Vec<_>>>()?;
-        if let Some(loss) = self.find_loss(&due, &conversion, &at_start)? {
+        if let Some(loss) = self.find_loss(&due, &conversion)? {
             bail!(
                 "{loss}, and {} is only of {}. Nothing has been converted. {}",
                 backup.display(),
@@ -332,7 +330,8 @@ impl Upgrade {
              mirror has run beside the new judge, leave --backup out"
         } else {
             "Use the file that this upgrade has taken, on the host of replica 0. If the old judge has \
-             run since then, run `tollgate upgrade --undo` on every host, and begin again"
+             run since then, run `tollgate upgrade --undo` on every host, and begin again. If \
+             this replica was far behind, and all four others are converted, empty its directory instead"
         }
     }
 
@@ -353,18 +352,22 @@ impl Upgrade {
         self.replicas.iter().any(|replica| replica.data == data.path)
     }
 
-    /// Where the log of each replica that is yet to be converted ends.
-    fn log_ends(&self) -> anyhow::Result<LogEnds<'_>> {
-        let mut ends = LogEnds::new();
-        for data in self.directories.iter().filter(|data| self.is_replica(data)) {
-            let end = match about(data, data.stage())? {
-                Stage::Unused => Position::default(),
-                Stage::Old { format } => about(data, OldLog::open(&data.path, format))?.last,
-                Stage::Sealed { .. } | Stage::Current | Stage::Undoing { .. } => continue,
-            };
-            ends.insert(&data.path, end);
+    /// The replicas as the old judge is to run them. One whose host has lost its disk runs on a scratch folder.
+    /// It is sent a snapshot, of which nothing could tell whether the backup lacks any of it. So its own directory
+    /// stays empty, and the new judge refills that.
+    fn old_replicas(&self) -> anyhow::Result<Vec<Replica>> {
+        let mut replicas = self.replicas.clone();
+        if let ([replica], [data]) = (&mut replicas[..], &self.directories[..])
+            && data.stage()? == Stage::Unused
+        {
+            self.remove_scratch()?;
+            replica.data = self.work.join(SCRATCH);
         }
-        Ok(ends)
+        Ok(replicas)
+    }
+
+    fn remove_scratch(&self) -> std::io::Result<()> {
+        unless_missing(fs::remove_dir_all(self.work.join(SCRATCH)))
     }
 
     /// What one of the `due` directories holds and the backup lacks, if anything.
@@ -372,14 +375,12 @@ impl Upgrade {
         &self,
         due: &[&DataDirectory],
         conversion: &Conversion,
-        at_start: &LogEnds,
     ) -> anyhow::Result<Option<String>> {
         for data in due {
             let Stage::Old { format } = about(data, data.stage())? else { continue };
             let loss = if self.is_replica(data) {
                 let log = OldLog::open(&data.path, format);
-                let at_start = at_start.get(data.path.as_path()).copied();
-                log.and_then(|log| replica::find_loss(&log, conversion.position(), at_start))
+                log.and_then(|log| replica::find_loss(&log, conversion.position()))
             } else {
                 OldMirror { data: &data.path, format }.find_loss(conversion)
             };
@@ -452,7 +453,6 @@ impl Upgrade {
         path: &Path,
         old_binary: Option<&Path>,
         due: &[&DataDirectory],
-        at_start: &LogEnds,
     ) -> anyhow::Result<Conversion> {
         let open = || {
             let conversion = self.open_backup(path);
@@ -471,7 +471,7 @@ impl Upgrade {
         // The old judge may have run again since an earlier try took a backup.
         let mut last_seen = stamp(path);
         match open() {
-            Ok(found) => match self.find_loss(due, &found, at_start)? {
+            Ok(found) => match self.find_loss(due, &found)? {
                 None => return Ok(found),
                 Some(loss) => eprintln!("{} is too old: {loss}", path.display()),
             },
@@ -483,7 +483,7 @@ impl Upgrade {
             self.play_out(old_binary)?;
         }
         let mut judge =
-            OldJudge::start(old_binary, self.cluster.clone(), &self.replicas, &self.work)?;
+            OldJudge::start(old_binary, self.cluster.clone(), &self.old_replicas()?, &self.work)?;
         if is_taker {
             eprintln!("taking the last backup with {}", old_binary.display());
             if judge.needs_salvage()? {

@@ -52,24 +52,15 @@ pub fn check(data: &Path) -> anyhow::Result<()> {
 }
 
 /// Why the backup would lose something that a replica's `log` holds, if it would.
-///
-/// If the upgrade has run the replica, its log ended `at_start` before that. One that was empty or behind is
-/// then sent a snapshot, which may be of a later idle entry than the backup. No act can be in it, unless another
-/// replica has been open to parties meanwhile, and that one's own upgrade is then refused.
-pub fn find_loss(
-    log: &OldLog,
-    backup: Position,
-    at_start: Option<Position>,
-) -> anyhow::Result<Option<String>> {
-    let was_behind = at_start.is_some_and(|it| it.index <= backup.index && it.term <= backup.term);
-    if log.purged.index > backup.index && !was_behind {
+pub fn find_loss(log: &OldLog, backup: Position) -> anyhow::Result<Option<String>> {
+    if log.purged.index > backup.index {
         return Ok(Some(format!("its log has gone on to {}", log.last)));
     }
     if log.last.term > backup.term && log.last.index <= backup.index {
         return Ok(Some(format!("its log ends in a later term, at {}", log.last)));
     }
     let mut ticked_ms = 0;
-    for index in backup.index.max(log.purged.index) + 1..=log.last.index {
+    for index in backup.index + 1..=log.last.index {
         let entry = log.entry(index)?;
         // An entry of an earlier term cannot follow the backup's last, so it was never committed.
         if entry.position.term < backup.term {
@@ -103,8 +94,7 @@ pub fn is_whole(data: &Path, format: u32, backup: Position) -> anyhow::Result<bo
 /// Writes the new disk in `draft`.
 pub fn write(draft: &Path, conversion: &Conversion, is_whole: bool) -> anyhow::Result<()> {
     tollgate_judge::install_upgrade(draft, conversion.for_replica()?, is_whole)?;
-    let last = OldLog::open(draft, DIRECTORY_FORMAT)?.last;
-    fs::write(draft.join(UPGRADED_AT), encode(&last))?;
+    fs::write(draft.join(UPGRADED_AT), encode(&conversion.position()))?;
     Ok(File::open(draft.join(UPGRADED_AT))?.sync_all()?)
 }
 
@@ -114,7 +104,7 @@ pub fn check_is_as_written(data: &Path) -> anyhow::Result<()> {
     let written: Position = written.with_context(|| format!("cannot read {UPGRADED_AT}"))?;
     let last = OldLog::open(data, DIRECTORY_FORMAT)?.last;
     ensure!(
-        last == written,
+        last.index <= written.index,
         "the new judge has served, up to {last}. To give up all since the upgrade, restore its backup \
          with the old program"
     );
@@ -147,7 +137,7 @@ mod tests {
         log.flush(Box::new(move |result| flushed.send(result).unwrap())).unwrap();
         wait.recv().unwrap().unwrap();
         drop(log);
-        find_loss(&OldLog::open(data.path(), 5).unwrap(), BACKUP, None).unwrap()
+        find_loss(&OldLog::open(data.path(), 5).unwrap(), BACKUP).unwrap()
     }
 
     #[test]

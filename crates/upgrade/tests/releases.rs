@@ -302,13 +302,15 @@ fn a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_it
     change_log(&sent, |log| log.purge(Position { index: taken_at.index + 1, ..taken_at }));
     fs::write(sent.join("format-7"), "").unwrap();
     fs::create_dir(&data).unwrap();
-    let script = r#"cd "${0%/*}"; mv sent/* empty; mv last.backup copied.backup; exec sleep 600"#;
+    let script = r#"cd "${0%/*}"; mkdir -p "$7"; mv sent/* "$7"; mv last.backup copied.backup; exec sleep 600"#;
     let old_binary = old_binary(&fixture, script);
 
     let secrets = Founding::replica_path(&dir, 4);
     let replica = Replica { id: 4, secrets, data: data.clone(), bind: None };
     let upgrade = Upgrade::of_host(&dir, &data, Some(replica)).unwrap();
     upgrade.run(Some(&old_binary), Some(&backup)).unwrap();
+    // The backup may lack some of that snapshot, so the disk must not count as whole.
+    assert!(fs::read_dir(&sent).unwrap().next().is_none() && !data.join("state").exists());
 }
 
 fn undo(fixture: &Fixture) -> Result<usize, String> {
@@ -342,10 +344,14 @@ fn an_upgrade_that_is_undone_leaves_the_old_files_in_place_and_is_made_afresh() 
 fn an_upgrade_is_not_undone_on_a_replica_that_has_only_a_snapshot_of_what_came_after() {
     let fixture = Fixture::unpack(LAST_RELEASE);
     upgrade(&fixture, "last.backup").unwrap();
-    change_log(&fixture.path("market/data/judge-2"), |log| {
-        let last = log.state().last;
-        log.purge(Position { term: last.term + 1, index: last.index + 100 })
-    });
+    // A first start moves the log's beginning to the backup's entry.
+    let data = fixture.path("market/data/judge-2");
+    let at = Conversion::open(&fixture.path("last.backup"), &genesis(&fixture)).unwrap().position();
+    change_log(&data, |log| log.purge(at));
+    undo(&fixture).unwrap();
+
+    upgrade(&fixture, "last.backup").unwrap();
+    change_log(&data, |log| log.purge(Position { term: at.term + 1, index: at.index + 1 }));
     assert!(undo(&fixture).unwrap_err().contains("the new judge has served"));
 }
 

@@ -75,10 +75,11 @@ impl Calls {
             && leads::later_opening(self).is_none()
     }
 
-    /// Whether a call is one JSON object, and the output may be any such.
+    /// Whether a call stands alone as one JSON object, and the output may be any such.
     fn is_every_call_an_answer(&self) -> bool {
         let call = format!("{}f{}{{}}{}", self.open, self.middle, self.close);
         self.otherwise == Otherwise::Schema(json!({"type": "object"}))
+            && self.between.is_none()
             && call.parse().is_ok_and(|it: Value| it.is_object())
     }
 

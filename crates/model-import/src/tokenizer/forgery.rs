@@ -28,18 +28,16 @@ impl Tokenizer {
         prompt: &str,
         escape: Option<char>,
     ) -> Result<(), TextError> {
-        let control_tokens = |prompt: &str| {
-            let is_escaped = |start: usize| escape.is_some_and(|it| prompt[..start].ends_with(it));
-            let found = self.control_tokens_in(prompt).filter(|&(start, _)| !is_escaped(start));
-            Vec::from_iter(found.map(|(_, token)| token))
-        };
-        let found = control_tokens(prompt);
-        let decoy = Parts::of(self, &found).decoy(chat)?;
+        let is_escaped = |start: usize| escape.is_some_and(|it| prompt[..start].ends_with(it));
+        let found = self.control_tokens_in(prompt).filter(|&(start, _)| !is_escaped(start));
+        let found = Vec::from_iter(found.map(|(_, token)| token));
+        let decoy = Parts::of(self, &found).decoy(chat, escape)?;
         if decoy == *chat {
             return Ok(());
         }
         let own = layout.render(&|chat| self.render(chat), &decoy)?;
-        if control_tokens(&own) == found { Ok(()) } else { Err(TextError::Forged) }
+        let is_same = self.control_tokens_in(&own).map(|(_, token)| token).eq(found);
+        if is_same { Ok(()) } else { Err(TextError::Forged) }
     }
 }
 
@@ -62,8 +60,11 @@ impl Parts {
 
     /// Roles and the names of settings stay, since a template chooses its own control tokens by them.
     /// It may also do so by a setting's value, such as `high`.
-    fn decoy(&self, chat: &Conversation) -> Result<Conversation, TextError> {
+    fn decoy(&self, chat: &Conversation, escape: Option<char>) -> Result<Conversation, TextError> {
         let mut decoy = serde_json::to_value(chat).map_err(unencodable)?;
+        if let Some(escape) = escape {
+            edit_strings(&mut decoy, &mut |text| break_quoted_tokens(text, escape));
+        }
         let mut disguise = |text: &mut String| self.disguise(text);
         for message in decoy["messages"].as_array_mut().into_iter().flatten() {
             for (field, value) in message.as_object_mut().into_iter().flatten() {
@@ -94,9 +95,15 @@ impl Parts {
     }
 }
 
+/// A template that deletes a quoted token leaves its escape, which could fall on a token of the template's own.
+fn break_quoted_tokens(text: &mut String, escape: char) {
+    let mut follows_escape = false;
+    replace(text, |it| std::mem::replace(&mut follows_escape, it == escape) || it == escape);
+}
+
 /// It keeps the text's length, and keeps different texts apart.
-fn replace(text: &mut String, is_replaced: impl Fn(char) -> bool) {
-    let private =
+fn replace(text: &mut String, mut is_replaced: impl FnMut(char) -> bool) {
+    let mut private =
         |it| char::from_u32(PRIVATE + u32::from(it) % 0x2_0000).filter(|_| is_replaced(it));
     *text = text.chars().map(|it| private(it).unwrap_or(it)).collect();
 }

@@ -30,6 +30,8 @@ pub struct CallParser {
     close: String,
     is_parallel: bool,
     state: State,
+    /// What it goes on in when held text begins no call.
+    outside_calls: State,
     /// The text that may yet be part of the format, and the same with no white space.
     held: String,
     compact: String,
@@ -74,6 +76,7 @@ impl CallParser {
             close: compact(&format.close),
             is_parallel,
             state: State::Text,
+            outside_calls: State::Text,
             held: String::new(),
             compact: String::new(),
             pieces: Vec::new(),
@@ -82,7 +85,7 @@ impl CallParser {
 
     /// For an answer that an automaton holds to calls or to a schema. It has calls only if it begins with one.
     pub fn without_free_text(self) -> Self {
-        Self { state: State::Undecided, ..self }
+        Self { state: State::Undecided, outside_calls: State::Json, ..self }
     }
 
     /// The pieces that `text` completes. They never depend on how the text was split.
@@ -179,13 +182,9 @@ impl CallParser {
     /// The held text begins no call. Returns the part of it in which another might begin.
     fn give_up(&mut self) -> String {
         let held = std::mem::take(&mut self.held);
-        if let State::Undecided = self.state {
-            self.state = State::Json;
-            return held;
-        }
         let compact = std::mem::take(&mut self.compact);
         let mut rest = held.chars();
-        if let State::AfterCall = std::mem::replace(&mut self.state, State::Text) {
+        if let State::AfterCall = std::mem::replace(&mut self.state, self.outside_calls) {
             // A model may leave out the closing tag, and write only the brackets before it.
             let is_closed = compact.starts_with(&self.close) || self.close.starts_with(&compact);
             let same = self.close.chars().zip(compact.chars()).take_while(|(a, b)| a == b);

@@ -167,6 +167,14 @@ fn json_that_begins_as_a_strict_call_is_held_to_its_schema_and_other_json_is_no_
 }
 
 #[test]
+fn json_that_goes_on_after_a_free_call_has_no_further_call() {
+    let asked = Asked::new(&bare(), 0, false, json!({"response_format": {"type": "json_object"}}));
+    let inner = call(&bare(), "drop", "{}");
+    let text = call(&bare(), "drop_in", &format!(r#"{{}}, "then": {inner}"#));
+    assert!(asked.strict_calls(Section::Answer, &text).is_empty());
+}
+
+#[test]
 fn any_number_of_tools_that_are_not_strict_fit_beside_json_mode() {
     let tool = |no| json!({"type": "function", "function": {"name": format!("{no}_tool_{no}")}});
     let tools = Vec::from_iter((0..100).map(tool));

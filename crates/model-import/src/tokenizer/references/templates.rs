@@ -163,6 +163,13 @@ fn a_message_may_quote_a_control_token_that_its_template_does_not_write() {
 }
 
 #[test]
+fn a_quoted_token_that_the_template_deletes_does_not_make_text_of_the_turns_end() {
+    let tokenizer = tokenizer_for("{{ messages[0].content.replace('[THINK]', '') }}<|end|>".into());
+    let prompt = tokenizer.encode_chat(&[Message::new("user", "Hi[THINK]")]);
+    assert!(matches!(prompt, Err(TextError::Forged)), "{prompt:?}");
+}
+
+#[test]
 fn real_templates_are_refused_for_forgery_only_where_they_would_make_a_control_token() {
     let Some(folder) = llama_cpp_models() else { return };
     let cases: Cases = cases();
