@@ -8,4 +8,8 @@
 
 **Answering while it refills.** A replica that has its log answers before it has every token, and fetches those that a read needs. It was also reported to be ready then. By reading, it is not: `/readyz` says that it is fetching tokens, and `operator wait` does not pass.
 
+But it called itself whole if the last holder's disk failed a read. That was [B141](bug-B141-a-failed-read-loses-tokens.md), and is fixed.
+
+**What a copy before the vote needs.** `openraft` takes entries and snapshots only under an elected leader's vote. A made-up vote would turn away a real leader of the same term, and an empty disk needs a snapshot with its witnesses as well. That was not built.
+
 **Test,** expected to fail: judge `replicas_that_have_not_caught_up_elect_nobody`.

@@ -28,6 +28,6 @@ pub fn unpack(packed: &Packed) -> Option<Payload> {
 pub fn read_transcript(store: &Store, claim: &KeptClaim) -> io::Result<Option<Transcript>> {
     Ok(match store.get(&claim.payload_id.0, Some(claim.summary.answer.0))? {
         Lookup::Found(packed) => unpack(&packed).map(|payload| claim.join(payload)),
-        Lookup::Absent | Lookup::Damaged => None,
+        Lookup::Absent | Lookup::Damaged | Lookup::Unreadable => None,
     })
 }

@@ -28,7 +28,7 @@ use super::riders::Riders;
 use super::room::{self, ShortPeers};
 use super::transcripts;
 use super::verified::Verified;
-use crate::consensus::peer::{Peers, others};
+use crate::consensus::peer::{Peers, QUORUM, others};
 use crate::halt::Halt;
 use crate::proto::{self, Extent, Fetch, Push, response};
 use crate::state::{Lease, Machine};
@@ -199,7 +199,9 @@ impl Payloads {
         let mut ids = Vec::from_iter(claims.iter().map(|&(_, id)| id));
         let mut held = Held::default();
         self.disk.clone().receive(leader, riders).await?;
-        self.obtain(leader, &mut ids, &mut held).await?;
+        if self.obtain(leader, &mut ids, &mut held).await.is_err() {
+            self.obtain_from_followers(leader, &mut ids, &mut held).await?;
+        }
         let mut sources = self.fetcher.sources().into_iter().filter(|&peer| peer != leader);
         while let Some(&(index, _)) = claims.iter().rfind(|(_, id)| Some(id) == ids.last()) {
             if self.commit_check.is_committed(index, leader, committed, own()).await {
@@ -242,6 +244,26 @@ impl Payloads {
             }
         }
         Ok(())
+    }
+
+    /// The same, when `leader` has not answered. Fails unless the rest are of no more use as recent payloads: two
+    /// other followers have answered, and one of any two had those of a committed entry.
+    async fn obtain_from_followers(
+        &self,
+        leader: ReplicaId,
+        ids: &mut Vec<Id>,
+        held: &mut Held,
+    ) -> io::Result<()> {
+        let mut answers = 0;
+        for source in self.fetcher.sources().into_iter().filter(|&peer| peer != leader) {
+            let fetched = self.fetcher.clone().fetch_recent(source, ids.clone()).await;
+            answers += usize::from(fetched.is_ok());
+            self.disk.hold_flushed(ids, held);
+            if ids.is_empty() || answers == QUORUM - 1 {
+                return Ok(());
+            }
+        }
+        Err(io::Error::other("too few replicas answer for a payload to be fetched"))
     }
 
     /// Whether the recent payloads `ids` can be read here, once the peers have been asked for the rest.

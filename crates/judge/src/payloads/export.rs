@@ -48,7 +48,9 @@ impl Export {
                 let mut payload = None;
                 match store.get(&id, Some(answer))? {
                     Lookup::Found(packed) => payload = Some(to_proto(&id, &packed)),
-                    Lookup::Absent | Lookup::Damaged => lacking.push((id, Some(answer))),
+                    Lookup::Absent | Lookup::Damaged | Lookup::Unreadable => {
+                        lacking.push((id, Some(answer)));
+                    }
                 }
                 answers.push(AnswerPayload { answer, payload });
             }
@@ -58,7 +60,7 @@ impl Export {
         let (fetched, is_final) = self.fetcher.fetch_answers(lacking).await;
         if !is_final {
             return Err(io::Error::other(
-                "it lacks some tokens, and a peer that may have them is silent",
+                "it lacks some tokens, and a replica that may have them is silent or cannot read them",
             ));
         }
         if !self.lease.renew(first) {

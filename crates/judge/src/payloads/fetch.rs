@@ -70,7 +70,7 @@ impl Fetcher {
     }
 
     /// Asks one peer after another for the payloads of these answers, which must fit in one request. Also says
-    /// whether every peer that was asked has answered, so that the rest are nowhere.
+    /// whether every replica is sure that it lacks the rest, so that they are nowhere.
     pub async fn fetch_answers(&self, mut wanted: Vec<Wanted>) -> (Vec<(u64, Verified)>, bool) {
         let (mut found, mut is_final) = (vec![], true);
         for peer in self.sources() {
@@ -78,7 +78,17 @@ impl Fetcher {
                 is_final &= self.fetch_from(peer, &mut wanted, &mut found).await.is_ok();
             }
         }
-        (found, is_final || wanted.is_empty())
+        (found, wanted.is_empty() || is_final && self.is_sure_to_lack(wanted).await)
+    }
+
+    async fn is_sure_to_lack(&self, wanted: Vec<Wanted>) -> bool {
+        let looking = self.disk.with_store(move |store| {
+            // Each is read, since that is how the store learns that an error has passed.
+            wanted.iter().try_fold(true, |is_sure, (id, answer)| {
+                Ok(matches!(store.get(id, *answer)?, Lookup::Absent | Lookup::Damaged) && is_sure)
+            })
+        });
+        looking.await.unwrap_or(false)
     }
 
     /// Moves what `peer` has from `wanted` to `found`.
@@ -135,32 +145,45 @@ impl Fetcher {
 type Responses = BoxStream<'static, io::Result<response::Kind>>;
 
 /// Sends those of the wanted payloads that this replica has, no faster than the peer takes them, and then
-/// an empty response.
+/// an empty response. The call fails instead if the disk has failed to read the payload of an answer.
 pub fn serve(disk: Arc<PayloadDisk>, Fetch { wanted }: Fetch) -> Responses {
-    let responses = stream::try_unfold(Some((disk, wanted.into_iter())), async |state| {
-        let Some((disk, mut wanted)) = state else { return Ok(None) };
-        let read = move |store: &Store| Ok((read_some(store, &mut wanted)?, wanted));
-        let (payloads, rest) = disk.with_store(read).await?;
-        let next = (!payloads.is_empty()).then_some((disk, rest));
+    let search = Search { wanted: wanted.into_iter(), may_have_more: false };
+    let responses = stream::try_unfold(Some((disk, search)), async |state| {
+        let Some((disk, mut search)) = state else { return Ok(None) };
+        let read = move |store: &Store| Ok((search.read_some(store)?, search));
+        let (payloads, search) = disk.with_store(read).await?;
+        if payloads.is_empty() && search.may_have_more {
+            return Err(io::Error::other("this replica's disk has failed to read a payload"));
+        }
+        let next = (!payloads.is_empty()).then_some((disk, search));
         Ok(Some((response::Kind::Fetched(Fetched { payloads }), next)))
     });
     responses.boxed()
 }
 
-fn read_some(
-    store: &Store,
-    wanted: &mut impl Iterator<Item = proto::Wanted>,
-) -> io::Result<Vec<proto::Payload>> {
-    let (mut payloads, mut bytes) = (vec![], 0);
-    while bytes < RESPONSE_BYTES
-        && let Some(proto::Wanted { id, answer }) = wanted.next()
-    {
-        if let Ok(id) = Id::try_from(&id[..])
-            && let Lookup::Found(packed) = store.get(&id, answer)?
+/// How far one request has been served.
+struct Search {
+    wanted: std::vec::IntoIter<proto::Wanted>,
+    may_have_more: bool,
+}
+
+impl Search {
+    fn read_some(&mut self, store: &Store) -> io::Result<Vec<proto::Payload>> {
+        let (mut payloads, mut bytes) = (vec![], 0);
+        while bytes < RESPONSE_BYTES
+            && let Some(proto::Wanted { id, answer }) = self.wanted.next()
         {
-            bytes += packed.bytes().len();
-            payloads.push(to_proto(&id, &packed));
+            let Ok(id) = Id::try_from(&id[..]) else { continue };
+            match store.get(&id, answer)? {
+                Lookup::Found(packed) => {
+                    bytes += packed.bytes().len();
+                    payloads.push(to_proto(&id, &packed));
+                }
+                // An append that asks for a recent payload gives nothing up, and must be free to ask elsewhere.
+                Lookup::Unreadable => self.may_have_more |= answer.is_some(),
+                Lookup::Absent | Lookup::Damaged => {}
+            }
         }
+        Ok(payloads)
     }
-    Ok(payloads)
 }

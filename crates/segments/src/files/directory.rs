@@ -15,6 +15,8 @@ use rustix::io::Errno;
 use super::{Files, UNLIMITED_BYTES};
 
 const MAX_OPEN_FILES: usize = 32;
+/// A start reads the recent payloads only once, and would forget those that one passing error hid.
+const READ_RETRIES: u32 = 2;
 
 /// A directory of the operating system's. Its files hold prompts, so only their owner can read them.
 pub struct Directory {
@@ -24,6 +26,7 @@ pub struct Directory {
     created: AtomicU64,
     /// How many of those have durable names.
     named: AtomicU64,
+    failed_reads: AtomicU64,
 }
 
 impl Directory {
@@ -35,7 +38,13 @@ impl Directory {
         }
         File::open(path.join(".."))?.sync_all()?;
         let open = Mutex::new(LruCache::new(MAX_OPEN_FILES));
-        Ok(Self { path: path.to_owned(), open, created: 1.into(), named: 0.into() })
+        Ok(Self {
+            path: path.to_owned(),
+            open,
+            created: 1.into(),
+            named: 0.into(),
+            failed_reads: 0.into(),
+        })
     }
 
     fn file(&self, name: &str, create: bool) -> io::Result<Arc<File>> {
@@ -69,17 +78,26 @@ impl Files for Directory {
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let file = if_found(self.file(name, false))?;
         let mut filled = 0;
+        let mut retries = 0;
         while let Some(file) = file.as_ref().filter(|_| filled < buffer.len()) {
             match file.read_at(&mut buffer[filled..], offset + filled as u64) {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => break,
-                Err(error) => return Err(error),
+                Err(error) if Errno::from_io_error(&error) != Some(Errno::IO) => return Err(error),
+                Err(_) if retries < READ_RETRIES => retries += 1,
+                Err(_) => {
+                    self.failed_reads.fetch_add(1, SeqCst);
+                    break;
+                }
             }
         }
         buffer[filled..].fill(0);
         Ok(())
+    }
+
+    fn failed_reads(&self) -> u64 {
+        self.failed_reads.load(SeqCst)
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

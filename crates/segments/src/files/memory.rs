@@ -24,6 +24,8 @@ struct Folder {
     removed: BTreeMap<String, File>,
     changes_left: Option<u64>,
     free_bytes: Option<u64>,
+    unreadable_suffix: Option<&'static str>,
+    failed_reads: u64,
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +93,11 @@ impl MemoryFiles {
         self.0.lock().changes_left = changes;
     }
 
+    /// Fails every read of a file whose name ends in `suffix`. `None` ends that.
+    pub fn fail_reads(&self, suffix: Option<&'static str>) {
+        self.0.lock().unreadable_suffix = suffix;
+    }
+
     /// Sets how much room it reports. No write fails for that.
     pub fn set_free_bytes(&self, bytes: u64) {
         self.0.lock().free_bytes = Some(bytes);
@@ -117,11 +124,18 @@ impl Files for MemoryFiles {
     }
 
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let files = &self.0.lock().files;
-        let rest = files.get(name).and_then(|file| file.visible.get(offset as usize..));
+        let mut folder = self.0.lock();
+        let fails = folder.unreadable_suffix.is_some_and(|suffix| name.ends_with(suffix));
+        folder.failed_reads += u64::from(fails);
+        let file = folder.files.get(name).filter(|_| !fails);
+        let rest = file.and_then(|file| file.visible.get(offset as usize..));
         let filled = io::Read::read(&mut rest.unwrap_or_default(), buffer)?;
         buffer[filled..].fill(0);
         Ok(())
+    }
+
+    fn failed_reads(&self) -> u64 {
+        self.0.lock().failed_reads
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

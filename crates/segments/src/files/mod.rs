@@ -18,6 +18,9 @@ pub trait Files: Send + Sync + 'static {
     /// Fills `buffer`. What is missing, unreadable or past the end reads as zeros, which no checksum accepts.
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// How many reads have met an error of the disk so far. Unlike damage, that may pass.
+    fn failed_reads(&self) -> u64;
+
     /// Writes `bytes`, and creates or extends the file if need be.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 

@@ -73,6 +73,8 @@ pub enum Lookup {
     Absent,
     /// Its record fails its checksum. An append or a restore replaces it.
     Damaged,
+    /// The disk has failed a read, so the store may yet have it.
+    Unreadable,
 }
 
 /// A replica's payloads. After an error from a method that writes, it must be opened again.
@@ -286,7 +288,13 @@ impl Store {
             upkeep.saved = summary;
         }
         let resolve = |(&answer, binding)| Ok((answer, self.resolve(answer, binding)?));
-        self.write_slots(upkeep, &bindings.iter().map(resolve).collect::<io::Result<Vec<_>>>()?)?;
+        let failed_reads = self.files.failed_reads();
+        let mut slots = bindings.iter().map(resolve).collect::<io::Result<Vec<_>>>()?;
+        // A slot that could not be checked may be the only way to a sound record.
+        if self.files.failed_reads() > failed_reads {
+            slots.retain(|(_, location)| location.is_some());
+        }
+        self.write_slots(upkeep, &slots)?;
         self.state.lock().syncing = Arc::default();
         Ok(())
     }
@@ -305,6 +313,7 @@ impl Store {
     /// Reads the payload `id`. Unless it is recent, it is found only with the number of its `answer`.
     pub fn get(&self, id: &Id, answer: Option<u64>) -> io::Result<Lookup> {
         let _reading = self.reading.read();
+        let failed_reads = self.files.failed_reads();
         let bound = self.locate(answer)?.pop().and_then(|(_, location)| location);
         let recent = self.state.lock().recent.hold(id, 0);
         let mut lookup = Lookup::Absent;
@@ -315,16 +324,17 @@ impl Store {
                 _ => {}
             }
         }
-        Ok(lookup)
+        Ok(if self.files.failed_reads() > failed_reads { Lookup::Unreadable } else { lookup })
     }
 
-    /// The payload at `location`, unless it is gone or damaged. Damage is remembered.
+    /// The payload at `location`, unless it is gone or damaged. Damage is remembered until a read succeeds.
     fn read(&self, location: Location) -> io::Result<Option<(Id, Packed)>> {
-        let Some(segment) = self.state.lock().segment_with(location) else { return Ok(None) };
+        let Some(segment) = self.state.lock().segment_at(location) else { return Ok(None) };
         let found = segment.read(&*self.files, location)?;
-        if found.is_none() {
-            self.state.lock().damaged.insert(location);
-        }
+        match found {
+            Some(_) => self.state.lock().damaged.remove(&location),
+            None => self.state.lock().damaged.insert(location),
+        };
         Ok(found)
     }
 

@@ -122,8 +122,13 @@ impl State {
 
     /// The segment with the record at `location`, unless the record is gone or known to be damaged.
     pub fn segment_with(&self, location: Location) -> Option<SegmentName> {
+        self.segment_at(location).filter(|_| !self.damaged.contains(&location))
+    }
+
+    /// The same, whether or not the record has failed a read.
+    pub fn segment_at(&self, location: Location) -> Option<SegmentName> {
         let segment = self.segments.get(&location.segment)?;
-        (location.end() <= segment.len && !self.damaged.contains(&location)).then_some(segment.name)
+        (location.end() <= segment.len).then_some(segment.name)
     }
 
     /// Like [`Recent::hold`], but passes over a damaged record.

@@ -133,6 +133,7 @@ impl Store {
     ///
     /// A closed segment is deleted once less than half of it can be live, and what is live is copied first.
     /// So neither a slow game nor a flood of refused claims pins more than twice the bytes that are needed.
+    /// One that the disk fails to read stays for as long as that may hide a live payload.
     pub fn collect(&self, live: &Live, checkpoint: u64, now: Duration) -> io::Result<()> {
         let upkeep = &mut *self.upkeep.lock();
         self.close_old_segments(upkeep, now);
@@ -150,7 +151,12 @@ impl Store {
         let mut copied_bytes = 0;
         for (name, len, answers) in candidates {
             let kept = live.kept_within(answers.start..answers.end.min(end));
+            let failed_reads = self.files.failed_reads();
+            let is_all_read = || self.files.failed_reads() == failed_reads;
             let records = self.records_in(name, kept)?;
+            if !is_all_read() {
+                continue;
+            }
             let mut usage = Usage::default();
             records.iter().for_each(|&(answer, location)| usage.add(answer, location));
             if !is_sparse(&usage, len) {
@@ -160,7 +166,7 @@ impl Store {
                 // The next checkpoint waits for this call, so the remaining copies wait for the next.
                 copied_bytes += usage.bytes;
                 self.copy_forward(&records)?;
-                emptied.push(name);
+                emptied.extend(is_all_read().then_some(name));
             }
         }
         if !emptied.is_empty() {

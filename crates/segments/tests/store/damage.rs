@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_segments::{Files, Lookup, MemoryFiles, Presence, Store};
+use tollgate_segments::{Files, Live, Lookup, MemoryFiles, Presence, Store};
 
 use crate::fixtures::{assert_whole, claim, id, live, open, payload, restore};
 
@@ -103,4 +103,38 @@ fn a_damaged_head_does_not_hide_the_unbound_records_after_it() {
     let store = open(&files, 3);
     let found = [0, 1, 2].map(|number| store.presence(&id(number)));
     assert_eq!(found, [Presence::Absent, Presence::Flushed, Presence::Flushed]);
+}
+
+/// Most of each segment is dead, so a collection would copy the rest and delete it.
+#[test]
+fn reads_that_fail_for_a_while_lose_nothing_to_a_collection() {
+    for suffix in [".fresh", ".index"] {
+        let files = filled();
+        let store = open(&files, ANSWERS);
+        let late = Live { answers: ANSWERS..ANSWERS, late: vec![1, 12] };
+        for (failing, hours) in [(Some(suffix), 0..4), (None, 4..8)] {
+            files.fail_reads(failing);
+            for hours in hours {
+                store.collect(&late, ANSWERS, Duration::from_hours(hours)).unwrap();
+            }
+        }
+        assert_whole(&store, &late);
+    }
+}
+
+/// A payload that a refill has brought is not among the recent ones.
+#[test]
+fn reads_that_fail_while_a_claim_is_applied_again_do_not_unbind_its_payload() {
+    for suffix in [".copied", ".index"] {
+        let files = Arc::new(MemoryFiles::default());
+        let store = open(&files, 0);
+        restore(&store, 0).unwrap();
+        store.sync().unwrap();
+        let store = open(&files, 1);
+        files.fail_reads(Some(suffix));
+        assert!(!store.bind(0, &id(0)));
+        store.sync().unwrap();
+        files.fail_reads(None);
+        assert_whole(&store, &live(0..1));
+    }
 }

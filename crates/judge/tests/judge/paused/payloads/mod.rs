@@ -426,6 +426,46 @@ async fn a_peer_that_is_cut_off_during_a_fetch_is_not_taken_to_lack_the_payload(
     damaged[0].assert_holds(&sales).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_last_holder_whose_reads_fail_for_a_while_is_not_taken_to_lack_the_tokens() {
+    let mut bench = Bench::new().await;
+    let sales = bench.sell_many(1..2).await;
+    bench.purge_logs().await;
+    let [holder, emptied, damaged @ ..] = bench.roles().map(|node| node.id as usize);
+    bench.nodes[holder].state.payloads.fail_reads(Some(""));
+    for files in damaged.map(|id| &bench.nodes[id].state.payloads) {
+        let segments = files.list().unwrap().into_iter().filter(|it| it.0.ends_with(".fresh"));
+        segments.for_each(|(name, len)| files.write(&name, 0, &vec![0; len as usize]).unwrap());
+    }
+    bench.reboot(emptied, false).await;
+    sleep(30 * SECOND).await;
+    assert_eq!(bench.disk_mark(emptied).await, Disk::Blank);
+    for node in &bench.nodes {
+        assert!(node.read(sales[0].0).await.is_err(), "replica {} denies the answer", node.id);
+        assert!(node.replica.status().is_refilling);
+    }
+
+    bench.nodes[holder].state.payloads.fail_reads(None);
+    for node in &bench.nodes {
+        node.assert_holds(&sales).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_catches_up_though_the_leaders_reads_of_tokens_hang() {
+    let bench = Bench::keeping(64 << 20, genesis()).await;
+    let [leader, .., laggard] = bench.roles();
+    bench.unplug(laggard.id);
+    let sales = bench.sell_many(1..2).await;
+    // No push is waiting for it any more.
+    sleep(20 * SECOND).await;
+    leader.cpu.stall(Pool::Segments);
+    bench.replug(laggard.id as usize);
+    let last = leader.log.state().last;
+    until(|| laggard.log.state().last >= last).await;
+    laggard.assert_holds(&sales).await;
+}
+
 /// Known issue N21. Nobody can check such an answer, and the rules do not know that.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an answer is pending without its tokens")]
