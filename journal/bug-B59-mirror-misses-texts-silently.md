@@ -10,10 +10,11 @@ The loss remains, and is now reported.
 
 **Why the texts cannot be saved.** By then no replica has them, since the judge promises to drop tokens after the retention. It could only wait for mirrors, and anyone may run one, with no key. So any stranger could keep prompts on the judge's disks for ever.
 
-**What changed.** The mirror logs the first answer and the count, and has `texts_missed` in its status and `tollgate_mirror_missed_texts`. The count is since its start.
+**What changed.** The mirror logs the first answer and the count, and has `texts_missed` in its status and `tollgate_mirror_missed_texts`.
+At first that count was lost at a restart, and the archive then looked complete again. The archive now keeps it, in the transaction that gives the texts up.
 
 **Rejected.** A row in the archive's `gaps`. Those are ranges of entries that were not checked, and these were.
 
 **Cost.** None.
 
-**Test.** mirror `tokens_that_are_given_up_are_counted`.
+**Test.** archive `a_public_text_that_the_judge_has_dropped_is_counted_once_and_for_good`. The first script looks for a row in `gaps`, and still fails. A copy restarts the mirror and reads `texts_missed`.

@@ -234,3 +234,11 @@ Its client's kernel had acknowledged the response, and reset the connection 0.7 
 That run broke `money` by one credit, because its checker did not know that [a fallen answer pays for its pass](bug-W27-two-audits.md#a-lie-that-an-accomplice-passes).
 
 The simulator made 48 runs, from seed 71000, with no violation. The tests that these fixes changed are as strict as before.
+
+## One replica's term shut the others out
+
+A party passed over every replica whose term was below the highest that any had named. So a thief that named the next term was the only one left, and a read that needs two replicas never ended.
+
+**Fix** (`client::health`). A replica also counts while most replicas keep up with a leader of its term. `a_party_reaches_a_second_replica_though_one_names_a_later_term` was expected to fail, and passes, now also for a party that does not watch all five.
+
+**Cost.** A party that hears three followers of a deposed leader uses them until one of them hears of the election.

@@ -91,15 +91,21 @@ Nothing passes from the first restore to the second, so the ten disks are the sa
 If 11:00 came second, those are right, and should go on. If it came first, they lack what was confirmed since, and must not. The replicas see the same in both cases, so a rule that goes on in one loses data in the other.
 The clocks at that start do not tell either, since they may have been set back after both restores. A name for each restore tells the two apart, but does not order them. Only the operator knows, so the judge waits.
 
+## The operator's own clock
+
+The command that signs a restore ignored it. The epoch is now at least its reading too. `the_operators_own_clock_orders_two_restores_when_its_record_and_the_hosts_clocks_cannot` fails without that.
+`operator wait` also records the epoch in which it finds the judge, so a second copy of the directory that is in use stays current.
+
+To refuse when the clocks disagree was rejected: it would keep the judge down though the record alone is nearly always enough. The cost of the choice is that an operator's clock which is far ahead, at the earlier restore, now counts as three hosts' did.
+
 ## What is left
 
-All of it needs three wrong clocks, and a disk or a mirror from before the restore.
+All of it needs an old copy of the operator's directory, wrong clocks, and a disk or a mirror from before the restore.
 
 - **Two old disks, or one that starts while the judge has no leader, still shut the others out.** Two also make a right replica stop at its next start, as if it were the old one. No disk is erased, and `salvage` does not choose.
   That has [no fix](#an-old-disk-of-a-higher-epoch-two-fixes-that-lost-data). `two_such_disks_shut_nobody_out` and `nor_does_one_that_starts_while_there_is_no_leader` are expected to fail.
   By reading, an old disk of the same epoch can shut the others out too, if its roster has later starts.
-- **A mirror still believes an upstream that stopped in the higher epoch** if it starts while no three replicas answer, or if that upstream lies about its last head. It then stops.
-  The first hears just what it would after a true restore, and the second what it would if its replicas had been given up. It must believe the upstream in those cases. `a_mirror_that_starts_while_no_replica_answers_takes_nothing_from_a_higher_epoch` is expected to fail.
+- **A mirror still believes an upstream that stopped in the higher epoch** if it starts while only one or two replicas answer, or if that upstream lies about its last head. It then stops. While none answers, [it waits](bug-X13-stale-upstream.md#a-mirror-that-hears-no-replica).
 - **A salvage can still get the number of another salvage or a restore,** and nothing tells their disks apart. An old disk is then like an old image ([L3](bug-L3-advice-that-loses-data.md)). The second must go on from disks that the first gave up, with the clocks at the same second.
   `nor_does_a_disk_of_another_salvage_with_the_same_epoch` is expected to fail. The fix for restores was not extended to it: replicas that run on through a salvage call no roll, and so would not learn its first term.
   By reading, two restores are not told apart either by a chance of one in 65,536, or by a process of the first that still runs.

@@ -1,6 +1,6 @@
 # L23: a `vouch` with an old image could take a used epoch, or a lower one
 
-**Fixed for `--accept-loss`.** What is left needs the operator's false word.
+What is left needs the operator's false word, and an old copy of its directory.
 
 **Found by** a tester of the operator's tools.
 
@@ -23,8 +23,18 @@ The judge stalled until that was restarted, in three runs of three. Such a `vouc
 `a_replica_that_is_vouched_for_on_an_image_is_not_shut_out_by_its_own_earlier_start` fails without that.
 The tester's script still stalled, since each `vouch` adds at least 2, and four in a row had run seconds ahead of the clocks. Each now waits for the clocks to reach its epoch, which the first test checks too.
 
+## A plain vouch
+
+It takes the very next epoch, which is how parties know that they may go on. So the old fault was still there if the operator's word was false. No disk that answers knows of the later epoch, but the operator's record does, and was never asked.
+
+**Fix.** The signed `Vouch` carries the epoch that the operator last began, or saw all five serve in. If no replica that answers has heard of it, the vouch is refused. `--accept-loss` goes above it, whatever the clocks say.
+
+**Rejected.** Going above it unasked, which would undo what that epoch had confirmed. And using the highest epoch ever signed: an order that never arrived would then refuse every plain vouch.
+
+**Test.** `a_vouch_is_refused_for_disks_that_know_nothing_of_the_operators_last_epoch` fails without the check. It replaces an expected failure that asked for a higher epoch.
+
+**Cost.** One field in the order and one in `history.json`. A true vouch needs `--accept-loss` if the last one reached only a replica that has since gone.
+
 ## What is left
 
-A plain `vouch` is the operator's word that no disk is an image, and the operator is [trusted for that](../testing/attacks.md). It takes the very next epoch, which is how parties know that they may go on.
-If the word is false, and the missing replicas have been in a later epoch, the old fault is still there. No disk that answers knows of that epoch, so only a clock could outdo it, and that is `--accept-loss`.
-`a_false_vouch_outdoes_an_epoch_that_only_the_missing_replicas_know_of` is expected to fail.
+If the operator's directory is from before that epoch too, nobody who takes part knows of it. By reading, nor is a vouch refused if one of the three had heard of the epoch and got none of its entries. That looks like the second of two vouches that are given together.

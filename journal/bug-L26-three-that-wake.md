@@ -59,6 +59,18 @@ That roster shuts the caller out anyway, so a process that is its replica's late
 
 **Not tried.** By the tester's reading, a newcomer that started before a second `replace` of its address is shut out by one refusal, however much later that comes.
 
+## Parties went back to them
+
+**Found by** a review of the design. A party that had gone on into the new epoch returned to the old one if three replicas named a leader there, or one did for a response window. It also starts again at a salvage, and forgot its epoch just then.
+
+**Fix** (`client::given_up`). A party that two replicas lead into a later epoch, with a restart, notes the old one beside its relocations. It uses that again only if all five replicas serve in it, which means that the operator has gone back.
+
+**Rejected.** Refusing every lower epoch, which strands parties after a restore by wrong clocks. And noting an epoch on one replica's word, with which a thief could part a party from the judge.
+
+**Test.** client `no_client_goes_back_to_an_epoch_that_was_given_up_unless_all_five_replicas_do`. The test of a restore into a lower epoch returned to the first epoch, as no restore does. It now goes to one that the client was never in.
+
+**Cost.** If the operator does go back, parties wait until they reach all five, or the note is removed. A party that never heard of the new epoch gains nothing.
+
 ## What is left
 
 Three old replicas that hear nothing from the rest go on after those 3 s. What they confirm is lost. The same holds for three that were only cut off, or whose hosts hid the stall from both clocks, until gossip reaches them.

@@ -13,3 +13,5 @@
 **Cost.** Claims can wait up to 4 s longer after room has been made.
 
 **Test.** judge `a_leader_with_a_large_disk_takes_no_claim_that_three_small_ones_lack_the_room_for`. It was not tried on real disks.
+
+That fix had a gap: [B145](bug-B145-third-disk-fills.md).

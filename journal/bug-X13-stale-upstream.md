@@ -141,13 +141,19 @@ It does not count towards three that agree, since an empty disk names the first 
 
 **Cost.** A mirror that cannot reach three replicas installs such a snapshot 5 s later. A download during which a new epoch begins is wasted, even if that epoch undid nothing.
 
+## A mirror that hears no replica
+
+It followed a stale upstream as it was. This entry used to say that no fix exists, since a mirror behind a relay of a judge that was never restored hears the same. But that one can wait too.
+
+**Fix.** While no replica that serves answers, a mirror keeps nothing from its upstream, and logs that. It does not count heads of a later epoch meanwhile either, since it could not find out whether those were undone ([L17](bug-L17-epoch-from-one-clock.md)).
+
+**Tests.** `a_mirror_that_reaches_no_replica_takes_no_undone_entry` and `a_mirror_that_starts_while_no_replica_answers_takes_nothing_from_a_higher_epoch` were expected to fail, and pass.
+
+**Cost.** A mirror can no longer run on an upstream alone, which the guide already advised against. The test and the fuzz target that did so now give it one replica, whose entries and rows are garbled.
+
 ## What is left
 
-- **A mirror that hears no replica of the new epoch** follows a stale upstream as it is. It stops and warns once it hears that epoch, and the operator must start another.
-  No fix exists. It receives the same bytes at the same times as a mirror behind a relay whose judge was never restored, and that one must follow. `a_mirror_that_reaches_no_replica_takes_no_undone_entry` is expected to fail.
-  The same holds for the moment that a pulse takes to arrive, and for a salvage between the replicas' answer and the write that follows it.
+- A mirror follows its upstream for the moment that a pulse takes to arrive, and if the only replicas that it hears have been given up ([L26](bug-L26-three-that-wake.md)).
 - **A sound mirror that reaches one or two replicas stands still** if its next entry is gone and a new epoch has begun, though that epoch undid nothing. A tester found this cost of heeding so few replicas.
-  It refuses its upstream's base, which is of the old epoch, and a snapshot of the new one needs the word of three. It goes on once it reaches three, unless the next point applies by then. It shows no wrong state.
+  It refuses its upstream's base, which is of the old epoch, and goes on once it reaches three replicas, or that base is of the new one. It shows no wrong state.
   A cure would hold the base aside until the entries after it had led to a head of the new epoch. That was not built. `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` is expected to fail.
-- **A sound mirror still stops as `restored`** if the entries are gone and no three replicas can say where the epoch began. A replica forgets that at a restart, once its checkpoint is in the new epoch.
-  It also stops if the old epoch went on into a later term than the mirror's, or if it has missed two epochs. The [guide](../docs/operate.md#mirrors) says so. That stop shows no wrong state.

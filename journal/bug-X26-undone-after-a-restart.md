@@ -1,7 +1,5 @@
 # X26: a restarted replica wrote over its undone entries, and did not stop
 
-**Fixed, but for the last half second of its log.**
-
 **Found by** a tester of the operator's tools, as a lead. A test then showed it.
 
 **How it showed.** A false `vouch` gave up entries. A replica that held them was started again, and followed the new leader. Its answers were right, but its disk had been the only record of what was undone, and nobody was told.
@@ -14,8 +12,13 @@
 
 **Cost.** One read of the log's end, at a change of epoch.
 
-## What is left
+## The last half second
 
-If all that was undone lies within those last 480 ms of log time, the replica still writes over it. `so_does_one_that_lost_power_just_after_the_first_of_them` is expected to fail.
-To save the commit index would narrow that, at the price of a new format, and was not built. It cannot close it: a follower learns of a commit after the party may have.
-To stop for every entry that a new epoch drops would stop sound replicas, since a leader that is cut off leaves such entries.
+If all that was undone lay within those last 480 ms of log time, the replica still wrote over it.
+To save the commit index cannot close that, since a follower learns of a commit after the party may have. To stop for every entry that a new epoch drops would stop sound replicas, since a leader that is cut off leaves such entries.
+
+**Fix.** Nobody need know whether they were committed. Before a leader of a later epoch cuts entries off, or a snapshot takes their place, the replica saves those that have transactions in `payloads/undone-*.jsonl`, and logs that. It saves no tokens, which would then outlast their retention.
+
+**Test.** `a_replica_that_lost_power_just_after_an_undone_entry_saves_that_entry_and_no_other`, for both ways. It replaces an expected failure that asked for a stop.
+
+**Cost.** One file and one flush for each such cut. The file may hold entries that nobody was told of.

@@ -63,10 +63,14 @@ Before a snapshot of a later epoch, a replica reads and hashes its log since its
 
 **Considered, and not built:** to stop as undone whenever the quorum's head has another term or index. The state decides where heads fall, so a true deviant's may differ in that way too.
 
+## After hundreds of elections
+
+A replica keeps 1,024 milestones, which is at least thirty terms. Peers that had had more elections could show nothing by them, and the replica took their snapshot.
+
+**Fix.** That snapshot now has [the lineage](lineage.md), and the replica stops if it rules out a committed entry. `undone_entries_are_kept_though_the_peers_have_had_hundreds_of_elections` was expected to fail, and passes.
+
 ## What is left
 
-A replica keeps 1,024 milestones, which is at least thirty terms. Peers that have had more elections than that since can show nothing by them, and only their heads are left.
-A replica that was merely away for so long must take their snapshot, and this one looks the same to them. `nor_does_it_once_its_peers_have_had_hundreds_of_elections` is expected to fail.
-By reading, the same holds while fewer than two peers of a later epoch answer.
+What a new epoch undid is known for ever. A fork within one epoch, which takes three old images ([L3](bug-L3-advice-that-loses-data.md)), is forgotten after 4,096 elections.
 
 A tester had a sound replica take a snapshot across a vouch or a salvage that lost nothing. It served in six runs of six, within 4.3 s. That was before the milestones were compared.

@@ -9,8 +9,13 @@ use crate::error::{Error, Result};
 
 /// The value that the table `singles` keeps under `name`.
 pub fn single<T: BorshDeserialize>(db: &Connection, name: &str) -> Result<T> {
+    maybe_single(db, name)?.ok_or(Error::Foreign)
+}
+
+/// The same, for one that is written only once there is something to say.
+pub fn maybe_single<T: BorshDeserialize>(db: &Connection, name: &str) -> Result<Option<T>> {
     let select = checked("SELECT value FROM singles WHERE name = ?");
-    db.query_row(&select, [name], |row| decoded(row, 0)).optional()?.ok_or(Error::Foreign)
+    Ok(db.query_row(&select, [name], |row| decoded(row, 0)).optional()?)
 }
 
 /// A column that holds a value in Borsh.

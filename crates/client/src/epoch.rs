@@ -13,12 +13,17 @@
 //! Replicas that go back to images may use the entry's term again, and no log then rules it out. But
 //! a replica names a leader only once it has applied all that it ever told of, so one that comes
 //! back with less is proof by itself.
+//!
+//! A client never returns to an epoch that it has seen [given up](GivenUp), unless all five replicas work in
+//! it. A salvage keeps at least one of them, so that takes the operator.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 use tollgate_protocol::{GameParams, TERMS_PER_EPOCH};
 use tollgate_wire::{Cursor, Heartbeat, History, Position, ReplicaId};
+
+use crate::given_up::GivenUp;
 
 /// So many replicas must name a leader in a later epoch. An earlier one takes a majority, since
 /// replicas from before a restore may still be running.
@@ -27,6 +32,7 @@ const WITNESSES: usize = 2;
 pub(crate) struct Epochs {
     /// At first, that of the first leader heard of.
     current: Option<u64>,
+    given_up: GivenUp,
     era: u64,
     /// The last entry that a heartbeat or an acknowledgement has told of.
     seen: Position,
@@ -72,9 +78,10 @@ pub(crate) enum Age {
 }
 
 impl Epochs {
-    pub(crate) fn new(replicas: u64, settings: &GameParams) -> Self {
+    pub(crate) fn new(replicas: u64, settings: &GameParams, given_up: GivenUp) -> Self {
         Self {
             current: None,
+            given_up,
             era: 0,
             seen: Position::default(),
             fed: 0,
@@ -112,7 +119,12 @@ impl Epochs {
     pub(crate) fn handle_heartbeat(&mut self, replica: ReplicaId, heartbeat: Heartbeat) -> Age {
         let epoch = heartbeat.term / TERMS_PER_EPOCH;
         self.pulsed[replica as usize] = epoch;
-        self.current = self.current.or(heartbeat.leader.map(|_| epoch));
+        let is_given_up = self.given_up.contains(epoch);
+        match heartbeat.leader {
+            Some(_) if is_given_up => self.given_up.warn_of(epoch),
+            Some(_) => self.current = self.current.or(Some(epoch)),
+            None => {}
+        }
         let own = self.current.map(|epoch| Log { epoch, is_undone: false });
         let has_gone_back = heartbeat.leader.is_some()
             && heartbeat.history.is_some_and(|it| it.applied < self.owed[replica as usize]);
@@ -138,6 +150,7 @@ impl Epochs {
             return Age::Current;
         }
         let needed = match self.deserted_since {
+            _ if is_given_up => self.named.len(),
             Some(since) if since.elapsed() >= self.patience => 1,
             _ if Some(log) < own => self.named.len() / 2 + 1,
             _ if has_gone_back && log.is_undone => 1,
@@ -147,6 +160,15 @@ impl Epochs {
             return Age::Foreign;
         }
         let goes_on = self.witnesses(named).any(|it| it.goes_on);
+        if is_given_up {
+            self.given_up.forget_from(epoch);
+        } else if let Some(left) = self.current.filter(|&left| left < epoch)
+            && !goes_on
+            // One replica that lies must not part a client from the judge for good.
+            && self.witnesses(named).count() >= WITNESSES
+        {
+            self.given_up.insert(left);
+        }
         self.enter(log, heartbeat.history.unwrap_or_default());
         if goes_on { Age::Current } else { Age::New }
     }
@@ -197,7 +219,7 @@ mod tests {
 
     /// What a client makes of a log that goes on in `term` from entry 10, once it has been `told`.
     fn second_witness(term: u64, told: impl FnOnce(&mut Epochs)) -> Age {
-        let mut epochs = Epochs::new(5, &GameParams::default());
+        let mut epochs = Epochs::new(5, &GameParams::default(), GivenUp::default());
         let heartbeat =
             |term, history| Heartbeat { term, history: Some(history), ..heartbeat(0, Some(1)) };
         let before = History::at(Position { term: 1, index: 10 });
@@ -228,7 +250,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn short_elections_do_not_add_up_to_let_one_replica_begin_an_epoch() {
-        let mut epochs = Epochs::new(5, &GameParams::default());
+        let mut epochs = Epochs::new(5, &GameParams::default(), GivenUp::default());
         for _ in 0..10 {
             epochs.handle_heartbeat(0, heartbeat(0, Some(0)));
             epochs.handle_heartbeat(0, heartbeat(0, None));

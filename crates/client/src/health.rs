@@ -107,9 +107,18 @@ impl Health {
         };
         self.replicas[replica as usize].is_some_and(|Heard { heartbeat, is_in_doubt }| {
             heartbeat.leader.is_some()
-                && heartbeat.term == self.term
+                && (heartbeat.term == self.term || self.has_majority(heartbeat.term))
                 && !(is_in_doubt && is_passed(heartbeat))
         })
+    }
+
+    /// Whether most replicas keep up with a leader of `term`. Whoever names a later one is then lying, or is
+    /// only a moment ahead of them.
+    fn has_majority(&self, term: u64) -> bool {
+        let sound = self.replicas.iter().flatten().filter(|it| !it.is_in_doubt);
+        let following =
+            sound.filter(|it| it.heartbeat.leader.is_some() && it.heartbeat.term == term);
+        following.count() > self.replicas.len() / 2
     }
 
     pub(crate) fn standings(&self) -> Vec<Standing> {

@@ -25,6 +25,7 @@ mod credit;
 mod dialling;
 mod epoch;
 mod feed;
+mod given_up;
 mod health;
 mod hedging;
 mod listening;
@@ -127,7 +128,7 @@ impl Client {
     /// Outside a tokio runtime.
     pub fn new(genesis: Genesis, network: impl Dial, seed: u64) -> Self {
         let network: Arc<dyn Dial> = Arc::new(network);
-        let router = Arc::new(Router::new(network.replicas(), genesis.settings, seed));
+        let router = Arc::new(Router::new(&network, genesis.settings, seed));
         let keeping = dialling::keep_connections(network, router.clone(), genesis.settings, seed);
         Self::over(genesis, router, JoinSet::from_iter([keeping]).into())
     }

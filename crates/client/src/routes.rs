@@ -8,10 +8,11 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tollgate_protocol::{GameParams, LogTime, TrafficClass};
-use tollgate_wire::{Cursor, Heartbeat, Pace, Position, ReplicaId};
+use tollgate_wire::{Cursor, Dial, Heartbeat, Pace, Position, ReplicaId};
 
 use crate::connection::{Awaited, Connection};
 use crate::epoch::{Age, Epochs};
+use crate::given_up::GivenUp;
 use crate::health::{Health, Standing};
 use crate::lock;
 use crate::pool::{self, BUSY_REQUESTS, ConnectionState, Needs};
@@ -133,10 +134,11 @@ impl Known {
 }
 
 impl Router {
-    pub(crate) fn new(replicas: u64, settings: GameParams, seed: u64) -> Self {
+    pub(crate) fn new(network: &Arc<dyn Dial>, settings: GameParams, seed: u64) -> Self {
+        let replicas = network.replicas();
         let known = Known {
             health: Health::new(replicas, settings),
-            epochs: Epochs::new(replicas, &settings),
+            epochs: Epochs::new(replicas, &settings, GivenUp::kept_by(network.clone())),
             keeps_to_epoch: false,
             landmarks: Landmarks::default(),
             connections: vec![None; replicas as usize],

@@ -16,7 +16,7 @@ use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 use crate::admission::connections::{PARTIES_MEMORY_BYTES, PartyPort};
 use crate::host::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, disk_bytes,
-    keep_presence, payload_files, report_footprint, serve_peers, touch_program,
+    keep_presence, keep_service_mark, payload_files, report_footprint, serve_peers, touch_program,
 };
 use crate::metrics::Metrics;
 use crate::recovery::backup::restoring::refuse_unfinished_restore;
@@ -31,6 +31,8 @@ pub struct Setup {
     pub secrets: ReplicaSecrets,
     /// Holds the state and nothing else. It may be missing, empty or old.
     pub data: PathBuf,
+    /// A folder on another volume, in which the host notes that it has served.
+    pub cache: Option<PathBuf>,
     /// See [`Config::log_retention_bytes`].
     pub log_retention_bytes: u64,
     /// Whether to time each check, beside a control loop. The work meter runs either way.
@@ -213,7 +215,7 @@ fn run(
     listeners: Listeners,
     started: &mpsc::Sender<Replica>,
 ) -> Result<Stopped, Stopped> {
-    let Setup { directory, secrets, data, log_retention_bytes, time_checks } = setup;
+    let Setup { directory, secrets, data, cache, log_retention_bytes, time_checks } = setup;
     let cluster = directory.cluster();
     if cluster.genesis.replicas.get(secrets.replica as usize) != Some(&secrets.identity().key()) {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
@@ -260,6 +262,9 @@ fn run(
     let open_port = async {
         let port = PartyPort::new(&replica, directory.clone(), &secrets, PARTIES_MEMORY_BYTES)?;
         replica.halt.spawn(keep_presence(&replica, data.join("attendance")));
+        if let Some(cache) = &cache {
+            replica.halt.spawn(keep_service_mark(&replica, cache));
+        }
         port.take_presence();
         port.open(listeners.parties, acceptor.handle())
     };

@@ -26,6 +26,7 @@ pub fn found_judge(Founding { cluster, operator, replicas }: &Founding) -> io::R
             identity: operator.clone(),
             cluster: cluster.genesis.cluster,
             store: &record,
+            clock_s: 0,
         };
         let id = HistoryId(u64::from_le_bytes(tollgate_wire::random()));
         Ok(tokio::time::timeout(FOUNDING_TIMEOUT, operator.begin_when_ready(id)).await?)
@@ -131,6 +132,7 @@ impl LocalJudge {
             secrets: self.secrets(id).clone(),
             data: self.data(id),
             log_retention_bytes: self.log_retention_bytes,
+            cache: None,
             time_checks: true,
         };
         let listeners = self.listeners[id as usize].try_clone();

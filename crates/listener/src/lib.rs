@@ -35,6 +35,7 @@ pub use framing::Framing;
 pub use listener::{IDLE_TIMEOUT, Listener};
 pub use memory_budget::{CONNECTION_BYTES, MemoryBudget};
 pub use one_task::{Calls, Executor, in_one_task};
+pub use open_files::reserve_files;
 pub use overflow::{displaced_requests, evicted_connections};
 pub use request_budget::{Displaced, RequestBudget, Reservation};
 pub use scheduler::{Scheduler, Turn};

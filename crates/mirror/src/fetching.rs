@@ -190,6 +190,7 @@ async fn follow(
         // One that is behind goes through them while the replicas restart, or begin a new epoch.
         let is_in_doubt = fetched_at.elapsed() >= SILENCE
             || (reached_quorum && !sources.reaches_quorum())
+            || sources.connected_replicas().next().is_none()
             || sources.hears_of_epoch_after(parts, &target[0].body);
         if sources.is_upstream(source) && is_in_doubt {
             ask_for_epoch(parts, sources).await;

@@ -38,12 +38,13 @@ impl History {
         Ok(self.recorder.lock().has_backlog())
     }
 
-    /// Blocks. An archive that another process has locked wants nothing for now.
-    pub(crate) fn wanted(&self, most: u32) -> io::Result<Vec<Commitment>> {
-        let wanted = Archive::open(&self.directory).and_then(|archive| archive.wanted(most));
-        match wanted.map_err(io::Error::from) {
-            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(Vec::new()),
-            wanted => wanted,
+    /// The tokens that it wants next, and how many it has missed. None while another process has the archive
+    /// locked. Blocks.
+    pub(crate) fn wanted(&self, most: u32) -> io::Result<Option<(Vec<Commitment>, u64)>> {
+        let read = |archive: Archive| Ok((archive.wanted(most)?, archive.missed_texts()?));
+        match Archive::open(&self.directory).and_then(read).map_err(io::Error::from) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(None),
+            wanted => wanted.map(Some),
         }
     }
 

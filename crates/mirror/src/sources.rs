@@ -51,6 +51,7 @@ pub enum Word {
     Agreed(u64),
     /// No three agree in time, and this is the highest that any names.
     Highest(u64),
+    /// No replica that serves has answered.
     Silence,
 }
 
@@ -130,7 +131,7 @@ impl Sources {
         let named = self.highest_named_epoch(parts);
         let tally = parts.tally.borrow();
         let highest = heard.into_iter().rfind(|&(_, replica)| !tally.is_shunned(replica));
-        highest.map(|(epoch, _)| epoch).max(named).map_or(Word::Silence, Word::Highest)
+        highest.map_or(Word::Silence, |(epoch, _)| Word::Highest(epoch.max(named.unwrap_or(0))))
     }
 
     /// Among the last heartbeats of the replicas that still count, whether or not they are
@@ -151,14 +152,25 @@ impl Sources {
     }
 
     /// Finds out whether `upstream` has stopped in an epoch that the judge has left for a lower one.
-    /// `undone` stays as it is unless three replicas agree.
-    async fn vet(&self, upstream: &Source, parts: &Parts, undone: &mut Option<Undone>) {
-        if let Ok((_, last)) = timeout(SILENCE, upstream.latest_head(parts)).await
-            && let Word::Agreed(judges_epoch) = self.present_epoch(parts).await
-        {
-            // No restore leads to the first epoch.
-            let is_undone = (1..last.epoch()).contains(&judges_epoch);
-            *undone = is_undone.then_some(Undone { judges_epoch, last_number: last.number });
+    /// `undone` stays as it is unless three replicas agree. None if none answers, so that nothing can be told.
+    async fn vet(
+        &self,
+        upstream: &Source,
+        parts: &Parts,
+        undone: &mut Option<Undone>,
+    ) -> Option<()> {
+        let Ok((_, last)) = timeout(SILENCE, upstream.latest_head(parts)).await else {
+            return Some(());
+        };
+        match self.present_epoch(parts).await {
+            Word::Agreed(judges_epoch) => {
+                // No restore leads to the first epoch.
+                let is_undone = (1..last.epoch()).contains(&judges_epoch);
+                *undone = is_undone.then_some(Undone { judges_epoch, last_number: last.number });
+                Some(())
+            }
+            Word::Highest(_) => Some(()),
+            Word::Silence => None,
         }
     }
 
@@ -287,7 +299,7 @@ impl Source {
                 _ => return None,
             };
             if needs_vetting && epoch > parts.tip().epoch() {
-                sources.vet(self, parts, undone).await;
+                sources.vet(self, parts, undone).await?;
                 needs_vetting = false;
             }
             let counts = |head: &Head| undone.is_none_or(|it| !it.covers(head));
@@ -367,8 +379,19 @@ impl Patience {
 }
 
 /// Sets the tally's least epoch, to which all that comes from an upstream is held before it is kept.
+///
+/// It waits until some replica answers. Nothing else tells a sound upstream from one that has missed a restore.
 pub async fn ask_for_epoch(parts: &Parts, sources: &Sources) {
-    let word = sources.present_epoch(parts).await;
+    let mut word = sources.present_epoch(parts).await;
+    if let Word::Silence = word {
+        tracing::warn!(
+            "no replica answers, so this mirror takes nothing from its upstream until one does"
+        );
+    }
+    while let Word::Silence = word {
+        sleep(FIRST_REDIAL).await;
+        word = sources.present_epoch(parts).await;
+    }
     let tip = parts.tip();
     let known_epoch = tip.epoch().max(parts.tally.borrow().least_epoch());
     let epoch = match word {

@@ -22,7 +22,7 @@ pub struct Status {
     pub log_time_ms: u64,
     /// How many of those entries it has not run, because it took a signed snapshot in their place.
     pub skipped: u64,
-    /// How many public answers' tokens it has found dropped by the judge, since it started. The archive lacks them.
+    /// How many public answers' tokens it has found dropped by the judge. The archive lacks them, and keeps this count.
     #[serde(default)]
     pub texts_missed: u64,
     /// The last entry that it has heard three replicas sign since it started, in the latest epoch.

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::sleep;
 use tollgate_archive::{Commitment, Tokens};
 use tollgate_protocol::{AnswerNo, Query, Reply, Scope};
@@ -15,7 +14,6 @@ use tollgate_protocol::{AnswerNo, Query, Reply, Scope};
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
 use crate::sources::{Source, Sources};
-use crate::status::Status;
 
 /// The most answers that one query names.
 const BATCH: u32 = 256;
@@ -28,13 +26,19 @@ pub async fn keep_fetching(parts: &Parts, sources: &Sources) -> io::Result<()> {
     let mut replicas = Vec::from_iter(sources.all.iter().skip(sources.has_upstream.into()));
     loop {
         let reader = history.clone();
-        let wanted = parts.on_disk(move || reader.wanted(BATCH)).await?;
+        let Some((wanted, missed)) = parts.on_disk(move || reader.wanted(BATCH)).await? else {
+            sleep(PAUSE).await;
+            continue;
+        };
+        parts
+            .status
+            .send_if_modified(|it| std::mem::replace(&mut it.texts_missed, missed) != missed);
         let fetched = fetch(wanted, &mut replicas, Source::ask).await;
         if fetched.is_empty() {
             sleep(PAUSE).await;
             continue;
         }
-        report_missed(&fetched, &parts.status);
+        log_missed(&fetched);
         let writer = history.clone();
         parts.on_disk(move || writer.keep_tokens(fetched)).await?;
     }
@@ -42,12 +46,11 @@ pub async fn keep_fetching(parts: &Parts, sources: &Sources) -> io::Result<()> {
 
 /// The judge drops tokens after its retention, whether or not a mirror has them. The log goes on without a
 /// gap, so nothing else would show the loss.
-fn report_missed(fetched: &[(AnswerNo, Option<Tokens>)], status: &watch::Sender<Status>) {
+fn log_missed(fetched: &[(AnswerNo, Option<Tokens>)]) {
     let missed = Vec::from_iter(fetched.iter().filter(|(_, tokens)| tokens.is_none()));
     if let Some((first, _)) = missed.first() {
         let count = missed.len() as u64;
         tracing::warn!(count, %first, "the judge has dropped public texts that this mirror had yet to fetch");
-        status.send_modify(|status| status.texts_missed += count);
     }
 }
 
@@ -166,15 +169,6 @@ mod tests {
                 [(AnswerNo(0), Some(transcript(3).into()))]
             );
             assert_eq!(replicas[0], Honest);
-        }
-    }
-
-    #[tokio::test]
-    async fn tokens_that_are_given_up_are_counted() {
-        let status = watch::Sender::<Status>::default();
-        for (replica, missed) in [(Replica::Honest, 0), (Replica::Down, 0), (Replica::Lacking, 1)] {
-            report_missed(&fetch_from(&mut [replica; 5]).await, &status);
-            assert_eq!(status.borrow().texts_missed, missed);
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tollgate_judge::{Config, Daemon, Listeners, Replica, Role, Setup, check_binding};
+use tollgate_model_import::Catalog;
 use tollgate_wire::{Directory, ReplicaSecrets};
 
 #[derive(clap::Args)]
@@ -42,12 +43,17 @@ pub struct Args {
 /// Twice the longest that a hand-over takes. A replica has nothing else to finish.
 const STOP_DEADLINE: Duration = Duration::from_secs(10);
 
+/// For the tables of a state and of a snapshot beside it, the log, the payloads and the calls to peers. The three
+/// ports' shares would leave too few, and a store that cannot open a file stops the replica.
+const OWN_FILES: usize = 2500;
+
 pub fn execute(args: Args) -> anyhow::Result<()> {
     tollgate_service::run(serve(args))
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     tollgate_service::survive_hangups()?;
+    tollgate_listener::reserve_files(OWN_FILES);
     let secrets = ReplicaSecrets::read(&args.secrets)?;
     let directory = Directory::open_as(secrets.replica, &args.cluster, &args.data)?;
     let cluster = directory.cluster();
@@ -61,6 +67,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         directory,
         secrets,
         data: args.data,
+        cache: Catalog::from_env().cache().ok().map(PathBuf::from),
         log_retention_bytes,
         time_checks: args.time_checks,
     };

@@ -3,13 +3,17 @@
 use std::io;
 use std::path::Path;
 
+use tollgate_evidence::earlier_receipts;
 use tollgate_protocol::Genesis;
 use tollgate_wire::Position;
 
 use crate::conversion::{Conversion, unsettled};
+use crate::receipts;
 
 /// As [`tollgate_judge::restore`]. An earlier release's backup is converted on its way, and takes no room.
-pub fn restore(genesis: &Genesis, file: &Path, data: &Path) -> io::Result<Position> {
+///
+/// The list by which its receipts verify goes to `home`, the cluster's directory, or to `data` if that is read-only.
+pub fn restore(genesis: &Genesis, file: &Path, data: &Path, home: &Path) -> io::Result<Position> {
     if !Conversion::is_needed(file) {
         return tollgate_judge::restore(genesis, file, data);
     }
@@ -19,5 +23,13 @@ pub fn restore(genesis: &Genesis, file: &Path, data: &Path) -> io::Result<Positi
              program, and then run `tollgate upgrade`",
         ));
     }
-    tollgate_judge::restore_converted(Conversion::open(file, genesis)?.for_replica()?, data)
+    let conversion = Conversion::open(file, genesis)?;
+    // The list that an upgrade has left is of the old judge's last state.
+    let is_listed = home.join(earlier_receipts::FILE).exists()
+        || receipts::list(&conversion, genesis.cluster, home).is_ok();
+    let position = tollgate_judge::restore_converted(conversion.for_replica()?, data)?;
+    if !is_listed {
+        receipts::list(&conversion, genesis.cluster, data)?;
+    }
+    Ok(position)
 }

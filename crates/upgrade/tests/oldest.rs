@@ -107,7 +107,8 @@ fn no_open_game_and_no_unchecked_answer_of_the_oldest_release_is_decided_by_an_u
     assert!(ClusterFile { dir: &dir }.is_old() && dir.join("data/judge-0/format-1").exists());
     run(market().map(Upgrade::close_windows), &fixture, "last.backup").unwrap();
 
-    let restore = |backup| restore(&genesis(&fixture), &fixture.path(backup), &dir.join(backup));
+    let restore =
+        |backup| restore(&genesis(&fixture), &fixture.path(backup), &dir.join(backup), &dir);
     assert!(restore("unchecked.backup").unwrap_err().to_string().contains("the old program"));
     restore("earlier.backup").unwrap();
 }

@@ -184,12 +184,17 @@ fn hosts_that_upgrade_apart_get_the_same_state_and_chain() {
 #[test]
 fn an_old_backup_is_restored_as_the_rows_that_an_upgrade_makes_of_it() {
     for fixture in RELEASES.map(Fixture::unpack) {
-        let [file, restored] = ["last.backup", "restored"].map(|name| fixture.path(name));
-        let position = tollgate_upgrade::restore(&genesis(&fixture), &file, &restored).unwrap();
+        let [file, restored, home] =
+            ["last.backup", "restored", "."].map(|name| fixture.path(name));
+        let position =
+            tollgate_upgrade::restore(&genesis(&fixture), &file, &restored, &home).unwrap();
         let report = upgrade(&fixture, "last.backup").unwrap().unwrap();
         assert_eq!(position.index, report.backup.unwrap().index);
         assert_eq!(digest(&restored), digest(&fixture.path("market/data/judge-0")));
-        let refusal = tollgate_upgrade::restore(&genesis(&fixture), &file, &restored).unwrap_err();
+        let list = |dir: &str| std::fs::read(fixture.path(dir).join("earlier-receipts")).unwrap();
+        assert_eq!(list("."), list("market"));
+        let refusal =
+            tollgate_upgrade::restore(&genesis(&fixture), &file, &restored, &home).unwrap_err();
         assert!(refusal.to_string().contains("not empty"), "{refusal}");
     }
 }

@@ -1,5 +1,6 @@
 //! What a replica offers to parties, whatever carries it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +67,14 @@ pub trait Dial: Send + Sync + 'static {
 
     /// Opens a connection that shares nothing with any earlier one.
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>>;
+
+    /// The epochs that earlier processes have seen the operator give up.
+    fn given_up_epochs(&self) -> BTreeSet<u64> {
+        BTreeSet::new()
+    }
+
+    /// Tells later processes whether `epoch` is one of those, if there is a place for that.
+    fn set_given_up(&self, _epoch: u64, _is_given_up: bool) {}
 }
 
 /// A replica cannot answer now, though another may.

@@ -146,6 +146,10 @@ fn a_folder_that_is_damaged_or_cannot_be_written_costs_only_its_own_copy() {
     let folder = format!("damaged/relocations/{:.16}", founding.cluster.genesis.cluster);
     fs::write(dir.path().join(folder).join("replica-0-10.toml"), "junk").unwrap();
     assert_eq!(address(&open(), 0), "second:1");
+    for is_given_up in [true, false] {
+        open().set_given_up(7, is_given_up);
+        assert_eq!(open().given_up_epochs().contains(&7), is_given_up);
+    }
 }
 
 fn listen() -> (TcpIncoming, String) {

@@ -71,7 +71,8 @@ fn follow(input: &[u8]) -> u64 {
         folder: Arc::new(Directory(folder.path().to_owned())),
         history: None,
     };
-    JUDGE.edit(|script| script.down = 0..REPLICAS);
+    // One replica tells it the epoch, and has nothing else that is of use.
+    JUDGE.edit(|script| (script.down, script.garbling) = (1..REPLICAS, 0..1));
     paused(async {
         let mirror = Mirror::open(config).await.unwrap();
         let mut status = mirror.status();
@@ -79,7 +80,7 @@ fn follow(input: &[u8]) -> u64 {
             // It waits for the replicas more than once before it takes its upstream's word.
             sleep(Duration::from_secs(24)).await;
             let reached = status.borrow().verified;
-            JUDGE.edit(|script| script.down = 0..0);
+            JUDGE.edit(|script| (script.down, script.garbling) = (0..0, 0..0));
             let level = status.wait_for(|it| it.verified == JUDGE.last_index());
             let level = timeout(Duration::from_secs(600), level).await;
             assert_eq!(level.expect("the mirror is kept behind").unwrap().deviation, None);

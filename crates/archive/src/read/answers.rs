@@ -6,6 +6,7 @@ use tollgate_protocol::{
 };
 
 use super::{Archive, party};
+use crate::columns::maybe_single;
 use crate::error::Result;
 use crate::records::{Answer, Audit, Commitment, Party, Tokens};
 use crate::schema::{AUDIT_STATUSES, decoded, integer, maybe_by, maybe_number, number, unpack};
@@ -100,6 +101,11 @@ impl Archive {
     pub fn wanted(&self, most: u32) -> Result<Vec<Commitment>> {
         let select = COMMITMENTS.replace("FROM starts", "FROM starts INDEXED BY wanted");
         self.all(&format!("{select} WHERE is_wanted ORDER BY answer LIMIT ?"), [most], commitment)
+    }
+
+    /// How many public answers' tokens the judge had dropped by the time that they were asked for.
+    pub fn missed_texts(&self) -> Result<u64> {
+        Ok(maybe_single(&self.db, "missed_texts")?.unwrap_or(0))
     }
 
     /// Whether these are the `tokens` of an overturned or a public answer.

@@ -12,6 +12,7 @@ use tollgate_rules::{AssertionCopy, NextMove};
 
 use super::changes::{Changes, Fact, GameFact};
 use crate::checksums::checked;
+use crate::columns::maybe_single;
 use crate::error::Result;
 use crate::records::{Account, Deviation, Ending, GameId, Head, Tokens};
 use crate::schema::{self, AUDIT_STATUSES, by_code, decoded, fold, integer, pack, status_codes};
@@ -71,13 +72,19 @@ impl<'a> Tables<'a> {
     }
 
     pub fn write_tokens(&self, fetched: &[(AnswerNo, Option<Tokens>)]) -> Result<()> {
+        let mut missed = 0;
         for (answer, tokens) in fetched {
             let answer = integer(answer.0);
             if let Some(Tokens { task, prompt, output }) = tokens {
                 let values = (answer, encode(task), pack(prompt), pack(output));
                 self.run("INSERT OR IGNORE INTO tokens VALUES (?, ?, ?, ?)", values)?;
             }
-            self.run("UPDATE starts SET is_wanted = false WHERE answer = ?", [answer])?;
+            let settle = "UPDATE starts SET is_wanted = false WHERE answer = ? AND is_wanted";
+            missed += u64::from(self.run(settle, [answer])? > 0 && tokens.is_none());
+        }
+        if missed > 0 {
+            let total = missed + maybe_single(self.db, "missed_texts")?.unwrap_or(0_u64);
+            self.run("REPLACE INTO singles VALUES ('missed_texts', ?)", [encode(&total)])?;
         }
         Ok(())
     }

@@ -47,3 +47,16 @@ fn no_altered_task_prompt_or_output_passes_for_the_claimed_one() {
         assert!(!archive.are_claimed(CAUGHT, &altered).unwrap(), "{altered:?}");
     }
 }
+
+#[test]
+fn a_public_text_that_the_judge_has_dropped_is_counted_once_and_for_good() {
+    let script = Script::with_a_publication();
+    let mut mirror = Mirror::new(&script);
+    mirror.run_to(script.entries.len());
+    mirror.recorder.flush(&mut mirror.rules).unwrap();
+    for _ in 0..2 {
+        mirror.recorder.keep_tokens(vec![(AnswerNo(0), None)]).unwrap().wait().unwrap();
+        mirror = mirror.restart(script.entries.len());
+        assert_eq!(mirror.archive().missed_texts().unwrap(), 1);
+    }
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
-use tollgate_client::News;
+use tollgate_client::{Client, News};
 use tollgate_protocol::{LogTime, Root, TERMS_PER_EPOCH, Topics};
 
 use crate::stage::{Stage, claim, pick};
@@ -67,12 +67,31 @@ async fn a_client_learns_of_a_restore_into_a_lower_epoch_however_few_replicas_it
     for reached in (1..=5).rev() {
         let (stage, party) = Stage::open().await;
         stage.restore();
+        // The client is never in the epoch that it skips here.
+        stage.edit(|script| script.term += TERMS_PER_EPOCH);
         sleep(MINUTE).await;
         let restored = party.client().keep_to_epoch();
         stage.edit(|script| script.frozen = (reached..5).collect());
         sleep(MINUTE).await;
         stage.edit(|script| script.term -= TERMS_PER_EPOCH);
         assert!(timeout(2 * WINDOW, restored).await.is_ok(), "it reaches {reached}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_client_goes_back_to_an_epoch_that_was_given_up_unless_all_five_replicas_do() {
+    for reached in 1..=5 {
+        let (stage, party) = Stage::open().await;
+        stage.restore();
+        sleep(MINUTE).await;
+        stage.edit(|script| script.frozen = (reached..5).collect());
+        sleep(MINUTE).await;
+        stage.edit(|script| script.term -= TERMS_PER_EPOCH);
+        let restarted = Client::new(party.client().genesis().clone(), stage.clone(), 0);
+        sleep(MINUTE).await;
+        for client in [party.client(), &restarted] {
+            assert_eq!(client.is_ready(), reached == 5, "it reaches {reached}");
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Replicas that heartbeat, accept and number the ticks in their feed, and freeze when told to.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -86,6 +87,8 @@ pub struct Seen {
     /// The most that was unanswered in a lane when another batch came.
     pub most_unanswered: u64,
     unanswered: [u64; 4],
+    /// It stands in for the party's cache.
+    given_up_epochs: BTreeSet<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -155,6 +158,16 @@ impl Stage {
 }
 
 impl Dial for Stage {
+    fn given_up_epochs(&self) -> BTreeSet<u64> {
+        self.seen.lock().unwrap().given_up_epochs.clone()
+    }
+
+    fn set_given_up(&self, epoch: u64, is_given_up: bool) {
+        let epochs = &mut self.seen.lock().unwrap().given_up_epochs;
+        epochs.remove(&epoch);
+        epochs.extend(is_given_up.then_some(epoch));
+    }
+
     fn replicas(&self) -> u64 {
         5
     }

@@ -8,6 +8,7 @@ use fjall::config::{
     BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy,
 };
 use fjall::{CompressionType, Database, KeyspaceCreateOptions};
+use rustix::process::{Resource, getrlimit};
 use tollgate_rules::Table;
 
 /// Mostly the filters of the index by id, which every claim consults: 10 bits an answer.
@@ -21,12 +22,18 @@ const WORKERS: usize = 3;
 /// The first level holds four files, and every few flushes of random keys rewrite all of it.
 const SCATTERED_FILE_BYTES: u64 = 8 << 20;
 
+/// How many tables' files stay open: an eighth of the process's files, up to `fjall`'s default.
+fn cached_files() -> usize {
+    (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8).clamp(16, 900) as usize
+}
+
 pub fn open_database(path: &Path) -> fjall::Result<Database> {
     Database::builder(path)
         .cache_size(CACHE_BYTES)
         .max_journaling_size(JOURNAL_BYTES)
         // Rows are mostly roots and tokens, which do not compress.
         .journal_compression(CompressionType::None)
+        .max_cached_files(Some(cached_files()))
         .worker_threads(WORKERS)
         .open()
 }

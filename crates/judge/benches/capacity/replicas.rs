@@ -31,6 +31,7 @@ pub fn be_replica(id: u64, directory: &Path) {
         secrets,
         data,
         log_retention_bytes,
+        cache: None,
         time_checks: std::env::var_os("TIME_CHECKS").is_some(),
     };
     let _daemon = Daemon::start(setup, listeners).unwrap();

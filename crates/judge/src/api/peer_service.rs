@@ -115,6 +115,7 @@ impl Replica {
                 self.payloads.short_peers.handle_question(asker);
                 Answer::FreeBytes(self.machine.meters.disk_free_bytes.get())
             }
+            Asked::SurveyRoom(_) => Answer::FreeBytes(self.machine.meters.disk_free_bytes.get()),
             Asked::FlushTime(_) => self.flush_time()?,
             Asked::Fetch(request) => return Ok(self.payloads.serve(request)),
             Asked::Extent(_) => Answer::Extent(self.extent()),
@@ -166,6 +167,7 @@ impl Replica {
             Asked::SignaturesOf(root) => self.signatures_of(&root)?,
             Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
             Asked::UnixTime(_) => Answer::UnixTimeS(self.rejoin.unix_time_s()),
+            Asked::ServiceMark(_) => self.service_mark(),
             Asked::IsSure(_) => {
                 Answer::IsSure(self.stall_guard.is_confirmed() && self.rejoin.is_serving())
             }
@@ -207,6 +209,10 @@ impl Replica {
             .flush_times()
             .ok_or_else(|| io::Error::other("it has made too few flushes"))?;
         Ok(Answer::FlushTimeUs(times.end().as_micros() as u64))
+    }
+
+    fn service_mark(&self) -> Answer {
+        Answer::ServiceMark(self.rejoin.service_mark.get().cloned().unwrap_or_default())
     }
 
     fn footing(&self) -> Footing {
@@ -428,6 +434,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Vouch(_)
         | Asked::BeginHistory(_)
         | Asked::UnixTime(_)
+        | Asked::ServiceMark(_)
         | Asked::HashState(_)
         | Asked::StateHash(_)
         | Asked::HandOver(_)
@@ -444,6 +451,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Fetch(_)
         | Asked::Extent(_)
         | Asked::FreeBytes(_)
+        | Asked::SurveyRoom(_)
         | Asked::FlushTime(_)
         | Asked::ReadIndex(_)
         | Asked::Barrier(_)

@@ -24,7 +24,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Longer than a replica that is short goes between two questions, even if a peer is silent.
 const SHORT_FOR: Duration = Duration::from_secs(3);
 
-/// When each peer last asked how much room this replica has. Only one that is short of room asks.
+/// When each peer last said that it is short of room, as it asked how much this replica has.
 #[derive(Default)]
 pub struct ShortPeers(Mutex<[Option<Instant>; REPLICAS]>);
 
@@ -33,8 +33,8 @@ impl ShortPeers {
         self.0.lock()[peer as usize] = Some(Instant::now());
     }
 
-    fn count(&self) -> usize {
-        self.0.lock().iter().flatten().filter(|asked_at| asked_at.elapsed() < SHORT_FOR).count()
+    fn any(&self) -> bool {
+        self.0.lock().iter().flatten().any(|asked_at| asked_at.elapsed() < SHORT_FOR)
     }
 }
 
@@ -53,8 +53,12 @@ pub async fn watch(
         metrics.disk_free_bytes.set(free_bytes);
         // One or two full disks must not stop the market.
         let is_paused = match free_bytes < RESERVE_BYTES {
-            true => peers_with_room(id, &peers).await < QUORUM,
-            false => short_peers.count() >= QUORUM,
+            true => peers_with_room(id, &peers, request::Kind::FreeBytes).await < QUORUM,
+            // A replica that a full disk has stopped asks nothing, so only those that answer count.
+            false => {
+                short_peers.any()
+                    && 1 + peers_with_room(id, &peers, request::Kind::SurveyRoom).await < QUORUM
+            }
         };
         if is_paused && metrics.claims_paused.get() == 0 {
             tracing::warn!(
@@ -66,8 +70,12 @@ pub async fn watch(
     }
 }
 
-async fn peers_with_room(id: ReplicaId, peers: &Peers) -> usize {
-    let ask = |peer| peers.ask(peer, request::Kind::FreeBytes(Nothing {}));
+async fn peers_with_room(
+    id: ReplicaId,
+    peers: &Peers,
+    question: fn(Nothing) -> request::Kind,
+) -> usize {
+    let ask = |peer| peers.ask(peer, question(Nothing {}));
     let answers = join_all(others(id).map(ask)).await.into_iter();
     answers.filter(|it| matches!(it, Ok(response::Kind::FreeBytes(RESERVE_BYTES..)))).count()
 }

@@ -81,6 +81,14 @@ pub fn describe_other_history(peers: &str) -> String {
     )
 }
 
+pub fn describe_unknown_epoch(epoch: u64) -> String {
+    format!(
+        "the operator has begun epoch {epoch}, and no replica that answers knows of it. If the judge \
+         served in that epoch, one of these disks is an old image. Bring a missing replica back, or \
+         add --accept-loss to undo whatever only those hold"
+    )
+}
+
 /// Why the operator's word is not enough. Nobody can vouch for a disk that is known to be lost.
 pub fn refusal_to_vouch(own: &Report, peers: &[Option<Report>]) -> Option<&'static str> {
     let has_majority = has_whole_majority(own, peers);

@@ -4,7 +4,7 @@
 //!
 //! Nothing passes between the disks of two restores, so only the operator can say which came last. It
 //! keeps a [record](OperatorRecord) of the highest epoch that it has begun, and begins each history above
-//! that. The hosts' clocks are only a second lower limit, for the day when that record is an old copy.
+//! that. Its own clock and the hosts' are only a second lower limit, for the day when that record is an old copy.
 
 use std::io;
 use std::time::Duration;
@@ -48,6 +48,8 @@ pub struct OperatorRecord {
     pub founding: FoundingState,
     /// The highest epoch that the operator has begun.
     pub epoch: u64,
+    /// The epoch in which the judge has last served, or may have. Three disks that know nothing of it may be images.
+    pub serving_epoch: u64,
     /// The last history that it has begun.
     pub history: Option<HistoryId>,
     /// The last order that it signed, until that is known to have arrived. It is sent again in place of
@@ -57,8 +59,13 @@ pub struct OperatorRecord {
 
 impl OperatorRecord {
     /// The record beside keys that have just been made.
-    pub const NEW: Self =
-        Self { founding: FoundingState::New, epoch: 0, history: None, pending: None };
+    pub const NEW: Self = Self {
+        founding: FoundingState::New,
+        epoch: 0,
+        serving_epoch: 0,
+        history: None,
+        pending: None,
+    };
 
     /// The order that may found a judge on the empty disks of `reports`, if any may.
     pub(crate) fn founding_order(&self, reports: &[Report], id: HistoryId) -> Option<HistoryStart> {
@@ -126,6 +133,8 @@ pub struct Operator<S> {
     pub cluster: ClusterId,
     /// Its record.
     pub store: S,
+    /// The Unix time by its own clock, or 0 if it has none.
+    pub clock_s: u64,
 }
 
 impl<S: RecordStore> Operator<S> {
@@ -222,9 +231,12 @@ impl<S: RecordStore> Operator<S> {
                 }
             });
         }
-        let vouch = self.identity.sign(self.cluster, Vouch { boot, accepts_loss });
+        let record = self.record()?;
+        let known_epoch = if accepts_loss { record.epoch } else { record.serving_epoch };
+        let vouch = self.identity.sign(self.cluster, Vouch { boot, accepts_loss, known_epoch });
         let report = self.peers.vouch(replica, &vouch).await?;
-        self.note(report.term / TERMS_PER_EPOCH, |_| {});
+        let epoch = report.term / TERMS_PER_EPOCH;
+        self.note(epoch, |record| record.serving_epoch = epoch);
         Ok(report)
     }
 
@@ -255,6 +267,15 @@ impl<S: RecordStore> Operator<S> {
                  over, make a new cluster in another directory"
             ));
         };
+        // The record may be an image from before the founding.
+        for replica in replicas().filter(|_| record.pending != Some(order)) {
+            if let Some(mark) = self.peers.service_mark(replica).await? {
+                return refuse(format!(
+                    "{ALL_EMPTY}, but this cluster has been founded before: replica {replica} has \
+                     served, as {mark} on its host shows. {FIND_THE_DATA}"
+                ));
+            }
+        }
         // The permission to found is spent before the order leaves, so no crash lets it be used twice.
         let spent =
             OperatorRecord { founding: FoundingState::Done, pending: Some(order), ..record };
@@ -285,7 +306,7 @@ impl<S: RecordStore> Operator<S> {
             Some(pending) => pending,
             None => {
                 let next = record.epoch.max(term / TERMS_PER_EPOCH).saturating_add(1);
-                let epoch = next.max(self.peers.epoch_by_clocks().await?);
+                let epoch = next.max(self.peers.epoch_by_clocks().await?).max(self.clock_s);
                 order(id, epoch.saturating_mul(TERMS_PER_EPOCH))
             }
         };
@@ -304,6 +325,7 @@ impl<S: RecordStore> Operator<S> {
 
     fn note_begun(&self, history: HistoryStart) {
         self.note(history.epoch(), |record| {
+            record.serving_epoch = history.epoch();
             record.history = Some(history.id);
             record.pending = None;
         });
@@ -369,10 +391,17 @@ fn describe_histories(reports: &[Report]) -> String {
 fn describe_loss(reports: &[Report]) -> String {
     let whole = reports.iter().filter(|it| it.disk == Disk::Whole).count();
     let (source, last) = longest_log(reports);
+    let tokens = match reports[source as usize].disk {
+        Disk::Whole => "",
+        Disk::Blank | Disk::Restored => {
+            " That disk had yet to refill, so some answers before it may have no tokens left. Nobody \
+             could read or check those, and they would become final."
+        }
+    };
     format!(
         "only {whole} of {REPLICAS} disks are whole. The longest log is replica {source}'s, and ends \
          at {last}. Every claim, verdict and payment that the judge acknowledged after that would be \
-         undone. If a lost disk can be brought back, or a backup is newer, use that. Otherwise make \
+         undone.{tokens} If a lost disk can be brought back, or a backup is newer, use that. Otherwise make \
          sure that the lost replicas' old processes cannot run again, since three of them would go on \
          confirming what this judge never has, and run this again with --accept-loss"
     )

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Signable, Signed, TERMS_PER_EPOCH};
 
 use super::advice::{
-    SUPERSEDED, describe, describe_other_history, refusal_to_salvage, refusal_to_vouch,
+    SUPERSEDED, describe, describe_other_history, describe_unknown_epoch, refusal_to_salvage,
+    refusal_to_vouch,
 };
 use super::fencing::{DiskState, OtherHistory, Roster};
 use super::gate::{Gate, barrier_leader, latest_leader};
@@ -71,6 +72,8 @@ pub(crate) struct Rejoin {
     is_marked_whole: AtomicBool,
     /// When each peer last showed that it runs another release. Only the advice depends on it.
     other_releases: parking_lot::Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// The file that shows that an earlier process on this host has served, whatever has become of its disk.
+    pub service_mark: OnceLock<String>,
 }
 
 impl Rejoin {
@@ -102,6 +105,7 @@ impl Rejoin {
             is_dated: false.into(),
             is_marked_whole: false.into(),
             other_releases: <_>::default(),
+            service_mark: OnceLock::new(),
         }
     }
 
@@ -172,7 +176,7 @@ impl Rejoin {
     /// party starts again.
     pub async fn vouch(&self, vouch: &Signed<Vouch>) -> io::Result<Report> {
         self.authenticate(vouch)?;
-        let Vouch { boot, accepts_loss } = vouch.body;
+        let Vouch { boot, accepts_loss, .. } = vouch.body;
         if boot != self.boot {
             return Err(io::Error::other("the operator spoke of an earlier run; try again"));
         }
@@ -186,7 +190,7 @@ impl Rejoin {
         }
         check_vouch(&call)?;
         tracing::warn!("the operator vouches for this replica's disk");
-        let epoch = self.epoch_for_vouch(&call, accepts_loss).await?;
+        let epoch = self.epoch_for_vouch(&call, vouch.body).await?;
         let start = Position { term: epoch.saturating_mul(TERMS_PER_EPOCH), index: 0 };
         self.begin_epoch(start.term).await?;
         if accepts_loss {
@@ -204,17 +208,21 @@ impl Rejoin {
         self.report().await
     }
 
-    async fn epoch_for_vouch(&self, call: &RollCall, accepts_loss: bool) -> io::Result<u64> {
+    async fn epoch_for_vouch(&self, call: &RollCall, vouch: Vouch) -> io::Result<u64> {
         let reports = everyone(&call.own, &call.peers);
-        if !accepts_loss {
+        let term = reports.clone().map(Report::highest_term).max().unwrap_or_default();
+        let highest = term / TERMS_PER_EPOCH;
+        if !vouch.accepts_loss {
+            if highest < vouch.known_epoch {
+                return Err(unsafe_vouch(&describe_unknown_epoch(vouch.known_epoch)));
+            }
             // An epoch that has no entry yet serves for the next replica that is vouched for too.
             return Ok(reports.map(|it| it.last.epoch() + 1).max().unwrap_or_default());
         }
-        let term = reports.map(Report::highest_term).max().unwrap_or_default();
         // With an old image among these, none need know of the epoch that the silent peers are in.
         let answering = others(self.id).zip(&call.peers).filter_map(|(peer, it)| it.map(|_| peer));
         let clock_s = self.peers.middle_clock_s(answering, Some(self.unix_time_s())).await?;
-        let epoch = (term / TERMS_PER_EPOCH + 2).max(clock_s.saturating_add(1));
+        let epoch = highest.max(vouch.known_epoch).saturating_add(2).max(clock_s.saturating_add(1));
         // An epoch that began ahead of the clocks could outrank the next.
         sleep(Duration::from_secs(epoch - clock_s).min(LONGEST_WAIT_FOR_CLOCKS)).await;
         Ok(epoch)
@@ -487,9 +495,13 @@ impl Rejoin {
 fn check_vouch(call: &RollCall) -> io::Result<()> {
     let other_history = call.refusers(Refusal::OtherHistory).map(|it| describe_other_history(&it));
     match other_history.as_deref().or(refusal_to_vouch(&call.own, &call.peers)) {
-        Some(why) => Err(io::Error::other(format!("vouching could lose data, since {why}"))),
+        Some(why) => Err(unsafe_vouch(why)),
         None => Ok(()),
     }
+}
+
+fn unsafe_vouch(why: &str) -> io::Error {
+    io::Error::other(format!("vouching could lose data, since {why}"))
 }
 
 fn not_as_found() -> io::Error {

@@ -423,6 +423,7 @@ async fn a_process_that_is_turned_away_and_hears_that_it_was_replaced_in_place_i
         secrets: judge.secrets(0).clone(),
         data: root.path().join("old"),
         log_retention_bytes: 1 << 20,
+        cache: None,
         time_checks: true,
     };
     let old = Daemon::start(setup, listeners.unwrap()).unwrap();
@@ -465,6 +466,7 @@ async fn a_process_that_was_replaced_in_place_is_shut_out_though_its_successor_i
             secrets: judge.secrets(0).clone(),
             data: root.path().join(data),
             log_retention_bytes: 1 << 20,
+            cache: None,
             time_checks: true,
         }
     });

@@ -389,7 +389,7 @@ pub fn operator<'a>(
     record: &'a Mutex<OperatorRecord>,
 ) -> Operator<&'a Mutex<OperatorRecord>> {
     let peers = Peers::new(Arc::new(OperatorCable(switch.clone())));
-    Operator { peers, identity, cluster: genesis.cluster, store: record }
+    Operator { peers, identity, cluster: genesis.cluster, store: record, clock_s: 0 }
 }
 
 /// Founds a judge on the five empty replicas that are plugged into `switch`.

@@ -45,7 +45,7 @@ pub enum Charge {
 pub enum Kind {
     /// Two logs have been signed. A rollback is one too, as soon as it is followed by an entry.
     Fork,
-    /// The same, where the operator has restored the judge from a backup in between.
+    /// The same, where the operator has given entries up in between. Nobody is at fault.
     Restore,
     /// The log holds a transaction that its party did not sign, or that fails another check.
     ForgedEntry,
@@ -67,6 +67,9 @@ pub struct Finding {
     /// If the proof rests on the word of a quorum, those replicas. Either all of them are at fault, or
     /// all of `at_fault` are.
     pub unless: BTreeSet<usize>,
+    /// The replicas whose signatures show a [restore](Kind::Restore).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub signers: BTreeSet<usize>,
 }
 
 impl Charge {
@@ -123,7 +126,13 @@ impl Charge {
                 unless.clear();
             }
         }
-        Ok(Finding { kind, entry: self.last_entry().unwrap_or(0), at_fault, unless })
+        Ok(Finding {
+            kind,
+            entry: self.last_entry().unwrap_or(0),
+            at_fault,
+            unless,
+            signers: [].into(),
+        })
     }
 }
 
@@ -146,8 +155,18 @@ fn fork((one, a): Side, (other, b): Side) -> Result<Finding, Rejection> {
         _ if other.len() >= QUORUM => (one, other),
         _ => return Err(Rejection::Unsound("it does not show which of its signers is at fault")),
     };
-    let kind = if a.epoch() == b.epoch() { Kind::Fork } else { Kind::Restore };
-    Ok(Finding { kind, entry: a.index.max(b.index), at_fault, unless })
+    let entry = a.index.max(b.index);
+    let restore = Finding {
+        kind: Kind::Restore,
+        entry,
+        at_fault: [].into(),
+        unless: [].into(),
+        signers: [].into(),
+    };
+    Ok(match a.epoch() == b.epoch() {
+        true => Finding { kind: Kind::Fork, at_fault, unless, ..restore },
+        false => Finding { signers: at_fault, ..restore },
+    })
 }
 
 /// The replicas that have signed, if there are some and they have all signed `alike`.
@@ -173,12 +192,14 @@ impl fmt::Display for Finding {
         };
         let what = match self.kind {
             Kind::Fork => "Two different logs have been signed: a fork or a rollback",
-            Kind::Restore => "A restore from a backup has undone entries that had been signed",
+            Kind::Restore => {
+                "A restore, a salvage or a vouch has undone entries that had been signed"
+            }
             Kind::ForgedEntry => "The signed log holds a forged or malformed act",
             Kind::WrongResult => "A signed verdict, outcome or balance is not what the rules give",
             Kind::WrongState => "A signed snapshot is not the state that the rules give",
         };
-        let (entry, signers) = (self.entry, names(&self.at_fault));
+        let (entry, signers) = (self.entry, names(&(&self.at_fault | &self.signers)));
         // Each replica checks an entry before it stores it, but signs a snapshot's heads too.
         if self.kind == Kind::ForgedEntry {
             let doubt = "One that was sent a snapshot may never have seen it";
@@ -199,8 +220,14 @@ impl fmt::Display for Finding {
 #[test]
 fn a_fork_is_blamed_on_its_signers_and_a_restore_is_not() {
     for (kind, is_blamed) in [(Kind::Fork, true), (Kind::Restore, false)] {
-        let said =
-            Finding { kind, entry: 9, at_fault: [1, 2].into(), unless: [].into() }.to_string();
+        let said = Finding {
+            kind,
+            entry: 9,
+            at_fault: [1, 2].into(),
+            unless: [].into(),
+            signers: [].into(),
+        }
+        .to_string();
         assert!(said.contains("replicas 1, 2"), "{said}");
         assert_eq!(said.contains("At fault"), is_blamed, "{said}");
     }

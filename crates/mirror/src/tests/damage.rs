@@ -276,12 +276,18 @@ async fn assert_follows_though_it_met(down: Range<usize>, rejoining: Range<usize
     let (lost, judge) = salvaged().await;
     let (_stale, upstream) = upstream_with(stale(&lost)).await;
     let data = early(None).await.1.kill().await;
+    let is_any_serving = down.len() + rejoining.len() < 5;
     judge.edit(|script| (script.down, script.rejoining) = (down, rejoining));
     let mirror = Running::start_in(data, &judge, upstream).await;
     let mut tally = mirror.mirror.parts.tally.subscribe();
+    // One that hears no replica serve learns of no epoch, and has only its upstream's heads.
+    let has_heard = |tally: &Tally| match is_any_serving {
+        true => tally.least_epoch() == 1,
+        false => tally.signatures_on(&lost.last_head()).len() >= QUORUM,
+    };
     tokio::select! {
         _ = mirror.until(|it| it.verified > 6) => {}
-        _ = tally.wait_for(|it| it.least_epoch() == 1) => {}
+        _ = tally.wait_for(has_heard) => {}
     }
     // It must go on refusing while it waits for them.
     let _ = timeout(3 * SILENCE, mirror.until(|it| it.verified > 6)).await;
@@ -348,9 +354,8 @@ async fn a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch
     assert!(outcome, "it has refused a sound base");
 }
 
-/// A known limit, so the test expects to fail. It hears just what it would if there had been no salvage.
+/// It hears just what it would if there had been no salvage.
 #[tokio::test]
-#[should_panic(expected = "it has taken the undone log")]
 async fn a_mirror_that_reaches_no_replica_takes_no_undone_entry() {
     assert_follows_though_it_missed(0..5).await;
 }
@@ -579,16 +584,18 @@ async fn what_was_signed_in_a_higher_epoch_does_not_hide_lag() {
     panic!("an undone head is still the latest");
 }
 
-/// A known limit, so the test expects to fail. It hears just what it would if the upstream's epoch were the present one.
+/// It hears just what it would if the upstream's epoch were the present one.
 #[tokio::test]
-#[should_panic(expected = "it has taken the undone log")]
 async fn a_mirror_that_starts_while_no_replica_answers_takes_nothing_from_a_higher_epoch() {
     let (judge, lost) = restored_into_a_lower_epoch().await;
     let (_stale, upstream) = upstream_with(stale(&lost)).await;
     judge.edit(|script| script.down = 0..5);
     let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, upstream).await;
-    let _ = timeout(20 * SILENCE, mirror.until(|it| it.verified > 0)).await;
+    let _ = timeout(4 * SILENCE, mirror.until(|it| it.verified > 0)).await;
     assert_eq!(mirror.mirror.parts.tip().index, 0, "it has taken the undone log");
+    judge.edit(|script| script.down = 0..0);
+    let status = mirror.until(|it| it.stopped || it.verified == judge.last_index()).await;
+    assert!(!status.stopped, "it has taken the undone log once the replicas were back");
 }
 
 /// The mirror begins from a snapshot, and is restarted.

@@ -144,7 +144,12 @@ async fn a_rollback_is_caught_at_its_first_head() {
         again.second(issue(100)).await;
         switch(&judge, 0..5, &again);
         let (finding, _) = mirror.evidence().await;
-        assert!(finding.kind == kind && finding.at_fault.len() >= 3 && finding.unless.is_empty());
+        let (named, empty) = match kind {
+            Kind::Restore => (finding.signers, finding.at_fault),
+            _ => (finding.at_fault, finding.signers),
+        };
+        assert!(finding.kind == kind && named.len() >= 3);
+        assert!(empty.is_empty() && finding.unless.is_empty());
         mirror.until(|status| status.stopped).await;
     }
 }

@@ -55,7 +55,8 @@ async fn a_mirror_that_the_log_has_left_behind_takes_a_snapshot_and_remembers_th
 }
 
 #[tokio::test]
-async fn a_mirror_can_follow_another_alone_from_the_start_or_from_its_snapshot() {
+async fn a_mirror_that_hears_one_replica_takes_all_from_another_mirror_from_the_start_or_from_its_snapshot()
+ {
     let mut judge = Scripted::after(3).await;
     let whole = Running::start(&judge).await;
     whole.until_level_with(&judge).await;
@@ -66,11 +67,11 @@ async fn a_mirror_can_follow_another_alone_from_the_start_or_from_its_snapshot()
     judge.second(issue(100)).await;
     partial.until_level_with(&judge).await;
 
-    let unreachable = Scripted::new().await;
-    unreachable.edit(|script| script.down = 0..5);
+    let remote = Scripted::after(1).await;
+    remote.edit(|script| (script.down, script.garbling) = (1..5, 0..1));
     for (upstream, skipped) in [(&whole, 0), (&partial, at)] {
         let (data, relay) = (tempfile::tempdir().unwrap(), upstream.mirror.relay());
-        let mirror = Running::start_in(data, &unreachable, Some(relay)).await;
+        let mirror = Running::start_in(data, &remote, Some(relay)).await;
         judge.second(issue(200 + skipped)).await;
         assert_eq!(mirror.until_level_with(&judge).await.skipped, skipped);
     }

@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use tollgate_protocol::PartyKey;
 use tollgate_wire::Founding;
 
-use super::Office;
 use super::audits::confirm;
+use super::{Office, removals};
 use crate::output::Output;
 use crate::patience::patiently;
 
@@ -42,7 +42,9 @@ pub async fn execute(
         !(remove && access.is_public),
         "this market is public, so anyone reads; `operator permit --deny` bars a key from seats"
     );
+    removals::repeat_undone(office).await?;
     confirm(patiently(client, operator.admit(to, !remove)).await?)?;
+    removals::note(office, &operator, to).await;
     output.print(&Report { to, admitted: !remove })
 }
 

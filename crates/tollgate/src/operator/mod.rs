@@ -14,6 +14,7 @@ mod permit;
 mod prune;
 mod record;
 mod register;
+mod removals;
 mod replace;
 mod restore;
 mod retry;
@@ -23,7 +24,7 @@ mod vouch;
 mod wait;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use tollgate_client::{Client, Party};
@@ -160,6 +161,7 @@ impl Office {
             peers: self.peers()?,
             cluster: self.cluster.genesis.cluster,
             store: RecordFile::lock(&self.dir)?,
+            clock_s: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
         })
     }
 

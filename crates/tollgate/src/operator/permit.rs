@@ -4,8 +4,8 @@ use std::fmt;
 
 use tollgate_protocol::PartyKey;
 
-use super::Office;
 use super::audits::confirm;
+use super::{Office, removals};
 use crate::output::Output;
 use crate::patience::patiently;
 
@@ -34,7 +34,9 @@ pub async fn execute(
     output: Output,
 ) -> anyhow::Result<()> {
     let operator = office.party()?;
+    removals::repeat_undone(office).await?;
     confirm(patiently(operator.client(), operator.permit(to, !deny)).await?)?;
+    removals::note(office, &operator, to).await;
     output.print(&Report { to, granted: !deny })
 }
 

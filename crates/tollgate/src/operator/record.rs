@@ -23,6 +23,8 @@ struct Saved {
     version: u32,
     /// The highest epoch that this directory has begun.
     epoch: u64,
+    #[serde(default)]
+    serving_epoch: u64,
     /// The last history that it has begun.
     history: Option<u64>,
     /// The order that may not have arrived, in Borsh and hex.
@@ -40,16 +42,26 @@ impl RecordFile {
 
     /// Notes that the judge has been seen to serve, so that this directory never founds another.
     pub fn note_founded(dir: &Path) -> io::Result<()> {
+        Self::note(dir, |record| record)
+    }
+
+    /// The same, when all five replicas serve in `epoch`. Another copy of the directory may have begun that.
+    pub fn note_serving(dir: &Path, epoch: u64) -> io::Result<()> {
+        Self::note(dir, |it| OperatorRecord {
+            epoch: it.epoch.max(epoch),
+            serving_epoch: epoch,
+            ..it
+        })
+    }
+
+    fn note(dir: &Path, change: impl FnOnce(OperatorRecord) -> OperatorRecord) -> io::Result<()> {
         if !Founding::operator_path(dir).try_exists()? {
             return Ok(());
         }
         let file = Self::lock(dir)?;
-        match file.load()? {
-            OperatorRecord { founding: FoundingState::Done, pending: None, .. } => Ok(()),
-            record => {
-                file.save(OperatorRecord { founding: FoundingState::Done, pending: None, ..record })
-            }
-        }
+        let old = file.load()?;
+        let new = change(OperatorRecord { founding: FoundingState::Done, pending: None, ..old });
+        if new == old { Ok(()) } else { file.save(new) }
     }
 
     fn read(&self) -> io::Result<OperatorRecord> {
@@ -61,7 +73,8 @@ impl RecordFile {
             }
             text => text?,
         };
-        let Saved { version, epoch, history, pending } = serde_json::from_slice(&text)?;
+        let Saved { version, epoch, serving_epoch, history, pending } =
+            serde_json::from_slice(&text)?;
         if version != VERSION {
             return Err(io::Error::other("another release wrote it"));
         }
@@ -70,6 +83,7 @@ impl RecordFile {
         Ok(OperatorRecord {
             founding: FoundingState::Done,
             epoch,
+            serving_epoch,
             history: history.map(HistoryId),
             pending,
         })
@@ -78,15 +92,15 @@ impl RecordFile {
     /// A directory that has this file has founded its judge, or has seen it serve.
     fn write(
         &self,
-        OperatorRecord { epoch, history, pending, .. }: OperatorRecord,
+        OperatorRecord { epoch, serving_epoch, history, pending, .. }: OperatorRecord,
     ) -> io::Result<()> {
         let pending = pending.map(|order| hex::encode(encode(&order)));
         let history = history.map(|it| it.0);
-        let mut draft = tempfile::NamedTempFile::new_in(&self.dir)?;
-        serde_json::to_writer(&mut draft, &Saved { version: VERSION, epoch, history, pending })?;
-        writeln!(draft)?;
-        draft.as_file().sync_all()?;
-        draft.persist(self.dir.join(FILE))?;
+        save_json(
+            &self.dir,
+            FILE,
+            &Saved { version: VERSION, epoch, serving_epoch, history, pending },
+        )?;
         Founding::forget_new(&self.dir)?;
         self.directory.sync_all()
     }
@@ -94,6 +108,16 @@ impl RecordFile {
     fn name_file(&self, error: &io::Error) -> io::Error {
         io::Error::new(error.kind(), format!("{}: {error}", self.dir.join(FILE).display()))
     }
+}
+
+/// Durably replaces the file `name` in `dir`.
+pub fn save_json(dir: &Path, name: &str, content: &impl Serialize) -> io::Result<()> {
+    let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+    serde_json::to_writer(&mut draft, content)?;
+    writeln!(draft)?;
+    draft.as_file().sync_all()?;
+    draft.persist(dir.join(name))?;
+    File::open(dir)?.sync_all()
 }
 
 impl RecordStore for RecordFile {

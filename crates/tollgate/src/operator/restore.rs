@@ -42,7 +42,7 @@ pub fn execute(
          once this directory has no file `restore-unfinished`. \
          To roll the whole judge back, first stop all five"
     );
-    let position = tollgate_upgrade::restore(&office.cluster.genesis, &file, &data);
+    let position = tollgate_upgrade::restore(&office.cluster.genesis, &file, &data, &office.dir);
     let position = position.with_context(|| format!("cannot restore {}", file.display()))?;
     output.print(&Report { data, index: position.index })
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use tollgate_judge::Salvaged;
 use tollgate_wire::ReplicaId;
 
-use super::{Office, new_history_id};
+use super::{Office, new_history_id, removals};
 use crate::output::Output;
 use crate::patience::patiently_as_peer;
 
@@ -34,6 +34,11 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let operator = office.recovery()?;
     let salvaging = operator.salvage(new_history_id(), args.accept_loss);
     let Salvaged { source, history } = patiently_as_peer(salvaging).await??;
+    if let Err(why) = removals::repeat_undone(office).await {
+        eprintln!(
+            "warning: readers that you removed may read again ({why:#}); run `tollgate operator wait`"
+        );
+    }
     output.print(&Report {
         replica: source,
         last_index: history.from.index,

@@ -57,7 +57,7 @@ pub struct Status {
     /// Which founding, restore or salvage its disk goes on from. An empty disk has none.
     history: Option<String>,
     role: String,
-    term: u64,
+    pub term: u64,
     leader: Option<ReplicaId>,
     pub applied: u64,
     log_time_ms: u64,

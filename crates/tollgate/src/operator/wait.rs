@@ -3,11 +3,13 @@
 use std::time::{Duration, Instant};
 
 use crate::patience::patiently_as_peer;
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use tollgate_judge::OperatorError;
+use tollgate_protocol::TERMS_PER_EPOCH;
 use tollgate_wire::{Founding, REPLICAS};
 
-use super::{Office, admit, new_history_id, status};
+use super::record::RecordFile;
+use super::{Office, admit, new_history_id, removals, status};
 use crate::output::Output;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -15,7 +17,8 @@ const POLL: Duration = Duration::from_millis(100);
 /// Wait until all five replicas serve and have caught up, so that one can be stopped
 ///
 /// With the operator's key it also finishes `init` and `restore`: it founds a new cluster's judge,
-/// once only, and has the judge go on from a backup that has been restored.
+/// once only, and has the judge go on from a backup that has been restored. It also removes again
+/// any reader or auditor whose removal has been undone.
 #[derive(clap::Args)]
 pub struct Args {
     /// Fail after this long
@@ -27,14 +30,24 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
     let started = Instant::now();
     // Under load the five are never level, so each must pass where the foremost was a moment ago.
     let mut mark = None;
+    let mut removed = Err(anyhow!("the judge has no leader"));
     loop {
         let survey = status::survey(&office.cluster);
+        // The judge answers readers long before all five have refilled.
+        if survey.leader.is_some() && removed.is_err() {
+            removed = removals::repeat_undone(office).await;
+        }
         let whole = survey.serving().filter(|(_, status)| !status.refilling);
         let applied: Vec<_> = whole.map(|(_, status)| status.applied).collect();
         let past = applied.iter().filter(|&&it| mark.is_some_and(|mark| it >= mark)).count();
         if past == REPLICAS || started.elapsed() > *args.timeout {
             output.print(&survey)?;
             ensure!(past == REPLICAS, "only {past} replicas serve and have caught up; stop none");
+            if let Some((_, status)) = survey.serving().next() {
+                // The directory may be read-only.
+                _ = RecordFile::note_serving(&office.dir, status.term / TERMS_PER_EPOCH);
+            }
+            removed?;
             return admit::make_public_if_asked(office).await;
         }
         if survey.leader.is_none() && survey.running().count() == REPLICAS {

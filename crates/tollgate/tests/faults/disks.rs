@@ -5,8 +5,9 @@ use std::fs;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 
-use rustix::process::{Resource, Rlimit, prlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use tollgate_devnet::Node;
+use tollgate_wire::{Addresses, Dial};
 
 use crate::judges::{ALL, Disk, Judges, short_log};
 use crate::traffic::Traffic;
@@ -149,4 +150,32 @@ fn a_flipped_bit_in_any_file_stops_the_replica_or_does_no_harm() {
             });
         }
     });
+}
+
+/// A store that cannot open a file stops its replica, as if the disk had failed.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn strangers_who_fill_every_port_leave_a_quarter_of_a_replicas_files_unused() {
+    const FILES: usize = 1024;
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let judges = Judges::start_with(|_, mut node| {
+        let script = format!(r#"ulimit -n {FILES} && exec "$0" "$@""#);
+        node.argv.splice(..0, ["sh".to_owned(), "-c".to_owned(), script]);
+        node
+    })
+    .await;
+    let cluster = judges.cluster();
+    let mut lines = vec![];
+    for _ in 0..FILES * 5 / 8 {
+        lines.push(cluster.dial(0).await);
+    }
+    let Addresses { parties, peers, http } = &cluster.replicas[0];
+    let open_files = || fs::read_dir(format!("/proc/{}/fd", judges.pid(0))).unwrap().count();
+    let mut silent = vec![];
+    for address in [parties, peers, http].iter().cycle().take(FILES) {
+        silent.push(tokio::net::TcpStream::connect(address).await.unwrap());
+        let open = open_files();
+        assert!(open < FILES * 3 / 4, "{open} of its {FILES} files are open");
+    }
 }

@@ -52,6 +52,8 @@ async fn five_replicas_whose_volumes_are_unmounted_wait_and_say_why() {
 
     let wait = ["wait", "--timeout=60s"];
     assert!(operate(copy.path(), &wait).unwrap_err().contains("not the directory"));
+    // Only the hosts can tell that copy of the founding.
+    assert!(operate(copy.path(), &["found"]).unwrap_err().contains("has served"));
     // Even with the copy's files put back over the originals.
     copy_files(copy.path(), judges.layout.dir());
     for command in [&wait[..], &["found"]] {

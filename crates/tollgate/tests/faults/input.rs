@@ -176,7 +176,11 @@ async fn only_holders_of_the_clusters_certificates_are_taken_for_replicas() {
         let operator = judges.layout.operator().unwrap();
         for (signer, boot) in [(&foreign.operator, boot), (&operator, Boot(!boot.0))] {
             let refused = member
-                .vouch(replica, &signer.sign(genesis.cluster, Vouch { boot, accepts_loss: false }))
+                .vouch(
+                    replica,
+                    &signer
+                        .sign(genesis.cluster, Vouch { boot, accepts_loss: false, known_epoch: 0 }),
+                )
                 .await;
             assert!(refused.unwrap_err().to_string().contains("operator"));
         }

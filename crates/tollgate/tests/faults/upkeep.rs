@@ -4,6 +4,7 @@ use std::fs;
 
 use tollgate_client::Client;
 use tollgate_protocol::AnswerRef;
+use tollgate_protocol::Identity;
 use tollgate_wire::Founding;
 
 use crate::judges::{ALL, Disk, Judges};
@@ -236,4 +237,33 @@ async fn sigterm_ends_a_replica_whose_disk_hangs() {
     let opening = tokio::task::spawn_blocking(|| fs::File::options().write(true).open(file));
     let _writer = patiently("the replica to read the pipe", opening).await.unwrap().unwrap();
     judges.stop(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_lets_no_reader_or_auditor_back_in_that_the_operator_has_removed() {
+    let mut judges = Judges::start().await;
+    let [removed, readmitted] = [1, 2].map(|seed| Identity::from_secret([seed; 32]).key());
+    let names = [removed, readmitted].map(|key| key.to_string());
+    for key in &names {
+        judges.operate(&["issue", key, "--total=1"]).unwrap();
+        judges.operate(&["permit", key]).unwrap();
+    }
+    let file = judges.layout.dir().join("backup").display().to_string();
+    judges.operate(&["backup", &file]).unwrap();
+    for key in &names {
+        judges.operate(&["admit", key, "--remove"]).unwrap();
+        judges.operate(&["permit", key, "--deny"]).unwrap();
+    }
+    judges.operate(&["permit", &names[1]]).unwrap();
+
+    judges.kill(&ALL);
+    ALL.into_iter().for_each(|replica| fs::remove_dir_all(judges.data(replica)).unwrap());
+    judges.operate(&["restore", &file, "--data", &judges.data(0).display().to_string()]).unwrap();
+    ALL.into_iter().for_each(|replica| judges.boot(replica, Disk::Intact));
+    judges.operate(&["wait"]).unwrap();
+    let client = Client::connect(&judges.cluster());
+    for (key, is_allowed) in [(removed, false), (readmitted, true)] {
+        assert_eq!(client.access(key).await.reads_all(), is_allowed);
+        assert_eq!(client.account(key).await.unwrap().permit.unwrap().is_granted, is_allowed);
+    }
 }

@@ -62,21 +62,19 @@ fn a_mirror_that_was_down_for_a_restore_stops_and_a_new_one_follows() {
     undo_a_purchase(|local| local.kill(MIRROR), |local| start_mirror(local, &[]));
 }
 
-/// The same as a mirror sees that is away until the replicas have dropped the heads of its time: no head
-/// contradicts its own, and no entries lead to the new epoch. Only that epoch keeps it from a snapshot.
+/// No entries lead it to the new epoch. Only the signed snapshot shows that both backups had all of its own.
 #[test]
-fn a_mirror_that_no_head_tells_of_a_restore_takes_no_snapshot_of_it() {
+fn a_mirror_that_was_down_for_two_restores_which_kept_its_entries_goes_on() {
     let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "--servers 0 --watchers 0");
     catch_up(&local, MIRROR);
     local.kill(MIRROR);
-    // After one, the replicas could still say that the new epoch has undone nothing of the mirror's.
     for _ in 0..2 {
         let backup = back_up(&local);
         restore(&mut local, &backup);
     }
     start_mirror(&mut local, &[]);
-    let found = stopped_for_good(&mut local);
-    assert_eq!((&found["restored"], &found["skipped"]), (&true.into(), &0.into()), "{found}");
-    assert_eq!(found["deviation"], Value::Null);
+    let found = catch_up(&local, MIRROR);
+    assert_eq!((&found["stopped"], &found["deviation"]), (&false.into(), &Value::Null), "{found}");
+    assert_ne!(found["skipped"], 0);
 }

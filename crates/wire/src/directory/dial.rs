@@ -4,6 +4,7 @@
 //! restored from a backup may be back where it began. TLS makes any address safe to try, since a
 //! certificate names the replica and not its host.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,14 @@ impl Dial for Directory {
             Ok(Arc::new(remote.informing(directory, superseded)) as _)
         }
         .boxed()
+    }
+
+    fn given_up_epochs(&self) -> BTreeSet<u64> {
+        self.memory.given_up_epochs()
+    }
+
+    fn set_given_up(&self, epoch: u64, is_given_up: bool) {
+        self.memory.set_given_up(epoch, is_given_up);
     }
 }
 

@@ -31,6 +31,7 @@ impl Actor {
             identity: scenario.identities(self.node).swap_remove(0),
             cluster: scenario.genesis.cluster,
             store: &record,
+            clock_s: 0,
         };
         let founding = operator.begin_when_ready(HistoryId(rng.number())).await;
         founding.expect("the operator's keys are new");

@@ -85,6 +85,14 @@ impl Peers {
         Ok(clocks_s[clocks_s.len() / 2])
     }
 
+    /// The file on the host of `replica` that shows that it has served before, if there is one.
+    pub(crate) async fn service_mark(&self, replica: ReplicaId) -> io::Result<Option<String>> {
+        match self.ask(replica, request::Kind::ServiceMark(Nothing {})).await? {
+            response::Kind::ServiceMark(path) => Ok(Some(path).filter(|it| !it.is_empty())),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// Has every replica hash its state at one index, and returns that index.
     pub async fn hash_state(&self, leader: ReplicaId) -> io::Result<u64> {
         Ok(position(self.wait(leader, request::Kind::HashState(Nothing {})).await?)?.index)

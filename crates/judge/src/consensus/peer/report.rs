@@ -76,6 +76,8 @@ pub struct Vouch {
     pub boot: Boot,
     /// The operator is not sure of it, so every party is to start again.
     pub accepts_loss: bool,
+    /// An epoch that the operator knows of, though perhaps no disk that answers does.
+    pub known_epoch: u64,
 }
 
 impl Signable for Vouch {

@@ -10,6 +10,7 @@ mod pass;
 mod peer_port;
 mod presence_file;
 mod route;
+mod service_mark;
 mod visitors;
 
 pub(crate) use tollgate_judge_state::store::{
@@ -25,6 +26,7 @@ pub(crate) use self::copies::{count_as_lost, has_been_run, notice_copy};
 pub use self::network::OUR_FORMAT;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};
 pub(crate) use self::presence_file::keep_presence;
+pub(crate) use self::service_mark::keep_service_mark;
 
 /// The files that hold the payloads of the data directory `data`.
 pub(crate) fn payload_files(

@@ -159,3 +159,22 @@ async fn a_leader_with_a_large_disk_takes_no_claim_that_three_small_ones_lack_th
         assert_eq!(ack.entry.is_some(), is_taken, "{ack:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn claims_still_wait_for_a_third_small_disk_once_two_full_ones_have_stopped_their_replicas() {
+    let bench = Bench::new().await;
+    let [leader, _, small, full @ ..] = bench.roles();
+    for node in full {
+        node.replica.stop();
+        bench.unplug(node.id);
+    }
+    for (free_bytes, is_taken) in [(1 << 20, false), (1 << 30, true)] {
+        small.state.payloads.set_free_bytes(free_bytes);
+        assert_eq!(is_claim_taken(&bench, leader).await, is_taken);
+    }
+}
+
+async fn is_claim_taken(bench: &Bench, leader: &Node) -> bool {
+    sleep(6 * SECOND).await;
+    leader.submit(bench.server.identity(), bench.claim(0), 1).next().await.unwrap().entry.is_some()
+}

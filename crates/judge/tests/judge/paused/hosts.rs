@@ -23,12 +23,14 @@ pub(super) struct Hosts {
     /// Leads the operator to each replica's latest process.
     latest: Switch,
     pub record: Arc<Mutex<OperatorRecord>>,
+    /// What the operator's own clock reads at a restore.
+    pub operators_clock_s: u64,
 }
 
 impl Default for Hosts {
     fn default() -> Self {
         let record = Arc::new(OperatorRecord::NEW.into());
-        Self { processes: vec![], latest: Switch::default(), record }
+        Self { processes: vec![], latest: Switch::default(), record, operators_clock_s: 0 }
     }
 }
 
@@ -127,8 +129,10 @@ impl Hosts {
     fn run_operator_wait(&self, id: ReplicaId) {
         let latest = self.latest.clone();
         let record = self.record.clone();
+        let clock_s = self.operators_clock_s;
         tokio::spawn(async move {
-            let operator = operator(&latest, &genesis(), identity(0), &record);
+            let operator =
+                Operator { clock_s, ..operator(&latest, &genesis(), identity(0), &record) };
             sleep(MOMENT).await;
             while operator.peers.report(id).await.is_ok_and(|it| it.disk == Disk::Restored) {
                 _ = operator.begin_if_due(random_history_id()).await;
@@ -140,7 +144,7 @@ impl Hosts {
     pub async fn vouch(&self, process: usize, accepts_loss: bool) -> io::Result<Report> {
         let id = self[process].id;
         let peers = self.peers(process);
-        let vouch = Vouch { boot: peers.report(id).await?.boot, accepts_loss };
+        let vouch = Vouch { boot: peers.report(id).await?.boot, accepts_loss, known_epoch: 0 };
         peers.vouch(id, &identity(0).sign(genesis().cluster, vouch)).await
     }
 

@@ -620,17 +620,18 @@ async fn a_party_hears_of_an_event_that_one_replica_hides() {
     }
 }
 
-/// Known issue C2. Whatever a party asks of a second replica then waits for ever.
+/// Whatever a party asks of a second replica would otherwise wait for ever.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one replica's term shut the others out")]
 async fn a_party_reaches_a_second_replica_though_one_names_a_later_term() {
     let bench = Bench::new().await;
     let answer = AnswerRef::No(bench.sell(0).await);
-    for thief in 0..5 {
+    for (thief, watches_all) in (0..5).flat_map(|thief| [(thief, true), (thief, false)]) {
         let boast = |heartbeat: Heartbeat| Heartbeat { term: heartbeat.term + 1, ..heartbeat };
         let network = Deceiving(Dialer(bench.switch.clone()), thief, (boast, |it| it));
         let client = Client::new(genesis(), network, 0);
-        client.watch_all_replicas();
+        if watches_all {
+            client.watch_all_replicas();
+        }
         sleep(SECOND).await;
         let agreed = timeout(30 * SECOND, client.agreed_answer(answer)).await;
         assert!(agreed.is_ok(), "one replica's term shut the others out");

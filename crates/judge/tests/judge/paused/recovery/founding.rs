@@ -139,7 +139,7 @@ async fn a_founding_can_be_run_again_whenever_the_power_is_cut_even_if_two_disks
     }
 }
 
-/// Known issue N22. Only the operator's record says that a founding has been spent.
+/// A known limit. These hosts keep nothing outside their data directories, so nothing is left of the first founding.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a second judge has been founded")]
 async fn an_image_of_the_operators_directory_from_before_the_founding_founds_no_second_judge() {

@@ -25,6 +25,8 @@ enum Record {
     Kept,
     /// It is a copy from before the first.
     Lost,
+    /// The same, on a machine whose own clock is right.
+    LostWithRightClock,
 }
 
 /// Restores one backup twice. Gives the first restore's epoch and disks too.
@@ -41,8 +43,11 @@ async fn restored_twice(
     sleep(A_WHILE).await;
     let (first, old_disks) = (hosts.epoch(all[0]), all.map(|it| hosts.kill(it)));
 
-    if let Record::Lost = record {
+    if !matches!(record, Record::Kept) {
         *hosts.record.lock() = OperatorRecord::default();
+    }
+    if let Record::LostWithRightClock = record {
+        hosts.operators_clock_s = NOON_S + HOUR_S;
     }
     let all = hosts.restore(all, &backup, second_clocks_s).await;
     assert!(hosts.issue(&all, 7000).await);
@@ -110,7 +115,12 @@ async fn two_disks_from_before_a_restore_shut_nobody_out_though_every_clock_went
     assert_two_old_disks_shut_nobody_out(Record::Kept).await;
 }
 
-/// An open bug. With no record and wrong clocks, the old disks' history seems to be the later one.
+#[tokio::test(start_paused = true)]
+async fn the_operators_own_clock_orders_two_restores_when_its_record_and_the_hosts_clocks_cannot() {
+    assert_two_old_disks_shut_nobody_out(Record::LostWithRightClock).await;
+}
+
+/// An open bug. With no record and no right clock, the old disks' history seems to be the later one.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the old disks have shut the judge out")]
 async fn two_disks_from_before_a_restore_shut_nobody_out_though_the_record_is_lost_too() {

@@ -85,12 +85,13 @@ async fn nobody_can_vouch_for_restored_disks_that_have_yet_to_take_their_epoch()
 }
 
 /// Three are vouched for. Then one of them goes back to an image, and is vouched for with the other two.
-async fn vouch_twice(accepts_loss: bool) {
+#[tokio::test(start_paused = true)]
+async fn a_vouch_that_accepts_a_loss_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
     let (mut hosts, all) = Hosts::founded().await;
     let at = |clock_s, disk| Start { started_us: clock_s * 1_000_000, ..disk };
     let image = Start { log: hosts[all[0]].log.after_power_cut(), ..Start::default() };
     let [a, b, c, d, e] = all.map(|process| (hosts[process].id as usize, hosts.kill(process)));
-    let mut go_on = async |disks: [(usize, Start); 3], clock_s, accepts_loss, balance| {
+    let mut go_on = async |disks: [(usize, Start); 3], clock_s, balance| {
         let (mut three, began) = (vec![], tokio::time::Instant::now());
         for (id, disk) in disks {
             three.push(hosts.start(id, at(clock_s, disk)).await);
@@ -98,7 +99,7 @@ async fn vouch_twice(accepts_loss: bool) {
         hosts.connect(&three);
         sleep(SECOND).await;
         for &process in &three {
-            hosts.vouch(process, accepts_loss).await.unwrap();
+            hosts.vouch(process, true).await.unwrap();
         }
         assert!(hosts.issue(&three, balance).await);
         sleep(SECOND).await;
@@ -107,8 +108,8 @@ async fn vouch_twice(accepts_loss: bool) {
         (epoch, Vec::from_iter(three.iter().map(|&it| (hosts[it].id as usize, hosts.kill(it)))))
     };
     let image = (a.0, image);
-    let (first, mut given_up) = go_on([a, b, c], NOON_S, true, 5000).await;
-    let (second, kept) = go_on([image, d, e], NOON_S + HOUR_S, accepts_loss, 300).await;
+    let (first, mut given_up) = go_on([a, b, c], NOON_S, 5000).await;
+    let (second, kept) = go_on([image, d, e], NOON_S + HOUR_S, 300).await;
     assert!(second > first, "the epoch has not risen");
 
     let mut all = vec![];
@@ -117,11 +118,6 @@ async fn vouch_twice(accepts_loss: bool) {
     }
     hosts.connect(&all);
     hosts.assert_balance(&all[..3], 300).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_vouch_that_accepts_a_loss_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
-    vouch_twice(true).await;
 }
 
 /// The missing replicas remember a start of this replica in their own epoch, of which its image knows
@@ -171,11 +167,30 @@ async fn a_replica_that_is_vouched_for_on_an_image_is_not_shut_out_by_its_own_ea
     hosts.assert_balance(&[all[0], all[3], all[4]], 202).await;
 }
 
-/// A known limit. The operator has said that no disk is an image, and one is.
+/// The operator says that no disk is an image, and one is. What these three went on to confirm would be undone.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the epoch has not risen")]
-async fn a_false_vouch_outdoes_an_epoch_that_only_the_missing_replicas_know_of() {
-    vouch_twice(false).await;
+async fn a_vouch_is_refused_for_disks_that_know_nothing_of_the_operators_last_epoch() {
+    for accepts_loss in [false, true] {
+        let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+        let image = Start { log: hosts[a].log.after_power_cut(), ..Start::default() };
+        hosts.connect(&[d, e]);
+        let first = [hosts.restart(a).await, b, c];
+        hosts.connect(&first);
+        sleep(A_WHILE).await;
+        hosts.operator().vouch(hosts[a].id, accepts_loss).await.unwrap();
+        assert!(hosts.issue(&first, 5000).await);
+
+        hosts.kill(first[0]);
+        hosts.connect(&[b, c]);
+        let a = hosts.start(a, image).await;
+        hosts.connect(&[a, d, e]);
+        sleep(A_WHILE).await;
+        let refusal = hosts.operator().vouch(hosts[a].id, false).await.unwrap_err();
+        assert!(refusal.to_string().contains("old image"), "{refusal}");
+        assert!(!hosts.issue(&[a, d, e], 300).await);
+        hosts.connect(&[a, b, c, d, e]);
+        hosts.assert_balance(&[a, b, c, d, e], 5000).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -190,18 +205,21 @@ async fn only_the_operators_own_signature_vouches_and_only_for_this_cluster_and_
     let peers = Peers::new(Arc::new(cable));
     let boot = peers.report(0).await.unwrap().boot;
     let (operator, cluster) = (identity(0), genesis().cluster);
-    let strangers = identity(7).sign(cluster, Vouch { boot, accepts_loss: false });
+    let strangers = identity(7).sign(cluster, Vouch { boot, accepts_loss: false, known_epoch: 0 });
     let mut forged = strangers.clone();
     forged.signer = operator.key();
     for vouch in [
         strangers,
         forged,
-        operator.sign(ClusterId([2; 32]), Vouch { boot, accepts_loss: false }),
-        operator.sign(cluster, Vouch { boot: Boot(!boot.0), accepts_loss: false }),
+        operator.sign(ClusterId([2; 32]), Vouch { boot, accepts_loss: false, known_epoch: 0 }),
+        operator.sign(cluster, Vouch { boot: Boot(!boot.0), accepts_loss: false, known_epoch: 0 }),
     ] {
         assert!(peers.vouch(0, &vouch).await.is_err());
     }
-    peers.vouch(0, &operator.sign(cluster, Vouch { boot, accepts_loss: false })).await.unwrap();
+    peers
+        .vouch(0, &operator.sign(cluster, Vouch { boot, accepts_loss: false, known_epoch: 0 }))
+        .await
+        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,115 @@
+//! The readers that the operator has removed, and the watchers that it has barred from seats.
+//!
+//! A restore or a salvage may undo either, and nobody would miss that as they miss credits. So each is kept
+//! beside the operator's key with the version that it took, and is sent again to a judge that has not got that
+//! far. A later decision has a higher version, and stands.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tollgate_client::Party;
+use tollgate_protocol::{Admission, PartyKey, Permit, Refusal, Transaction};
+use tollgate_wire::Founding;
+
+use super::Office;
+use super::record::{RecordFile, save_json};
+use crate::patience::patiently;
+
+const FILE: &str = "removals.json";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Removals {
+    readers: BTreeMap<PartyKey, Version>,
+    seats: BTreeMap<PartyKey, Version>,
+}
+
+type Version = u64;
+
+impl Removals {
+    fn read(dir: &Path) -> anyhow::Result<Self> {
+        let path = dir.join(FILE);
+        let removals = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            text => text.and_then(|text| Ok(serde_json::from_slice(&text)?)),
+        };
+        removals.with_context(|| {
+            format!("cannot read {}; put back a copy, or remove it", path.display())
+        })
+    }
+}
+
+/// The operator's last decisions about `key`. The second is none if the key has no account, and so no permit.
+async fn decisions(operator: &Party, key: PartyKey) -> anyhow::Result<(Admission, Option<Permit>)> {
+    let client = operator.client();
+    let access = patiently(client, client.access(key)).await?;
+    let account = patiently(client, client.account(key)).await?;
+    let undecided = Permit { version: 0, is_granted: false };
+    Ok((access.admission, account.map(|it| it.permit.unwrap_or(undecided))))
+}
+
+/// Keeps what the judge now says of `key`. The decision has been made, so a failure is only a warning.
+pub async fn note(office: &Office, operator: &Party, key: PartyKey) {
+    if let Err(why) = try_to_note(office, operator, key).await {
+        eprintln!(
+            "warning: cannot update {FILE} ({why:#}); run this command again after any restore"
+        );
+    }
+}
+
+async fn try_to_note(office: &Office, operator: &Party, key: PartyKey) -> anyhow::Result<()> {
+    let _lock = RecordFile::lock(&office.dir)?;
+    let (admission, permit) = decisions(operator, key).await?;
+    let old = Removals::read(&office.dir)?;
+    let mut new = old.clone();
+    let permit = permit.map_or((0, false), |it| (it.version, it.is_granted));
+    for (list, (version, is_allowed)) in
+        [(&mut new.readers, (admission.version, admission.is_admitted)), (&mut new.seats, permit)]
+    {
+        if is_allowed {
+            list.remove(&key);
+        } else if version > 0 {
+            list.insert(key, version);
+        }
+    }
+    if new != old {
+        save_json(&office.dir, FILE, &new)?;
+    }
+    Ok(())
+}
+
+/// Makes each removal again that the judge has undone, if the operator's key is here.
+pub async fn repeat_undone(office: &Office) -> anyhow::Result<()> {
+    if !Founding::operator_path(&office.dir).exists() {
+        return Ok(());
+    }
+    let Removals { readers, seats } = Removals::read(&office.dir)?;
+    if readers.is_empty() && seats.is_empty() {
+        return Ok(());
+    }
+    let operator = office.party()?;
+    for (to, version) in readers {
+        if decisions(&operator, to).await?.0.version < version {
+            let admission = Admission { version, is_admitted: false };
+            send(&operator, Transaction::Admit { to, admission }).await?;
+            eprintln!("The removal of reader {to:.16} had been undone, and is made again.");
+        }
+    }
+    for (to, version) in seats {
+        if decisions(&operator, to).await?.1.is_some_and(|it| it.version < version) {
+            let permit = Permit { version, is_granted: false };
+            send(&operator, Transaction::Permit { to, permit }).await?;
+            eprintln!("The bar on {to:.16} taking seats had been undone, and is made again.");
+        }
+    }
+    Ok(())
+}
+
+async fn send(operator: &Party, transaction: Transaction) -> anyhow::Result<()> {
+    match patiently(operator.client(), operator.transact(transaction)).await? {
+        Ok(_) | Err(Refusal::Repeated) => Ok(()),
+        Err(refusal) => Err(refusal).context("cannot repeat a removal that the judge has undone"),
+    }
+}
