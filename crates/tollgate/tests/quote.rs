@@ -44,6 +44,8 @@ fn the_last_of_8000_verdicts_is_bounded_in_hours_at_the_least_speed() {
     let hours = |name: &str| quote[name].as_f64().unwrap() / 3600.0;
     assert!((6.0..=7.0).contains(&hours("silent_verdict_s")), "{quote}");
     assert!((7.0..=17.0).contains(&hours("stalling_verdict_s")), "{quote}");
+    // A standby costs a cheater nothing, so this is the bound on what any cheater can do alone.
+    assert!(hours("through_standby_verdict_s") < 30.01, "{quote}");
     let gain = hours("through_standby_verdict_s") - hours("stalling_verdict_s");
     // A second defender starts from the top: the same game again, with 2 hours of allowance for 4.
     assert!((gain - (hours("stalling_verdict_s") - 2.0)).abs() < 0.01, "{quote}");

@@ -88,7 +88,7 @@ impl Schemer {
             sleep_ms(POLL_MS).await;
         }
         if let Some(receipt) = self.file(Lengths::plain(1, 1)).await {
-            self.actor.world.history.lock().handle_last_lie(receipt.answer);
+            self.actor.world.history.lock().last_lie = Some(receipt.answer);
         }
     }
 

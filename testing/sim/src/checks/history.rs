@@ -29,8 +29,8 @@ pub struct History {
     cut_offs: [Vec<(LogTime, u64)>; Node::COUNT],
     /// The errands that were called off, each with the reason that its buyer was given.
     pub refunds_told: BTreeMap<usize, String>,
-    /// The lie that a schemer files when its scheme is over, and whether another lie was open then.
-    pub(super) last_lie: Option<(AnswerNo, bool)>,
+    /// The lie that a schemer files when its scheme is over.
+    pub last_lie: Option<AnswerNo>,
     pub(super) watches: BTreeMap<PartyKey, Watch>,
     /// When each batch that awaits its acknowledgement was sent, by its stream and its id there.
     pub(super) unanswered: BTreeMap<(Moment, u64), (u64, [Node; 2])>,

@@ -18,4 +18,14 @@ pub(super) struct Finding {
     pub affordable_since: Option<LogTime>,
     /// The longest for which it could have been challenged.
     pub affordable_ms: u64,
+    /// The worst that was seen while its window was open.
+    pub shortage: Shortage,
+}
+
+/// Why a watcher has lacked the free stake for a challenge.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Shortage {
+    None,
+    LockedInGames,
+    Drained,
 }

@@ -2,7 +2,7 @@
 
 use tollgate_protocol::{AccountView, AnswerNo, Funds, LogTime, PartyKey, Transcript};
 
-use super::watch::Finding;
+use super::watch::{Finding, Shortage};
 use super::{History, require};
 use crate::scenario::Scenario;
 use crate::world::Node;
@@ -14,6 +14,7 @@ impl History {
             window_closes_at: wrong.window_closes_at,
             affordable_since: None,
             affordable_ms: 0,
+            shortage: Shortage::None,
         });
     }
 
@@ -27,11 +28,17 @@ impl History {
         let node = self.hosts[&account.key];
         let patience_ms = self.patience_ms(scenario, node);
         let watch = self.watches.entry(account.key).or_default();
-        let Funds { stake, .. } = account.funds;
+        let Funds { stake, locked, .. } = account.funds;
+        let in_games = locked - account.seats.iter().map(|seat| seat.bond).sum();
         for finding in watch.findings.values_mut() {
             let is_affordable = stake >= finding.deposit && now < finding.window_closes_at;
             let for_ms = extend(&mut finding.affordable_since, is_affordable, now);
             finding.affordable_ms = finding.affordable_ms.max(for_ms);
+            if stake < finding.deposit && now < finding.window_closes_at {
+                let is_locked = in_games.0 > 0 && !account.obligations.is_empty();
+                let shortage = if is_locked { Shortage::LockedInGames } else { Shortage::Drained };
+                finding.shortage = finding.shortage.max(shortage);
+            }
             self.story.count_many("waits for stake", u64::from(stake < finding.deposit));
         }
         let unbonded_ms = extend(&mut watch.unbonded_since, !account.is_bonded, now);
@@ -45,19 +52,12 @@ impl History {
         );
     }
 
-    pub fn handle_last_lie(&mut self, no: AnswerNo) {
-        let open = self.answers.values().filter(|it| it.settled.is_none());
-        let mut receipts = open.filter_map(|it| it.receipt.as_ref());
-        let has_rival = receipts.any(|(it, _)| it.answer != no && !self.is_right(it));
-        self.last_lie = Some((no, has_rival));
-    }
-
     /// Whether `no` is a schemer's last lie, which `watcher` must find. It must have the stake for it too,
-    /// unless the game of a cheater's lie may have locked that.
+    /// unless it was seen to be short, and only while games of its own had stake locked.
     pub(super) fn has_no_excuse(&self, watcher: Node, no: AnswerNo) -> bool {
-        let mut own = self.watches.iter().filter(|(key, _)| self.hosts[key] == watcher);
-        let is_found = own.any(|(_, watch)| watch.findings.contains_key(&no));
-        self.last_lie.is_some_and(|(last, has_rival)| last == no && !(has_rival && is_found))
+        let own = self.watches.iter().filter(|(key, _)| self.hosts[key] == watcher);
+        let mut findings = own.filter_map(|(_, watch)| watch.findings.get(&no));
+        self.last_lie == Some(no) && !findings.any(|it| it.shortage == Shortage::LockedInGames)
     }
 
     /// Whether `watcher` knew that answer `no` was wrong, and had the time and the stake to say so.
