@@ -19,8 +19,9 @@
 | Take every volunteer, and cut deadlines at the horizon | Later moves would wait behind work that their deadlines do not count |
 | No cap, or the server's | The delay that any stranger could buy would have no bound |
 
-**What it costs.** A false volunteer that is admitted or seated can take 32 horizons over a move, where it could take one: 64 hours by default. It needs that much work open, and loses a bond, priced at its own speed, for each lie. A seat could already take half a week, through audits. `tollgate quote` is unchanged, since its figures are for volunteers that are as fast as the server.
+**What it costs.** A false volunteer that is admitted or seated can take 32 horizons over a move, where it could take one: 64 hours by default. It needs that much work open, and loses a bond, priced at its own speed, for each lie. A seat could already take half a week, through audits.
 
-**What is left.** In a public market, a watcher with neither a seat nor an admission still has one horizon at its highest speed. `tollgate operator admit` lifts that. The expected failure is rules `a_stranger_has_room_for_all_answers_of_a_far_faster_server`.
+**The rest, later.** In a public market, a watcher with neither a seat nor an admission still had one horizon. Every volunteer now has 32. The fear had been the delay that a stranger could buy. But that is bounded, and its bonds are priced by the time that it is given, while a right answer that falls is lost for good.
+`tollgate quote` now gives the bound as `through_slowest_volunteer_verdict_s`: about two weeks for a typical 7B answer.
 
-**Tests.** rules `a_watcher_with_a_seat_or_an_admission_has_room_for_all_answers_of_a_far_faster_server`; watcher `a_watcher_that_is_refused_at_its_cap_declares_all_the_speed_that_it_may`.
+**Tests.** rules `a_watcher_with_a_seat_or_an_admission_has_room_for_all_answers_of_a_far_faster_server`, `a_stranger_has_room_for_all_answers_of_a_far_faster_server` and `the_slowest_false_volunteer_with_a_full_cap_stalls_no_longer_than_its_outlook`; watcher `a_watcher_that_is_refused_at_its_cap_declares_all_the_speed_that_it_may`.

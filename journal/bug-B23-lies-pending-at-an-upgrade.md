@@ -17,8 +17,9 @@ Its first report is due one allowance after the upgrade, and log time stands sti
 
 **Cost.** After an upgrade from `4071d756` or earlier, payments wait for the seats, for up to an allowance. A seat that is not back by then is left, and keeps its bond.
 
-**Still open.** An independent test of the fix upgraded from `4071d756` to `630d404a`, and on to this release within one window. The ten lies became final, since `630d404a` had already moved the frontier past them.
-To mend that, the step from rules 38 would have to tell imported seats from new ones, and move the frontier back. That has not been tried, and has no test, which needs a fixture made by both programs. A direct upgrade is safe.
+**Two upgrades in a row.** An independent test of the fix upgraded from `4071d756` to `630d404a`, and on to this release within one window. The ten lies became final, since `630d404a` had already moved the frontier past them.
+The step from rules 38 now dates back every seat that has never reported, and moves the frontier back to the slowest seat, though never past a closed window. It need not tell imported seats from new ones, since a new watcher checks all open answers too.
+The first version kept such a seat's deadline, and the frontier's model check showed that it could then stall for longer than an allowance. The test is rules `an_upgrade_has_open_windows_wait_for_a_seat_that_has_never_reported_and_no_others`.
 
 **Tests.** `no_answer_that_is_pending_at_an_upgrade_is_behind_the_frontier`. `a_seat_of_a_release_owes_reports_on_every_open_window_with_its_whole_allowance` replaces a test that asserted the bug.
 

@@ -1,9 +1,11 @@
-# N24: two kinds of cheating cost nothing (open)
+# N24: cheating that costs nothing (open)
 
 **Found by** reading, in the designs of [late contradictions](late-contradictions.md) and of [advances](one-trip.md).
 
-**A contradiction after finality** costs the server only the price that it was paid, and after the retention nothing. Its collateral is released at finality. To hold it through the retention would double the stake that a server needs. The expected failure is rules `a_contradiction_after_finality_costs_the_server_more_than_it_was_paid`.
+**A contradiction after finality** cost the server only the price that it had been paid, since its collateral is released at finality. It now also burns what a fall would have, out of the server's free stake and then its balance.
+To hold the collateral through the retention was rejected, since that doubles the stake of every honest server. So a cheater that has locked or spent all its credits pays less, and after the retention nothing can be shown.
+The tests are rules `a_contradiction_after_finality_costs_the_server_more_than_it_was_paid` and `a_server_that_has_unstaked_pays_for_a_late_contradiction_from_its_balance`.
 
 **A sponsor can waste a server's advances** on keys with no account, and gets one token of each run. The server starts before it has read the judge, which saves a round trip. Gateway `a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account` holds it to that one token.
 
-No fix was tried for either.
+No fix was tried for that.

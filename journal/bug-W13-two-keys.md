@@ -46,3 +46,15 @@ but only as a multiple of the allowance, and every cheater would get that multip
 
 The argument holds, given promise 21, that stalling buys one allowance. If a restart takes some least time, saved work and a longer hidden allowance would cover any number of crashes, but every cheater could then stall for as long.
 So promises 17 and 21 cannot both hold for a party that crashes without limit. The expected failure shows only the smallest case, two crashes. A rule could allow for those, and would then fail at three.
+
+## Three crashes
+
+That no rule allows for any number is no reason to allow for only one: a process that has crashed once often does so again. A deadline now counts the largest move again for each of three crashes.
+The later two get half a day at most. Without that limit, `a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most` failed.
+
+The model check is `a_party_that_crashes_three_times_within_its_allowance_is_never_late`. When all its searches had the longer deadlines, three of its planted mistakes went unseen. So the others take that time away again, and have one crash.
+
+**Cost.** A staller gains two replays at floor speed for each move: 21 minutes on a typical 7B answer. For 8,000 of them, `quote` goes from 6.4 to 6.7 hours for a silent cheater, from 15.8 to 17.6 for a staller, and from 29.7 to 33.2 through a standby.
+Two tests had held the staller to 17 hours, and now hold it to 18.
+
+**What is left.** More crashes during one move spend the allowance. The expected failure is now `a_party_that_crashes_again_and_again_within_its_allowance_is_never_late`.

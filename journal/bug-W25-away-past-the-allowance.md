@@ -1,6 +1,6 @@
 # W25: a party that is away for longer than its allowance loses
 
-No fix is possible for the timeout itself. A watcher that is back in time now plays on.
+No fix is possible for the timeout itself. A watcher that is back in time plays on, and [a timeout costs less than it did](#what-a-timeout-need-not-cost).
 
 **Found by** the outside check, in its ninth round. The first survey had listed it as a limit.
 
@@ -72,3 +72,37 @@ The two changed tests of the rules, the dockets' `world.rs` and the check `colla
 
 A later review found that the outside check's `moves-survive` had become less strict. It let any challenger's timeout be undone, though only its watchers ever ask for that.
 A record in which the false challenger's lost game showed a resumption passed. It now fails, and `--doctor` has that case. `watchers-never-lose` already fails on a watcher's resumption.
+
+## What a timeout need not cost
+
+The argument above ends a game. It does not overturn an answer, or take a bond from a party that was right. Two rules did.
+
+- A lost server's right answer fell if the watchers were away for the half allowance after the call for volunteers, though each has a whole one.
+- A challenger that timed out lost its bond, and half of it went to the cheater, even if the lie then fell.
+
+**A server's timeout now waits for the seats.** A seat's report also says that it has answered the calls for volunteers up to then. A server that has missed a deadline can no longer make that move, but it is out only once the frontier has passed the call, or an allowance later. Enrolment stays open meanwhile.
+
+| Option | Why not |
+|---|---|
+| Draw one seat to defend, as for an audit | A false seat that is drawn lets the answer fall. It would also be a second audit on one answer. Not built |
+| Each seat enrols or declines, for each answer | 1.6 million more acts for 200 seats in a storm. Not built |
+| A second kind of report | It would keep a slow defence from holding up payments. But it is a new act, and a watcher that lacks it would delay every timeout. Not built |
+| Wait for the frontier with no limit of its own | A seat may trail by a window for nothing, and a window can be a week. Not built |
+
+**A timed-out challenger's bond stays locked until the verdict.** It comes back however the answer falls, since a cheater chooses how. To repay it out of the reward was rejected: the cheater would keep its half, and accomplices could drain an auditor's reward.
+
+**A mistake on the way.** Every watcher hears of every late server. The first version held a seat's reports back for calls on other models too, which it never answers. Reading found that.
+
+**Model checks.** `frontier::timeouts` has one honest seat that is away for a whole allowance, beside hostile ones that come and go. The tree's search, with the wait, shows that it is added once and changes no verdict. Neither has money, so the return of bonds is checked by the rules' reference in random play.
+
+**Cost.**
+
+- With seats that report, a verdict on a silent cheater comes as before. One that does not report adds an allowance, which `quote` gives as `absent_seat_adds_s`.
+- A watcher answers a call within a quarter of a window, where it drew a time within a quarter of an allowance. So a cheater that is a little late makes more of them replay.
+- With an allowance under two windows, a seat reports more often: up to eight times an allowance.
+- An accomplice that times out on a lie that falls loses only its fees. A server gets its share of a bond at finality.
+- A dispute's row grows by 16 bytes. Bonds that were lost before an upgrade stay lost.
+
+**Tests.** rules `timeouts`; player `a_watcher_that_missed_a_call_for_volunteers_would_report_past_it_only_once_it_has_enrolled`; the simulator's kind `calls`.
+
+**What is left.** The game is still lost. An auditor that times out loses its seat's bond, which also stands for the audits that it has missed, and a volunteer loses its own. A right answer falls if its server and every defender are away for too long.

@@ -275,9 +275,9 @@ def finality(r):
 
 @check("86")
 def reports_awaited(r):
-    """An honest watcher's seat never stops counting. Once an answer is final, half of those seats show a report past its claim.
+    """An honest watcher's seat never stops counting. Once an answer is final, each of those seats shows a report past its claim.
 
-    Once half do, it waits no longer than a second."""
+    Once all do, it waits no longer than a second."""
     seats = grouped(r.of["seat"], "of")
     times = {name: [read["sent"] for read in reads] for name, reads in seats.items()}
     shown, clock = {name: Best(reads, lambda seat: seat["back"]) for name, reads in seats.items()}, [read["now"] for read in r.of["clock"]]
@@ -289,12 +289,12 @@ def reports_awaited(r):
             later = [seats[name][bisect.bisect(times[name], read["back"]):][:1] for name in seats]
             if later and all(later):
                 reports = [seat["reported"] for seat, in later if seat["reported"] is not None]
-                yield unless(2 * sum(report > read["claimed_at"] for report in reports) >= len(reports),
+                yield unless(all(report > read["claimed_at"] for report in reports),
                              lambda: f"{r.when(read)}: final, though the seats then showed the reports {reports}: {r.tell(read)}")
         elif read["status"] == "pending" and "games" in read and not read["games"] and not read["audit"] and read["now"] >= read["closes"] + 1000:
             then = r.of["clock"][max(bisect.bisect(clock, read["now"] - 1000) - 1, 0)]["sent"]
             passed = sum(((shown[name].before(then) or {}).get("reported") or 0) > read["claimed_at"] for name in seats)
-            yield unless(2 * passed < sum(party["role"] in ("watcher", "auditor") for party in r.parties.values()),
+            yield unless(passed < sum(party["role"] in ("watcher", "auditor") for party in r.parties.values()),
                          lambda: f"{r.when(read)}: still pending, though {passed} seats had reported past it: {r.tell(read)}")
 
 
@@ -706,6 +706,9 @@ def money(r):
         if end["status"] == "final":
             due[server] += end["price"]
             due[r.named[end["refunded_by"]] if end["refunded_by"] else user] -= end["price"]
+            if end["refunded_by"] == end["server"]:
+                burned += (fine := end["collateral"] * r.ledger["terms"]["burn_percent"] // 100)
+                due[server] -= fine
         else:
             due[server] -= end["collateral"]
             burned += (burn := end["collateral"] * r.ledger["terms"]["burn_percent"] // 100)

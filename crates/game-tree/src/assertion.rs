@@ -104,6 +104,11 @@ impl Assertion {
         self.last_child
     }
 
+    /// The newest of its backers, in play or not. Each one's [stance](crate::Stance::previous_backer) names the next.
+    pub fn last_backer(&self) -> PlayerId {
+        self.last_backer
+    }
+
     /// Names its dissection, if it has one.
     pub fn dissection(&self) -> Option<DissectionHash> {
         self.reply?.dissection

@@ -1,16 +1,18 @@
-//! Finality waits for the watchers.
+//! Verdicts that rest on silence wait for the watchers.
 //!
-//! Each seat of a model reports a log time, and says by that that it has checked, or challenged, all
-//! that it means to of the answers claimed before then. The frontier passes an answer once half of
-//! its seats, rounded up, have reported past it. An answer is final only when its window has closed
-//! and the frontier has passed it.
+//! Each seat of a model reports a log time. It says by that that it has checked, or challenged, all
+//! that it means to of the answers claimed before then, and has volunteered for the right ones whose
+//! servers were called late before then. The frontier passes a time once every seat has reported past it.
 //!
-//! So a lie waits for watchers that are away, if they are more than half of the seats. And seats that
-//! are dead or hostile delay no payment, if they are at most half. A report proves nothing.
+//! - An answer is final only when its window has closed and the frontier has passed its claim.
+//! - A server that has missed a deadline is out only when the frontier has passed the call for volunteers,
+//!   or [one more allowance](Frontier::holds_timeout) has gone.
 //!
-//! An answer's seats are those that were taken before it was claimed, and are still held. A later
-//! seat counts neither way. If it counted as having reported, new seats could push a lie through. If
-//! it counted as not having reported, they could take turns to hold an answer up for ever.
+//! A report proves nothing, so no number of them can stand in for that of one honest seat. A seat that is
+//! dead or hostile delays payments until its allowance is spent, and then it is gone.
+//!
+//! A new seat starts out as having reported up to the present. So seats cannot take turns to hold an
+//! answer up for ever.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{GameParams, LogTime};
@@ -27,6 +29,7 @@ pub struct Frontier {
 /// One seat's reports, while it is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Reporter {
+    /// When it was taken.
     since: LogTime,
     checked_before: LogTime,
     deadline: LogTime,
@@ -76,32 +79,34 @@ impl Frontier {
         seat
     }
 
-    /// No answer that was claimed before `claimed_at` waits any more. So the seats of those times, which may
-    /// be few and silent, have nothing left to report on. Says whether it must [advance](Self::advance).
-    pub fn skip_to(&mut self, claimed_at: LogTime) -> bool {
-        let is_behind = self.before < claimed_at;
-        self.before = self.before.max(claimed_at);
-        is_behind
+    /// Whether a server that has missed `deadline` stays in play, so that seats can still volunteer. They were
+    /// asked to at `called_at`. A seat may trail by a whole window for nothing, so the wait has its own limit.
+    pub fn holds_timeout(
+        self,
+        params: &GameParams,
+        now: LogTime,
+        called_at: LogTime,
+        deadline: LogTime,
+    ) -> bool {
+        !self.has_passed(called_at) && now <= deadline.after(params.allowance_ms)
     }
 
     /// Moves on after a report, or after a seat has gone, given the seats that are held. It takes time
-    /// in proportion to their number. Says whether it has come to a later seat, and must be called again.
-    pub fn advance(&mut self, seats: impl Iterator<Item = Reporter>) -> bool {
-        let mut reports = Vec::new();
-        let mut next_seat = NEVER;
-        for seat in seats {
-            if seat.since <= self.before {
-                reports.push(seat.checked_before);
-            } else {
-                next_seat = next_seat.min(seat.since);
-            }
+    /// in proportion to their number.
+    pub fn advance(&mut self, seats: impl Iterator<Item = Reporter>) {
+        let reached = seats.map(|seat| seat.checked_before).min().unwrap_or(NEVER);
+        self.before = self.before.max(reached);
+    }
+
+    /// Has the answers whose windows are open wait for a seat, unless it has reported past them. Only an
+    /// upgrade calls this: earlier rules passed answers without some seats, and dated others too late.
+    pub fn reopen(&mut self, params: &GameParams, now: LogTime, seat: &mut Reporter) {
+        let oldest_open = LogTime(now.after(1).0.saturating_sub(params.challenge_window_ms));
+        if seat.checked_before == seat.since && seat.since > oldest_open {
+            seat.checked_before = oldest_open;
+            seat.set_deadline(params, now);
         }
-        // This one and those above it are half, rounded up.
-        let middle = reports.len() / 2;
-        let reached =
-            if reports.is_empty() { NEVER } else { *reports.select_nth_unstable(middle).1 };
-        self.before = self.before.max(reached.min(next_seat));
-        next_seat != NEVER && self.before == next_seat
+        self.before = self.before.min(seat.checked_before.max(oldest_open));
     }
 }
 

@@ -105,6 +105,11 @@ impl<T> Stance<T> {
         matches!(self.visit, Visit::Paused(_))
     }
 
+    /// The player that backed the assertion just before this one did.
+    pub fn previous_backer(&self) -> Option<PlayerId> {
+        self.previous_backer
+    }
+
     /// A stance with no debt and no reply.
     pub fn new(player: PlayerId, assertion: AssertionNo) -> Self {
         let visit = Visit::Idle { previous: None };

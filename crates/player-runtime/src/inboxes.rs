@@ -20,6 +20,7 @@ pub(crate) enum Message {
     Move(Line, Transaction),
     /// Transcripts that were asked for have come.
     Fetched,
+    OtherModel(AnswerNo),
     Outcomes(PartyNo, Vec<(Transaction, Outcome)>),
     PendingMoves(PartyNo, Scope, Vec<PendingMove>),
     Status(AnswerNo, Status),
@@ -49,6 +50,20 @@ impl Inboxes {
 
     pub fn call_all(&self, call: impl FnOnce(&mut GameTracker) + Clone + Send + 'static) {
         self.0.iter().for_each(|inbox| _ = inbox.send(Message::Call(Box::new(call.clone()))));
+    }
+
+    /// What each shard's game tracker replies.
+    pub async fn ask_all<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&GameTracker) -> T + Clone + Send + 'static,
+    ) -> Vec<T> {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        self.call_all(move |tracker| _ = sender.send(question(tracker)));
+        let mut replies = Vec::new();
+        while let Some(reply) = receiver.recv().await {
+            replies.push(reply);
+        }
+        replies
     }
 
     /// Gives each shard its part of all that a party owes.

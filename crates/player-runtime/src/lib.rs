@@ -31,7 +31,7 @@ use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 pub use tollgate_player::PartyNo;
 use tollgate_player::{GameTracker, Role, Trace};
-use tollgate_protocol::{AnswerNo, PartyKey, Refusal, Speed, Transcript};
+use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
@@ -125,6 +125,12 @@ impl PlayerRuntime<Challenger> {
     /// accept or to refuse for good. `from` must never go back.
     pub async fn first_unchallenged(&self, from: AnswerNo) -> Option<AnswerNo> {
         self.0.shared.unchallenged.first(from, &self.0.shared.inboxes).await
+    }
+
+    /// See [`GameTracker::answered_calls_before`].
+    pub async fn answered_calls_before(&self) -> LogTime {
+        let times = self.0.shared.inboxes.ask_all(GameTracker::answered_calls_before).await;
+        times.into_iter().min().unwrap_or_default()
     }
 
     /// How far it is with its audit of `answer`. None if it has none, or no longer.

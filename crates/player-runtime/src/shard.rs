@@ -211,6 +211,7 @@ impl Shard {
                 self.may_have_room = true;
                 self.tracker.handle_move(line, transaction);
             }
+            Message::OtherModel(answer) => self.tracker.handle_other_model(answer),
             Message::Fetched => self.may_have_room = true,
             Message::Outcomes(party, outcomes) => {
                 for (transaction, outcome) in outcomes {
@@ -323,7 +324,11 @@ impl Shard {
             self.ask(async move {
                 // To wait for an admission here would hold up the queries that open games need.
                 match client.try_transcripts_of(answers.clone()).await {
-                    Ok(found) => solver.supply(answers, found),
+                    Ok(found) => {
+                        for answer in solver.supply(answers, found) {
+                            _ = inbox.send(Message::OtherModel(answer));
+                        }
+                    }
                     Err(_) => solver.plan(|scheduler| scheduler.fetch_later(answers)),
                 }
                 _ = inbox.send(Message::Fetched);

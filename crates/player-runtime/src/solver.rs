@@ -112,7 +112,13 @@ impl Solver {
     }
 
     /// Takes what the judge has shown of the transcripts of `asked`. It may only be withholding the rest.
-    pub fn supply(self: &Arc<Self>, mut asked: Vec<AnswerNo>, mut found: Vec<Transcript>) {
+    /// Gives the answers that are of another model.
+    pub fn supply(
+        self: &Arc<Self>,
+        mut asked: Vec<AnswerNo>,
+        mut found: Vec<Transcript>,
+    ) -> Vec<AnswerNo> {
+        let mut abandoned = Vec::new();
         asked.retain(|&answer| found.iter().all(|found| found.answer != answer));
         for foreign in found.extract_if(.., |found| found.model != self.manifest.root()) {
             let (answer, model) = (foreign.answer, foreign.model);
@@ -121,11 +127,13 @@ impl Solver {
                 tracing::error!(%answer, %model, "cannot play this game; run a party with its model");
             }
             self.plan(|scheduler| scheduler.abandon(answer));
+            abandoned.push(answer);
         }
         self.plan(|scheduler| {
             found.into_iter().for_each(|transcript| scheduler.supply(Arc::new(transcript)));
             scheduler.fetch_later(asked);
         });
+        abandoned
     }
 
     pub fn inherit(&self, answer: AnswerNo) {

@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
 
-use tokio::sync::mpsc;
 use tollgate_protocol::AnswerNo;
 
 use crate::inboxes::Inboxes;
@@ -27,13 +26,9 @@ impl Unchallenged {
     pub async fn first(&self, from: AnswerNo, inboxes: &Inboxes) -> Option<AnswerNo> {
         self.lock().retain(|&answer| answer >= from);
         // Before the game trackers are asked, so that one on its way there is not missed.
-        let mut first = self.lock().first().copied();
-        let (sender, mut replies) = mpsc::unbounded_channel();
-        inboxes.call_all(move |tracker| _ = sender.send(tracker.first_unanswered_challenge(from)));
-        while let Some(reply) = replies.recv().await {
-            first = first.into_iter().chain(reply).min();
-        }
-        first
+        let first = self.lock().first().copied();
+        let others = inboxes.ask_all(move |tracker| tracker.first_unanswered_challenge(from)).await;
+        others.into_iter().flatten().chain(first).min()
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeSet<AnswerNo>> {

@@ -32,13 +32,13 @@ fn a_game_in_which_both_sides_dissect_has_at_most_half_as_many_moves_and_two() {
 }
 
 #[test]
-fn eight_thousand_stalled_7b_answers_fall_within_17_hours_at_the_default_arity() {
+fn eight_thousand_stalled_7b_answers_fall_within_18_hours_at_the_default_arity() {
     let challenge_window_ms = 3_600_000;
     let horizon_ms = GameParams::usual_horizon_ms(challenge_window_ms);
     let params = GameParams { challenge_window_ms, horizon_ms, ..GameParams::default() };
     let manifest = outline(&Shape::LLAMA_2_7B, "model").unwrap();
     let outlook = Outlook::new(&params, &manifest, Lengths::plain(1020, 129), 8000, None).unwrap();
-    assert!(outlook.stalling_ms <= 17 * 3_600_000, "{outlook:?}");
+    assert!(outlook.stalling_ms <= 18 * 3_600_000, "{outlook:?}");
 }
 
 /// Always to pick the first segment leads to the hand-over, and the last to the check of the halt.

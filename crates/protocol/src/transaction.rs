@@ -178,14 +178,15 @@ pub enum Transaction {
         /// amount.
         id: u64,
     },
-    /// A seat says how far it has checked its model's answers. An answer is final only once half of its
-    /// seats have reported past it, and until then a seat may challenge it. A seat that misses the
+    /// A seat says how far it has checked its model's answers. An answer is final only once all its
+    /// seats have reported past it, and until then a seat may challenge it. A server's timeout waits, for an
+    /// allowance at most, until they have reported past the call for volunteers. A seat that misses the
     /// [deadline](crate::ReportView::deadline) for its next report is left, and keeps its bond.
     Report {
         /// The model's root.
         model: Root,
-        /// It has dealt with the answers that were claimed before this log time. That is later than its
-        /// last report, and not in the future.
+        /// It has dealt with the answers that were claimed, and the calls that were made, before this log
+        /// time. That is later than its last report, and not in the future.
         checked_before: LogTime,
     },
     /// One of the signer's processes takes the next [number](crate::Processes), or says that it has stopped.

@@ -65,6 +65,10 @@ impl Audit {
         self.status().is_open()
     }
 
+    pub fn is_forced(&self) -> bool {
+        matches!(self.commission.cause, Cause::Forced { .. })
+    }
+
     pub fn status(&self) -> AuditStatus {
         match self.stage {
             Stage::Waiting | Stage::Deferred(_) => AuditStatus::Waiting,

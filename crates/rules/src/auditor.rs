@@ -20,9 +20,9 @@ pub(crate) struct Auditor {
 pub(crate) struct Seat {
     pub version: u64,
     pub tenure: Option<Tenure>,
-    /// The open games that it has started as an auditor, under any tenure.
+    /// The open games that its bond backs, under any tenure.
     pub games: u64,
-    /// The bonds of barred tenures. They stay locked while it has such games.
+    /// The bonds of tenures that were barred or left. They stay locked while it has such games.
     pub withheld: Credits,
     pub awaited: Awaited,
     /// It has been offered the deferred audits up to this one, so it is beaten on any that still waits.

@@ -1,14 +1,15 @@
 //! Deadlines.
 //!
 //! ```text
-//! deadline  = now + response window + stretch + (owed - largest) / speed + 2 * largest
+//! deadline  = now + response window + stretch + (owed - largest) / speed + 4 * largest
 //!                 + delivery owed + allowance
 //! allowance = min(allowance, deadline - now) when a move is made; 0 when one is missed
 //! ```
 //!
 //! `owed` is the computing of all the party's moves at floor speed, and `speed` is what it has declared.
 //! Its threads are free of other work after one `stretch`. They share the moves out, but one move is
-//! one thread's, so the `largest` is not divided: it counts once for being last, and once for a crash.
+//! one thread's, so the `largest` is not divided: it counts once for being last, and once for each of
+//! three crashes.
 //!
 //! A party that has its declared speed is therefore never late, however many moves it
 //! owes, and has its whole allowance in hand for being cut off. What a move takes from the allowance
@@ -32,6 +33,13 @@ use tollgate_protocol::{GameParams, LogTime, Speed, Work};
 pub(crate) use self::schedule::Postponed;
 use self::schedule::{Lag, Schedule};
 use crate::effort::Effort;
+
+/// A deadline allows for the work that so many crashes lose. Any more spend the allowance: a party that is
+/// always killed just before it moves looks like a silent cheater.
+const CRASHES: u8 = 3;
+
+/// Half a day, so that a seat with the longest of moves still has less than a week for one.
+const MOST_FOR_LATER_CRASHES_US: u128 = 12 * 3_600_000_000;
 
 /// One party's time, over all its games.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -82,11 +90,15 @@ impl AnswerAllowance {
 impl Backlog {
     /// The time that is given for its newest move, but for the allowance.
     pub fn time_ms(&self, settings: &GameParams, speed: Speed, stretch: Work) -> u64 {
-        let crash_us = u128::from(self.largest.0);
-        let last_us = crash_us.min(self.computing_us);
+        let last_us = u128::from(self.largest.0).min(self.computing_us);
         let shared_us = (self.computing_us - last_us).div_ceil(speed.floors().into());
-        let us = u128::from(stretch.0) + shared_us + last_us + crash_us + self.delivery_us;
+        let us = u128::from(stretch.0) + shared_us + last_us + self.crashes_us() + self.delivery_us;
         settings.response_window_ms.saturating_add(narrow(us).ms())
+    }
+
+    fn crashes_us(&self) -> u128 {
+        let first_us = u128::from(self.largest.0);
+        first_us + (u128::from(CRASHES - 1) * first_us).min(MOST_FOR_LATER_CRASHES_US)
     }
 
     /// The time for all its moves, at the full speed.
@@ -97,7 +109,7 @@ impl Backlog {
     /// What [`time_ms`](Self::time_ms) gives beyond the [`total`](Self::total).
     fn margin_ms(&self, settings: &GameParams, speed: Speed, stretch: Work) -> u64 {
         let last_us = self.largest.0 - self.largest.0 / speed.floors();
-        let us = u128::from(stretch.0) + u128::from(last_us) + u128::from(self.largest.0);
+        let us = u128::from(stretch.0) + u128::from(last_us) + self.crashes_us();
         settings.response_window_ms.saturating_add(narrow(us).ms())
     }
 }

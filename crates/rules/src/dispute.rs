@@ -1,7 +1,7 @@
 //! All the games on one answer. One that is audited has a dispute too, even with no game.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_game_tree::{Assertion, PlayerId, Tree};
+use tollgate_game_tree::{Assertion, PlayerId, Task, Tree};
 use tollgate_protocol::{AssertionNo, Credits, LogTime, Refusal, Side};
 
 use crate::answer::Answer;
@@ -12,7 +12,7 @@ use crate::players::{
     Challenge, Deposit, LAST_SERIAL, Player, Risk, Stance, account, challenger_id, defender_id,
     player_key, standby_id,
 };
-use crate::rows::{Dissections, PagedList, Tasks};
+use crate::rows::{Dissections, PagedList, Stack};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dispute {
@@ -25,7 +25,7 @@ pub(crate) struct Dispute {
     pub players: PagedList<Player>,
     pub stances: PagedList<Stance>,
     pub backups: Backups,
-    pub tasks: Tasks,
+    pub tasks: Stack<Task, b't'>,
     #[borsh(skip)]
     pub dissections: Dissections,
     /// How many games challengers have started.
@@ -36,12 +36,35 @@ pub(crate) struct Dispute {
     pub deposits: InlineVec<Deposit>,
     /// Whether volunteers have been asked for in the present contest.
     pub is_server_late: bool,
-    /// The first volunteer that a challenger has lost to. It is paid if the answer becomes final.
+    /// The defender that has saved the answer in its server's place. It is paid if the answer becomes final.
     pub defended_by: Option<AccountNo>,
     /// What is left to undo, once the answer is settled.
     pub payout: Option<Payout>,
     /// No later than the next time that there is something to do.
     pub alarm: Option<LogTime>,
+    /// When volunteers were last asked for.
+    pub called_at: LogTime,
+    pub forfeits: Stack<Forfeit, b'f'>,
+}
+
+/// What stays locked of a lost bond until the answer's verdict says [who gets it](crate::forfeits).
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Forfeit {
+    pub loser: AccountNo,
+    /// Whose claim on it is looked at next.
+    pub claimant: Claimant,
+    /// The winner's share.
+    pub award: Credits,
+    /// The share to be burned, if it is a challenger that has timed out. It gets both back if the answer falls.
+    pub unburned: Option<Credits>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Claimant {
+    /// It was the first to make the move that the loser lost against.
+    Poster(PlayerId),
+    /// It is another defender in the contest of a poster that has lost.
+    Heir(PlayerId),
 }
 
 /// How far the [payout](crate::payout) of a settled answer has come.
@@ -72,7 +95,7 @@ impl Dispute {
             players: PagedList::new(answer.no),
             stances: PagedList::new(answer.no),
             backups: Backups::default(),
-            tasks: Tasks::default(),
+            tasks: Stack::new(),
             dissections: Dissections::unsaved(),
             answer,
             challenges: 0,
@@ -82,6 +105,8 @@ impl Dispute {
             defended_by: None,
             payout: None,
             alarm: None,
+            called_at: LogTime(0),
+            forfeits: Stack::new(),
         }
     }
 

@@ -15,17 +15,8 @@ use crate::numbers::AccountNo;
 use crate::players::{
     Challenge, Defence, Deposit, Risk, account, challenger_id, defender_id, loss, standby_id,
 };
+use crate::quote::VOLUNTEER_HORIZONS;
 use crate::state::State;
-
-/// How many horizons of work a known watcher may volunteer for.
-///
-/// It must have room for all the answers of a lost server with the same cores. The server declares by its
-/// batches on all of them, and the watcher by its slowest work on half, which gives about a fifth as much.
-/// The watcher's load also counts each answer as decoded, which is up to four times the work.
-///
-/// Its deadlines still allow for all that it owes, at its own speed. So this is also how many horizons a
-/// false one can take over a move.
-const WATCHER_HORIZONS: u64 = 32;
 
 /// What is looked up once for all the challenges of a transaction.
 #[derive(Clone, Copy)]
@@ -157,18 +148,32 @@ impl State {
     ///
     /// A volunteer must keep as much stake free as all such bonds lock. To be late on right answers costs a
     /// cheater far less than those bonds, so it could otherwise leave every watcher unable to challenge.
+    /// A seat that lacks the stake plays on its seat's bond.
     pub fn volunteer(
         &mut self,
         dispute: &mut Dispute,
         signer: Option<AccountNo>,
         contest: AssertionNo,
     ) -> Result<(), Refusal> {
-        let answer = &dispute.answer;
         let party = self.account_of(signer)?;
+        // A standby of an earlier release enrols in this way, and must lock no bond. A watcher plays only games of its own.
+        let is_watcher = self.has_seat(party, dispute.answer.model)
+            || self.access(self.ledger[party].key).admission.is_admitted;
+        let is_standby = self.is_standby(&dispute.answer, party) && !is_watcher;
+        self.enrol(dispute, party, contest, is_standby)
+    }
+
+    fn enrol(
+        &mut self,
+        dispute: &mut Dispute,
+        party: AccountNo,
+        contest: AssertionNo,
+        is_standby: bool,
+    ) -> Result<(), Refusal> {
+        let answer = &dispute.answer;
         if party == answer.server || contest >= dispute.tree.next_assertion() {
             return Err(Refusal::OutOfTurn);
         }
-        let is_standby = self.is_standby(answer, party);
         let id = if is_standby {
             standby_id(answer.server, contest)
         } else {
@@ -181,24 +186,44 @@ impl State {
             return Err(Refusal::Moot);
         }
         self.check_may_read(self.ledger[party].key, answer)?;
-        let mut bond = Credits::ZERO;
-        if !is_standby {
-            self.check_volunteers_cap(self.bonded(signer)?, answer)?;
-            bond = self.quote(answer, self.ledger[party].clock.speed).volunteer_bond();
-            let kept_free = self.ledger[party].volunteer_bonds + bond;
-            self.ledger.covering(signer, Fund::Stake, bond + kept_free)?;
-        }
         let allowance =
             AnswerAllowance::new(Allowance::half(&self.genesis.settings, self.head.now));
-        let entrant = Entrant { id, fees: 0, deposit: Risk::Defence(Defence { allowance, bond }) };
+        let deposit = match is_standby {
+            true => Risk::Defence(Defence { allowance, bond: Credits::ZERO }),
+            false => self.volunteers_deposit(self.bonded(Some(party))?, answer, allowance)?,
+        };
+        let entrant = Entrant { id, fees: 0, deposit };
         self.ask_tree(dispute, |tree, host| tree.volunteer(host, entrant))?;
 
-        if !is_standby {
-            self.ledger.lock(party, bond);
+        if let Some(Defence { bond, .. }) = deposit.defence().filter(|_| !is_standby) {
+            if matches!(deposit, Risk::SeatDefence(_)) {
+                self.start_seat_game(party, dispute.answer.model);
+            } else {
+                self.ledger.lock(party, bond);
+            }
             self.ledger[party].volunteer_bonds += bond;
             self.ledger[party].obligations.open(Side::Challenger, &dispute.answer);
         }
         Ok(())
+    }
+
+    fn volunteers_deposit(
+        &self,
+        party: AccountNo,
+        answer: &Answer,
+        allowance: AnswerAllowance,
+    ) -> Result<Risk, Refusal> {
+        self.check_volunteers_cap(party, answer)?;
+        let bond = self.quote(answer, self.ledger[party].clock.speed).volunteer_bond();
+        let kept_free = self.ledger[party].volunteer_bonds + bond;
+        match self.ledger.covering(Some(party), Fund::Stake, bond + kept_free) {
+            Ok(_) => Ok(Risk::Defence(Defence { allowance, bond })),
+            // No stake bounds these bonds, and their sum must not saturate.
+            Err(_) if self.has_seat(party, answer.model) && kept_free <= Credits::SUPPLY => {
+                Ok(Risk::SeatDefence(Defence { allowance, bond }))
+            }
+            Err(unfunded) => Err(unfunded),
+        }
     }
 
     /// The same, but only as the server's standby.
@@ -208,25 +233,22 @@ impl State {
         signer: Option<AccountNo>,
         contest: AssertionNo,
     ) -> Result<(), Refusal> {
-        if !self.is_standby(&dispute.answer, self.account_of(signer)?) {
+        let party = self.account_of(signer)?;
+        if !self.is_standby(&dispute.answer, party) {
             return Err(Refusal::NotStandby);
         }
-        self.volunteer(dispute, signer, contest)
+        self.enrol(dispute, party, contest, true)
     }
 
-    /// A stranger has the usual cap. A key that has a seat, or that the operator has admitted, has room
-    /// for [more horizons](WATCHER_HORIZONS).
+    /// A volunteer has room for [more horizons](VOLUNTEER_HORIZONS) than a server.
     fn check_volunteers_cap(&self, party: AccountNo, answer: &Answer) -> Result<(), Refusal> {
-        let is_known = self.has_seat(party, answer.model)
-            || self.access(self.ledger[party].key).admission.is_admitted;
-        match self.check_cap(party, Side::Challenger, answer) {
-            Err(Refusal::OverCap { needed }) if is_known => {
-                let needed = Speed::new(needed.floors().div_ceil(WATCHER_HORIZONS));
-                let has_room = needed <= self.ledger[party].clock.speed;
-                if has_room { Ok(()) } else { Err(Refusal::OverCap { needed }) }
-            }
-            checked => checked,
-        }
+        let Err(Refusal::OverCap { needed }) = self.check_cap(party, Side::Challenger, answer)
+        else {
+            return Ok(());
+        };
+        let needed = Speed::new(needed.floors().div_ceil(VOLUNTEER_HORIZONS));
+        let has_room = needed <= self.ledger[party].clock.speed;
+        if has_room { Ok(()) } else { Err(Refusal::OverCap { needed }) }
     }
 
     pub fn is_standby(&self, answer: &Answer, party: AccountNo) -> bool {

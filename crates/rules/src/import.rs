@@ -137,6 +137,13 @@ impl<S: Store> Rules<S> {
     /// waits for them, and each has a whole allowance for its first report.
     pub fn import_seats(&mut self) {
         self.state.start_reports();
+        self.reopen_reports();
+    }
+
+    /// Takes in seats that have owed reports. Every answer whose window is open waits for each that has not
+    /// reported past it.
+    pub fn reopen_reports(&mut self) {
+        self.state.reopen_reports();
     }
 
     /// Admits every key that has a permit or a seat. In those releases anyone could read every answer.

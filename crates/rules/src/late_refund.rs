@@ -3,6 +3,10 @@
 //! A buyer on a slow link may not get a server's signed tokens to the judge within the window. So when an
 //! answer is paid for, its price stays locked in the server's stake for as long as its tokens are kept.
 //! A contradiction in that time gives the price to the buyer. The status stays final.
+//!
+//! It also burns as much as a fall would have. The collateral has been released by then, so that comes out of the
+//! server's free stake and its balance. To keep the collateral locked would double the stake that every honest
+//! server needs.
 
 use tollgate_protocol::{Credits, Equivocation, Event, Refusal, Status};
 
@@ -38,6 +42,7 @@ impl State {
         }
 
         self.ledger.refund_held(answer.server, answer.user, answer.price);
+        self.ledger.fine(answer.server, answer.collateral.percent(self.head.terms.burn_percent));
         answer.refunded_by = Some(answer.server);
         self.record(&answer);
         let server = self.ledger[answer.server].key;

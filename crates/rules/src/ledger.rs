@@ -50,7 +50,7 @@ pub(crate) struct Account {
     /// The part of its locked stake that is held for [late refunds](crate::late_refund).
     pub held_for_refunds: Credits,
     pub processes: Processes,
-    /// The part of its locked stake that is the bonds of its open games as a volunteer.
+    /// The bonds of its open games as a volunteer. They are locked, but for those that its seat stands for.
     pub volunteer_bonds: Credits,
     pub postponed: Postponed,
     #[borsh(skip)]
@@ -312,6 +312,15 @@ impl Ledger {
         self.change(from, |funds| funds.locked -= amount);
         self.burned += amount;
         self.assert_conserved();
+    }
+
+    /// Destroys `amount` of a party's free stake and then of its balance, as far as they go.
+    pub fn fine(&mut self, party: AccountNo, amount: Credits) {
+        let Funds { stake, balance, .. } = self[party].funds;
+        let amount = amount.min(stake + balance);
+        self.lock(party, amount.min(stake));
+        self.transfer((party, BALANCE), (party, LOCKED), amount - amount.min(stake));
+        self.burn(party, amount);
     }
 
     /// Stops the replica if the source holds less than `amount`: callers have checked that.

@@ -4,7 +4,7 @@
 //! is a [`Manifest`](tollgate_protocol::Manifest), and a run is a sequence of roots.
 //!
 //! To follow an answer, read `claim` (it is filed), `entry` and `game` (it is disputed), `verdict` (it
-//! is settled), `payout` (bonds go back) and `tick` (time passes). The game itself is the crate
+//! is settled), `payout` and `forfeits` (bonds go back, or to the winners) and `tick` (time passes). The game itself is the crate
 //! `game-tree`, which `tree_host` gives its rows, clocks and money. `clock` has the deadlines, `quote`,
 //! `tariff` and `ledger` the money, and `audit` the replays that the judge demands. `reports` says how far
 //! the watchers have got, and `payment` pays for the answers that they have passed.
@@ -39,6 +39,7 @@ mod dispute;
 mod effort;
 mod entry;
 mod event_buffer;
+mod forfeits;
 mod game;
 mod import;
 mod inline_vec;

@@ -48,8 +48,7 @@ impl<S: Store> Rules<S> {
         self.state.head.payment_cursor = no.next();
         if self.state.awaits_reports(&answer) {
             let held = HeldCursor { next: no, waits_for: answer.claimed_at };
-            let oldest = *self.state.finality.held.entry(answer.model).or_insert(held);
-            self.state.finality.frontiers.skip_to(answer.model, oldest.waits_for);
+            self.state.finality.held.entry(answer.model).or_insert(held);
         }
         self.state.is_held(&answer) || self.pay_or_wake(answer, observer)
     }
@@ -73,7 +72,6 @@ impl<S: Store> Rules<S> {
         if answer.model == model && self.state.awaits_reports(&answer) {
             let waiting = HeldCursor { waits_for: answer.claimed_at, ..held };
             self.state.finality.held.insert(model, waiting);
-            self.state.finality.frontiers.skip_to(model, answer.claimed_at);
             return true;
         }
         self.state.finality.held.insert(model, HeldCursor { next: held.next.next(), ..held });

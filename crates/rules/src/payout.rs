@@ -4,7 +4,8 @@
 //!
 //! The reward first repays the fees of all games in play, since a server chooses where and how it
 //! loses, and that may be far from an honest challenger's game. The rest goes to the *finder*: the
-//! auditor, until it passes or loses, or else the first challenger that is still in play. So the way in which an answer falls steers no credits.
+//! auditor of a drawn or ordered audit, until it passes or loses, or else the first challenger that is still in
+//! play. So the way in which an answer falls steers no credits.
 //!
 //! Fees may take four reserves and half of the rest, and no more. A crowd of accomplices that is
 //! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
@@ -53,6 +54,9 @@ impl State {
         self.head.counts.open_games -= u64::from(dispute.open_games());
         let four_games = dispute.deposits.first().map_or(Credits::ZERO, |it| it.reserve.times(4));
         let for_fees = reward - (reward - four_games.min(reward)).percent(50);
+        // An audit that a timeout has forced comes after the challenges, and has found nothing new.
+        let is_forced = dispute.answer.audit.as_ref().is_some_and(|audit| audit.is_forced());
+        let auditor = auditor.filter(|_| !is_forced);
         dispute.payout = Some(Payout { reward, for_fees, auditor, ..Payout::default() });
     }
 
@@ -67,6 +71,9 @@ impl State {
                 self.release(dispute, &backup);
             }
             return Ok(count);
+        }
+        if !dispute.forfeits.is_empty() {
+            return self.settle_forfeit(dispute).map(|()| 1);
         }
         let no = AssertionNo(dispute.left().assertions_done);
         if let Some(hash) = dispute.assertion(no)?.dissection() {
@@ -91,8 +98,12 @@ impl State {
         let challenge = match player.deposit {
             Risk::Challenge(challenge) => challenge,
             Risk::Defence(_) if party == dispute.answer.server => return,
-            Risk::Defence(defence) => {
-                self.ledger.unlock(party, defence.bond);
+            Risk::Defence(defence) | Risk::SeatDefence(defence) => {
+                if matches!(player.deposit, Risk::SeatDefence(_)) {
+                    self.win_seat_game(party, dispute.answer.model);
+                } else {
+                    self.ledger.unlock(party, defence.bond);
+                }
                 self.ledger[party].volunteer_bonds -= defence.bond;
                 return self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
             }

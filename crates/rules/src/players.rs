@@ -19,6 +19,17 @@ pub(crate) type Stance = tollgate_game_tree::Stance<Owed>;
 pub(crate) enum Risk {
     Challenge(Challenge),
     Defence(Defence),
+    /// A volunteer's, whose bond is not locked. That of its seat stands for it.
+    SeatDefence(Defence),
+}
+
+impl Risk {
+    pub fn defence(self) -> Option<Defence> {
+        match self {
+            Self::Challenge(_) => None,
+            Self::Defence(defence) | Self::SeatDefence(defence) => Some(defence),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -58,6 +69,7 @@ pub(crate) struct Owed {
     /// None while the demand is [put off](crate::clock::Postponed). The player may move all the same.
     pub demand: Option<(Debt, SequenceNo)>,
     /// The deadline. Before that it is the time after which the move is demanded, or the server counts as late.
+    /// Afterwards it is when to look again whether the seats have answered the call for volunteers.
     pub alarm: LogTime,
 }
 

@@ -20,6 +20,16 @@ use tollgate_protocol::{
 use crate::effort::Effort;
 use crate::tariff::replay_price;
 
+/// How many horizons of work a watcher may volunteer for.
+///
+/// It must have room for all the answers of a lost server with the same cores. The server declares by its
+/// batches on all of them, and the watcher by its slowest work on half, which gives about a fifth as much.
+/// The watcher's load also counts each answer as decoded, which is up to four times the work.
+///
+/// Its deadlines still allow for all that it owes, at its own speed. So this is also how many horizons a
+/// false one can take over a move. Its bonds are priced by that time.
+pub(crate) const VOLUNTEER_HORIZONS: u64 = 32;
+
 /// The amounts at stake on one answer. Parties can work them out before they act.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quote {

@@ -49,7 +49,11 @@ pub(crate) struct Frontiers {
 impl Frontiers {
     /// Whether an answer that was claimed at this time no longer waits for reports.
     pub fn has_passed(&self, model: ModelNo, claimed_at: LogTime) -> bool {
-        self.by_model.get(&model).is_none_or(|frontier| frontier.has_passed(claimed_at))
+        self.of(model).has_passed(claimed_at)
+    }
+
+    pub fn of(&self, model: ModelNo) -> Frontier {
+        self.by_model.get(&model).copied().unwrap_or_default()
     }
 
     /// See [`Staffing::frontier`](tollgate_protocol::Staffing::frontier).
@@ -60,10 +64,6 @@ impl Frontiers {
     /// Whether the frontier may have passed an answer only after its window had closed.
     pub fn was_late_for(&self, model: ModelNo, window_closes_at: LogTime) -> bool {
         self.late_moves.get(&model).is_some_and(|&moved_at| moved_at > window_closes_at)
-    }
-
-    pub fn has_had_a_seat(&self, model: ModelNo) -> bool {
-        self.by_model.contains_key(&model)
     }
 
     /// How many of a model's seats are taken or suspended.
@@ -117,6 +117,20 @@ impl Frontiers {
         Ok(())
     }
 
+    /// See [`Frontier::reopen`].
+    pub fn reopen(
+        &mut self,
+        params: &GameParams,
+        now: LogTime,
+        seat: SeatId,
+        reports: &mut Reports,
+    ) {
+        if let Reports::Owed(mut reporter) = *reports {
+            self.by_model.entry(seat.0).or_default().reopen(params, now, &mut reporter);
+            self.replace(seat, reports, Reports::Owed(reporter));
+        }
+    }
+
     fn replace(&mut self, seat: SeatId, reports: &mut Reports, changed: Reports) {
         charge(Unit::Step, 2);
         if let Some(old) = self.reporters.remove(&seat) {
@@ -126,14 +140,6 @@ impl Frontiers {
         *reports = changed;
         self.mirror(seat, changed);
         self.mark_stale(seat.0);
-    }
-
-    /// The oldest of `model`'s answers that wait for reports was claimed at this time.
-    pub fn skip_to(&mut self, model: ModelNo, claimed_at: LogTime) {
-        if self.by_model.get_mut(&model).is_some_and(|frontier| frontier.skip_to(claimed_at)) {
-            charge(Unit::Step, 1);
-            self.mark_stale(model);
-        }
     }
 
     fn mark_stale(&mut self, model: ModelNo) {
@@ -167,9 +173,7 @@ impl Frontiers {
         let seats = self.reporters.range((model, AccountNo(0))..=(model, AccountNo(u32::MAX)));
         let from = frontier.before();
         let mut count = 0;
-        if frontier.advance(seats.map(|(_, &reporter)| reporter).inspect(|_| count += 1)) {
-            self.stale.push_back(model);
-        }
+        frontier.advance(seats.map(|(_, &reporter)| reporter).inspect(|_| count += 1));
         if frontier.before() > from && from.after(params.challenge_window_ms) < now {
             self.late_moves.insert(model, now);
         }

@@ -83,6 +83,8 @@ pub(crate) struct Finality {
     pub frontiers: Frontiers,
     /// The models whose [payments](crate::payment) lag behind the common cursor.
     pub held: BTreeMap<ModelNo, HeldCursor>,
+    /// When each model last had a seat end that its party did not give up.
+    pub seat_lost_at: BTreeMap<ModelNo, LogTime>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,6 @@
 //! What happens because time has passed, in portions of bounded size.
 
+use tollgate_game_tree::PlayerId;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerNo, Event, LogTime, Refusal, Status};
 
@@ -23,7 +24,7 @@ enum DeferredWork {
     Call,
     /// Move its audit on.
     Audit(AuditDeferredWork),
-    /// Pay for the answer, which has become final.
+    /// Hand out a forfeit on the answer, which has become final, or else pay for it.
     Pay,
     /// Deal with the move whose alarm is longest overdue.
     Overdue,
@@ -184,6 +185,7 @@ impl State {
                 self.do_audit_deferred_work(&mut dispute.answer, deferred_work);
                 return Ok(4);
             }
+            DeferredWork::Pay if !dispute.forfeits.is_empty() => self.settle_forfeit(dispute)?,
             DeferredWork::Pay => {
                 self.pay_disputed(dispute);
                 return Ok(Budget::ROW);
@@ -220,20 +222,43 @@ impl State {
             dispute.stances.put(stance);
             return Ok(());
         };
-        if owed.alarm == debt.deadline {
-            return self.ask_tree(dispute, |tree, host| {
-                tree.expire(host, stance.player, stance.assertion)
-            });
+        if owed.alarm >= debt.deadline {
+            let Some(alarm) = self.next_look_for_seats(dispute, stance.player, debt.deadline)
+            else {
+                return self.ask_tree(dispute, |tree, host| {
+                    tree.expire(host, stance.player, stance.assertion)
+                });
+            };
+            stance.debt = Some(Owed { alarm, ..owed });
+            dispute.stances.put(stance);
+            return Ok(());
         }
         stance.debt = Some(Owed { alarm: debt.deadline, ..owed });
         dispute.stances.put(stance);
         if let Some(contest) = dispute.tree.contest()
             && !std::mem::replace(&mut dispute.is_server_late, true)
         {
+            dispute.called_at = self.head.now;
             let (answer, server) = (dispute.answer.no, self.ledger[dispute.answer.server].key);
             self.events.push(Event::ServerLate { answer, server, contest: contest.claim });
         }
         Ok(())
+    }
+
+    /// If `player` is the server, and its timeout waits for the seats, the time after which to look again. Looks
+    /// grow rarer, so that a storm which waits for hours keeps no tick busy.
+    fn next_look_for_seats(
+        &self,
+        dispute: &Dispute,
+        player: PlayerId,
+        deadline: LogTime,
+    ) -> Option<LogTime> {
+        let (settings, now) = (&self.genesis.settings, self.head.now);
+        let frontier = self.finality.frontiers.of(dispute.answer.model);
+        let waits = dispute.tree.contest()?.server == Some(player)
+            && frontier.holds_timeout(settings, now, dispute.called_at, deadline);
+        let pause_ms = (now.since(deadline) / 4).max(settings.response_window_ms / 8);
+        waits.then(|| now.after(pause_ms).min(deadline.after(settings.allowance_ms)))
     }
 
     pub fn set_alarm(&mut self, dispute: &mut Dispute, alarm: Option<LogTime>) {

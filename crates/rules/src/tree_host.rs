@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tollgate_game_tree::{
-    Allowance, Assertion, Ending, Foul, Host, PlayerId, Reply, Settlement, Standing, Task, Tree,
+    Allowance, Assertion, Ending, Errand, Foul, Host, PlayerId, Reply, Settlement, Standing, Task,
+    Tree,
 };
 use tollgate_protocol::{
     AssertionNo, AssertionView, Bisection, By, Credits, DissectionHash, Event, Fingerprint,
@@ -101,7 +102,7 @@ impl TreeHost<'_> {
             deadline: debt.deadline,
             sequence,
         });
-        // A volunteer must replay the answer first. The deadline counts that work twice, so a server
+        // A volunteer must replay the answer first. The deadline counts that work again for crashes, so a server
         // that has its speed is not called late for it.
         let warning_ms =
             self.state.genesis.settings.late_warning_ms().saturating_add(effort.computing.ms());
@@ -119,11 +120,11 @@ impl TreeHost<'_> {
         let (settings, now) = (&genesis.settings, head.now);
         match player.deposit {
             // A volunteer's allowance would otherwise have grown since it enrolled.
-            Risk::Defence(_) if is_called => {
+            Risk::Defence(_) | Risk::SeatDefence(_) if is_called => {
                 let allowance = AnswerAllowance::new(Allowance::half(settings, now));
                 clock.owe_defence(settings, now, effort, stretch, allowance)
             }
-            Risk::Defence(defence) => {
+            Risk::Defence(defence) | Risk::SeatDefence(defence) => {
                 clock.owe_defence(settings, now, effort, stretch, defence.allowance)
             }
             // A cheater that challenges its own lie wins that game, and so pays nothing for it.
@@ -235,6 +236,12 @@ impl Host for TreeHost<'_> {
             self.dispute.backups.end_lead();
             self.state.events.push(Event::Called { answer });
         }
+        if let Task::EachBacker { of, next: None, errand: Errand::Release(ending) } = task
+            && let Some(contest) = self.dispute.tree.contest().filter(|it| it.claim == of)
+            && contest.defenders > u32::from(contest.server.is_some())
+        {
+            self.state.keep_ending(self.dispute, of, ending);
+        }
         self.dispute.tasks.push(&mut self.state.rows, answer, task);
     }
 
@@ -277,7 +284,9 @@ impl Host for TreeHost<'_> {
             }
             Settlement::Met | Settlement::Missed | Settlement::Waived => clock.waive(debt),
         }
-        if let (Settlement::Met, Risk::Defence(defence)) = (how, &mut player.deposit) {
+        if let (Settlement::Met, Risk::Defence(defence) | Risk::SeatDefence(defence)) =
+            (how, &mut player.deposit)
+        {
             clock.spend_on_answer(&settings, now, debt.deadline, &mut defence.allowance);
         }
     }
@@ -292,7 +301,7 @@ impl Host for TreeHost<'_> {
     fn game_ended(&mut self, player: &Player, winner: Option<PlayerId>) {
         match (player.standing, winner) {
             (Standing::Ended(Ending::Lost(by)), Some(winner)) => {
-                self.state.dismiss(self.dispute, player, by, account(winner));
+                self.state.dismiss(self.dispute, player, by, winner);
             }
             _ => self.state.release(self.dispute, player),
         }

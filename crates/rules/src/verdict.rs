@@ -1,5 +1,6 @@
 //! How games end and answers are settled, and who gets what.
 
+use tollgate_game_tree::PlayerId;
 use tollgate_protocol::{By, Credits, Equivocation, Event, Refusal, Side, Status};
 
 use crate::answer::Answer;
@@ -63,9 +64,9 @@ impl State {
         if holds { Ok(()) } else { Err(Refusal::NoContradiction) }
     }
 
-    /// A player has lost to a player of `winner`'s. That shields nothing: other games go on, and new
+    /// A player has lost against a move of `winner`'s. That shields nothing: other games go on, and new
     /// ones may start.
-    pub fn dismiss(&mut self, dispute: &mut Dispute, player: &Player, by: By, winner: AccountNo) {
+    pub fn dismiss(&mut self, dispute: &mut Dispute, player: &Player, by: By, winner: PlayerId) {
         assert!(dispute.payout.is_none(), "no game is lost on an answer that is settled");
         let (party, server) = (account(player.id), dispute.answer.server);
         match player.deposit {
@@ -73,10 +74,15 @@ impl State {
                 self.forfeit_deposit(dispute, player, challenge, by, winner)
             }
             Risk::Defence(_) if party == server => {}
-            Risk::Defence(defence) => {
+            Risk::Defence(defence) | Risk::SeatDefence(defence) => {
                 let burned = defence.bond.percent(self.head.terms.burn_percent);
-                self.ledger.burn(party, burned);
-                self.ledger.reward(party, winner, defence.bond - burned);
+                let mut award = defence.bond - burned;
+                if matches!(player.deposit, Risk::SeatDefence(_)) {
+                    award = self.lose_seat_defence(party, dispute.answer.model, award);
+                } else {
+                    self.ledger.burn(party, burned);
+                }
+                self.forfeit(dispute, party, winner, award, None);
                 self.ledger[party].volunteer_bonds -= defence.bond;
                 self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
             }
@@ -97,19 +103,20 @@ impl State {
         player: &Player,
         challenge: Challenge,
         by: By,
-        winner: AccountNo,
+        winner: PlayerId,
     ) {
         let challenger = account(player.id);
         let Deposit { bond, reserve, .. } = dispute.deposit(challenge, player.fees_left);
         // A game past its challenger's cap pays for the time that it added with all that it locked.
         let lost = if challenge.is_over_cap { bond + reserve } else { bond };
         let burned = lost.percent(self.head.terms.burn_percent);
-        let for_audit = match by {
-            By::Timeout => self.force_audit(&mut dispute.answer, challenger, burned),
-            By::Step | By::Contradiction => Credits::ZERO,
-        };
-        self.ledger.burn(challenger, burned - for_audit);
-        self.ledger.award(challenger, winner, lost - burned);
+        let mut unburned = None;
+        if by == By::Timeout {
+            unburned = Some(burned - self.force_audit(&mut dispute.answer, challenger, burned));
+        } else {
+            self.ledger.burn(challenger, burned);
+        }
+        self.forfeit(dispute, challenger, winner, lost - burned, unburned);
         self.ledger.unlock(challenger, bond + reserve - lost);
         // The server is owed, once, what any other lost game would have brought it.
         let listed = dispute.listed_deposit(challenge).bond - bond;
@@ -119,9 +126,6 @@ impl State {
         }
         if challenge.is_backed_by_seat {
             self.lose_seat_game(challenger, &dispute.answer, damages);
-        }
-        if winner != dispute.answer.server {
-            dispute.defended_by.get_or_insert(winner);
         }
         let fees = dispute.fees_of(player);
         self.ledger[challenger].write_off_fees(fees);
@@ -144,7 +148,7 @@ impl State {
     /// out of the collateral. That waits until now, so that no accomplice of a cheater can earn it.
     pub fn pay_disputed(&mut self, dispute: &mut Dispute) {
         let answer = &mut dispute.answer;
-        if let Some(volunteer) = dispute.defended_by {
+        if let Some(volunteer) = dispute.defended_by.filter(|&it| it != answer.server) {
             let price = audit_price(self.head.terms, self.manifest(answer.model), answer.lengths);
             let price = price.min(answer.collateral);
             self.ledger.award(answer.server, volunteer, price);

@@ -61,6 +61,10 @@ struct Report {
     false_volunteers_add_s: f64,
     /// What they lose for that, with one on each answer.
     false_volunteers_cost: Credits,
+    /// With a false volunteer of the floor speed, whose cap is full.
+    through_slowest_volunteer_verdict_s: f64,
+    /// What a seat that does not report adds to any verdict in which the server times out.
+    absent_seat_adds_s: f64,
 }
 
 pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
@@ -75,8 +79,8 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
     );
     let challenged = args.challenged.get();
     let speed = args.speed.map(|floors| Speed::new(floors.get().into()));
-    let Outlook { speed, silent_ms, stalling_ms, through_standby_ms } =
-        Outlook::new(&settings, &manifest, lengths, challenged, speed)?;
+    let outlook = Outlook::new(&settings, &manifest, lengths, challenged, speed)?;
+    let Outlook { speed, silent_ms, stalling_ms, through_standby_ms, .. } = outlook;
     let tariff = args.prices.tariff(terms, &manifest);
     let least = least_tariff(terms, &manifest, speed);
     ensure!(tariff.covers(least), Refusal::Underpriced { least });
@@ -99,6 +103,8 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
         through_standby_verdict_s: through_standby_ms as f64 / 1e3,
         false_volunteers_add_s: (through_standby_ms - stalling_ms) as f64 / 1e3,
         false_volunteers_cost: quote.volunteer_bond().times(challenged),
+        through_slowest_volunteer_verdict_s: outlook.through_slowest_volunteer_ms as f64 / 1e3,
+        absent_seat_adds_s: outlook.absent_seat_adds_ms as f64 / 1e3,
     })
 }
 
@@ -159,7 +165,12 @@ impl fmt::Display for Report {
             span(self.false_volunteers_add_s),
             self.false_volunteers_cost.0
         )?;
-        writeln!(f, "Slower ones lose more, and can add about a horizon to each of their moves.")?;
+        writeln!(
+            f,
+            "Slower ones lose more, or their seats. Through the slowest, it comes within {}.",
+            span(self.through_slowest_volunteer_verdict_s)
+        )?;
+        writeln!(f, "A seat that does not report adds up to {}.", span(self.absent_seat_adds_s))?;
         write!(f, "False challengers can buy more time. The buyer is refunded with the challenge.")
     }
 }

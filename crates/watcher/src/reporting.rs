@@ -48,6 +48,7 @@ pub(crate) async fn run(
             position(client, player_runtime, marks),
             join_all(parties.iter().map(|party| seat_of(party, model))),
         );
+        let checked_before = checked_before.min(player_runtime.answered_calls_before().await);
         let plans = planners.iter_mut().zip(seats);
         let plans = Vec::from_iter(plans.map(|(it, seat)| it.plan(now, checked_before, seat)));
         marks.set_passed_before(plans.iter().map(|it| it.passed_before).fold(now, Ord::min));

@@ -1,6 +1,7 @@
 //! What a seat reports, and when. It does no I/O.
 //!
-//! A seat reports only as far as it has checked, so that a lie waits for it. But every honest answer waits
+//! A seat reports only as far as it has checked, and has answered the calls for volunteers. So a lie waits for
+//! it, and so does a lost server's timeout. But every honest answer waits
 //! too, and lateness spends the seat's allowance. So a seat that is behind holds its report back for a
 //! limited time, and then reports past what it has not checked:
 //!
@@ -56,7 +57,9 @@ impl ReportPlanner {
     ) -> Plan {
         let GameParams { challenge_window_ms: window_ms, response_window_ms, .. } = self.params;
         let was_away = self.planned_at.replace(now).is_none_or(|at| now.since(at) > window_ms / 2);
-        let usual_wait_ms = (window_ms / 4).min(LONGEST_WAIT_MS);
+        // A call for volunteers comes half an allowance before the timeout that waits for this report.
+        let for_calls_ms = (self.params.allowance_ms / 8).max(response_window_ms / 2);
+        let usual_wait_ms = (window_ms / 4).min(for_calls_ms).min(LONGEST_WAIT_MS);
         let Some(seat) = seat else {
             self.pace = Pace::OnTime;
             // It may take a seat at any moment, and later answers would wait for that.

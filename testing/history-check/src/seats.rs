@@ -1,4 +1,4 @@
-//! What a history shows of the frontier: how far half of the seats have reported.
+//! What a history shows of the frontier: how far all the seats have reported.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,8 @@ pub struct Seats {
     all: BTreeMap<Name, Seat>,
     /// The frontier follows the reports within a few ticks. It is given a whole response window.
     slack_ms: LogTime,
+    /// A window and an allowance.
+    longest_wait_ms: LogTime,
 }
 
 struct Seat {
@@ -71,8 +73,14 @@ impl Seats {
                 acknowledged: HighWater::new(acknowledged),
             }
         };
+        let window_ms = evidence.settings.challenge_window_ms;
+        let allowance_ms = evidence.settings.allowance_ms;
         Self {
             all: keys.into_iter().map(|key| (*key, seat(key))).collect(),
+            // An allowance grows back by a hundredth meanwhile.
+            longest_wait_ms: window_ms
+                .saturating_add(allowance_ms)
+                .saturating_add(allowance_ms / 50),
             slack_ms: evidence.settings.response_window_ms,
         }
     }
@@ -89,14 +97,18 @@ impl Seats {
     /// Whether the frontier may have passed a claim of `claimed_ms` by `now_ms`, of which a client was told
     /// at `told_us`.
     pub fn may_have_passed(&self, claimed_ms: LogTime, now_ms: LogTime, told_us: Micros) -> bool {
-        let reported = self.all.values().filter(|it| it.sent.before(told_us) > Some(claimed_ms));
-        reported.count() >= self.held(claimed_ms, now_ms).count().div_ceil(2)
+        self.held(claimed_ms, now_ms).all(|it| it.sent.before(told_us) > Some(claimed_ms))
     }
 
     pub fn must_have_passed(&self, claimed_ms: LogTime, now_ms: LogTime) -> bool {
         let by_ms = now_ms.saturating_sub(self.slack_ms);
-        let has_reported = |it: &&Seat| it.acknowledged.before(by_ms) > Some(claimed_ms);
-        self.held(claimed_ms, now_ms).filter(has_reported).count() >= self.all.len().div_ceil(2)
+        let has_reported = |it: &Seat| it.acknowledged.before(by_ms) > Some(claimed_ms);
+        self.all.values().all(has_reported)
+    }
+
+    /// Whether every seat that has not reported past a claim of `claimed_ms` must be gone by `now_ms`.
+    pub fn must_have_run_out(&self, claimed_ms: LogTime, now_ms: LogTime) -> bool {
+        now_ms.saturating_sub(self.slack_ms) > claimed_ms.saturating_add(self.longest_wait_ms)
     }
 
     /// The seats that were certainly taken throughout.

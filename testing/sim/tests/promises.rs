@@ -142,6 +142,12 @@ fn watchers_save_the_right_answers_of_a_lost_server_whatever_false_volunteers_do
 }
 
 #[test]
+fn a_lost_servers_timeouts_wait_for_seats_that_were_away_when_volunteers_were_called() {
+    let events = ["servers lost", "volunteers that won"];
+    assert_holds_through(&conduct(Kind::Calls, 16, cores()), &events);
+}
+
+#[test]
 fn nothing_is_lost_if_a_party_is_admitted_permitted_or_named_late_or_only_at_times() {
     let events = [
         "changes of admission",
@@ -155,7 +161,7 @@ fn nothing_is_lost_if_a_party_is_admitted_permitted_or_named_late_or_only_at_tim
 }
 
 #[test]
-fn finality_waits_for_a_majority_of_honest_seats_and_for_no_others() {
+fn finality_waits_for_each_honest_seat_and_for_no_more_than_an_allowance() {
     let events = [
         "forced audits",
         "late contradictions",

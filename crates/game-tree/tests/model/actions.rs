@@ -159,7 +159,10 @@ impl World {
         if self.lead_spare.is_some_and(|spare| spare < 0 || scene.clocks.is_none()) {
             actions.push(Action::CallBackups);
         }
-        let is_up_to_date = actions.len() == before && self.rows.tasks.is_empty();
+        let hold = scene.clocks.map_or(0, |clocks| clocks.hold);
+        let servers = self.rows.stances.iter().filter(|it| it.player.party == SERVER);
+        let held = servers.filter(|it| it.debt.is_some_and(|spare| (-hold..0).contains(&spare)));
+        let is_up_to_date = actions.len() == before + held.count() && self.rows.tasks.is_empty();
         let may_wait = |party| self.rows.parties[party as usize].may_be_away > 0;
         if scene.clocks.is_some()
             && self.tree.contest().is_some()

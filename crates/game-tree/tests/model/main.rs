@@ -123,6 +123,13 @@ fn a_cheater_and_its_accomplices_can_reach_the_bound_on_delay_but_not_pass_it() 
 }
 
 #[test]
+fn a_timeout_that_waits_for_the_seats_adds_that_wait_once_and_changes_no_verdict() {
+    let scene = lie(&[Hostile], &[Honest, Hostile]).with_clocks(0, 2).with_hold(2);
+    assert_eq!(verify(scene.clone(), &[FallByTimeout]), scene.delay_bound());
+    verify(orphaned().with_hold(2), &[VolunteerWins, SecondContest]);
+}
+
+#[test]
 fn false_volunteers_stall_side_by_side() {
     let wait = |volunteers| verify(lie(volunteers, &[Honest]).with_clocks(0, 2), &[FallByTimeout]);
     assert!(wait(&[]) < wait(&[Hostile]));

@@ -29,6 +29,8 @@ pub struct Clocks {
     pub allowance: i8,
     /// Whether the server has a whole allowance again in each contest.
     pub restores_allowance: bool,
+    /// The most ticks for which the server's timeout waits for the seats.
+    pub hold: i8,
 }
 
 #[derive(Clone, Debug)]
@@ -79,7 +81,14 @@ impl Scene {
     }
 
     pub fn with_clocks(self, window: i8, allowance: i8) -> Self {
-        Self { clocks: Some(Clocks { window, allowance, restores_allowance: true }), ..self }
+        Self {
+            clocks: Some(Clocks { window, allowance, restores_allowance: true, hold: 0 }),
+            ..self
+        }
+    }
+
+    pub fn with_hold(self, hold: i8) -> Self {
+        Self { clocks: self.clocks.map(|clocks| Clocks { hold, ..clocks }), ..self }
     }
 
     pub fn with_races(self, racing_tasks: usize) -> Self {
@@ -151,8 +160,8 @@ impl Scene {
     /// once. The server, the challenger and the volunteers each add an allowance. The lead, the server
     /// and the last loser each add the tick in which they are found to be late.
     pub fn delay_bound(&self) -> i8 {
-        let Some(Clocks { window, allowance, .. }) = self.clocks else { return 0 };
-        3 * self.move_bound() as i8 * window + 2 * allowance + allowance / 2 + 3
+        let Some(Clocks { window, allowance, hold, .. }) = self.clocks else { return 0 };
+        3 * self.move_bound() as i8 * window + 2 * allowance + allowance / 2 + hold + 3
     }
 }
 

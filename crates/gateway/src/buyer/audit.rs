@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, AuditView, GameView, Identity, Page,
-    PartyKey, Status, Topics, encode,
+    PartyKey, Side, Staffing, Status, Topics, encode,
 };
 
 use super::buying::Buying;
@@ -99,7 +99,8 @@ impl Buyer {
             let lie = match Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
-                    let audited = timeout(patience, self.await_audit(bought, &following)).await;
+                    let audited =
+                        timeout(patience, self.await_audit(bought, &following, patience)).await;
                     match audited.unwrap_or(Err(Failure::AuditOverdue { id })) {
                         Err(lie @ Failure::Challenged { .. }) => {
                             has_servers = purchase.servers.shun(server);
@@ -162,11 +163,30 @@ impl Buyer {
         }
     }
 
-    async fn await_audit(&self, bought: Bought, feed: &Following) -> Result<Bought, Failure> {
+    /// Whether the seats beside the auditor have had their chance to challenge an answer. An accomplice needs
+    /// no replay, so its pass would otherwise come first. One that is away or slow must not fail the purchase.
+    async fn is_past_other_seats(&self, view: &AnswerView, patience: Duration) -> bool {
+        let claimed_at = view.receipt.claimed_at;
+        let replay_ms = self.manifest.floor.work(Side::Challenger, view.lengths, 0).ms();
+        let needed_ms = self.client.genesis().settings.response_window_ms.saturating_add(replay_ms);
+        let waited = Duration::from_millis(view.now.since(claimed_at));
+        let is_awaited =
+            |it: &Staffing| it.model == view.model && it.seats > 1 && it.frontier <= claimed_at;
+        waited >= Duration::from_millis(needed_ms).min(patience / 2)
+            || !self.client.staffing().await.iter().any(is_awaited)
+    }
+
+    async fn await_audit(
+        &self,
+        bought: Bought,
+        feed: &Following,
+        patience: Duration,
+    ) -> Result<Bought, Failure> {
         let (id, answer) = (bought.receipt.id, bought.receipt.answer);
         // A judge that has been restored gives the number to another claim. A retry finds out what is left.
         let is_ours =
             |view: &AnswerView| view.receipt.id == id && view.receipt.root == bought.receipt.root;
+        let mut is_past_other_seats = false;
         loop {
             let mut changes = feed.changes.subscribe();
             let view = self.client.agreed_answer(AnswerRef::No(answer)).await;
@@ -175,6 +195,14 @@ impl Buyer {
             // This comes first, so that a retry goes the same way even if the answer has since won its games.
             if matches!(view.status, Status::Overturned(_)) || costs_nothing(&view) {
                 return Err(Failure::Challenged { id });
+            }
+            if has_passed(&view) && !is_past_other_seats {
+                is_past_other_seats = self.is_past_other_seats(&view, patience).await;
+                if !is_past_other_seats {
+                    sleep(BETWEEN_LOOKS).await;
+                }
+                // A seat challenges before it reports, so only a later read shows its game.
+                continue;
             }
             // One replica's word is worth no more than its key file.
             if has_passed(&view)

@@ -198,3 +198,25 @@ async fn a_move_on_an_answer_that_has_fallen_is_refused_without_being_sent() {
     };
     assert_eq!(outcomes, [(stray_move(answer), Err(Refusal::Settled(status)))]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_call_for_volunteers_holds_reports_back_only_if_it_is_for_the_watchers_model() {
+    for (is_own_model, expected_ms) in [(true, 5), (false, 9)] {
+        let Rig(server, judge) = Rig::new(1);
+        let model = if is_own_model { judge.model } else { Root::from([9; 32]) };
+        let genesis = server.0.shared.client.genesis().clone();
+        let client = Client::new(genesis, Standstill { model, ..judge }, 0);
+        let party = client.party(Identity::from_secret([2; 32]));
+        let late = LateServer { answer: AnswerNo(0), server: party.key(), contest: AssertionNo(0) };
+        let setup = Setup { lot: Some([0; 16]), ..server.setup().clone() };
+        let watcher = PlayerRuntime::prosecute(&client, vec![party], setup);
+        watcher.0.shared.inboxes.call_all(move |tracker| {
+            tracker.handle_late_servers(0, vec![]);
+            tracker.handle_feed_time(LogTime(5));
+            tracker.handle_late_servers(0, vec![late]);
+            tracker.handle_feed_time(LogTime(9));
+        });
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(watcher.answered_calls_before().await, LogTime(expected_ms));
+    }
+}

@@ -49,6 +49,8 @@ pub struct GameTracker {
     pub(super) heard_until: LogTime,
     /// How often the feed has started, or has skipped events.
     pub(super) gaps: u64,
+    /// Whether the judge has listed the late servers since the last of those.
+    pub(super) knows_late_servers: bool,
     /// When to ask the judge for all the parties' games again.
     pub(super) look_at: Option<LogTime>,
     pub(super) looked_at: LogTime,
@@ -113,6 +115,8 @@ pub(super) enum AuditStage {
 /// An answer whose server is late.
 pub(super) struct Orphan {
     pub contest: AssertionNo,
+    /// The judge called for volunteers no sooner. None once it has accepted the enrolment, or if none is due.
+    pub unanswered_since: Option<LogTime>,
     pub is_replaying: bool,
     pub is_right: bool,
     /// Whether the enrolment is on its way, or has been accepted.
@@ -138,6 +142,7 @@ impl GameTracker {
             now: LogTime(0),
             heard_until: LogTime(0),
             gaps: 0,
+            knows_late_servers: false,
             look_at: None,
             looked_at: LogTime(0),
             disputes: FxHashMap::default(),

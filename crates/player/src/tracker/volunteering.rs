@@ -10,7 +10,7 @@
 //! An orphan is dropped only if it is wrong, or once the judge says that nobody can enrol for it any more.
 
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, LateServer, Outcome, Refusal, Retry, Side, Transaction,
+    AnswerNo, AssertionNo, LateServer, LogTime, Outcome, Refusal, Retry, Side, Transaction,
 };
 
 use super::request::{PartyNo, Request};
@@ -32,6 +32,22 @@ impl GameTracker {
         for (answer, _) in Vec::from_iter(ended) {
             self.forget_replay(answer);
         }
+        self.knows_late_servers = true;
+    }
+
+    /// For each call for volunteers before this time, it has enrolled or has found that it should not. A seat
+    /// must not report past it, since that lets those servers time out.
+    pub fn answered_calls_before(&self) -> LogTime {
+        if !self.volunteers() {
+            return LogTime(u64::MAX);
+        }
+        let heard_until = if self.knows_late_servers { self.heard_until } else { LogTime(0) };
+        self.orphans.values().filter_map(|it| it.unanswered_since).fold(heard_until, Ord::min)
+    }
+
+    /// An answer whose replay was asked for is of another model, so its call is for other watchers.
+    pub fn handle_other_model(&mut self, answer: AnswerNo) {
+        self.orphans.entry(answer).and_modify(|orphan| orphan.unanswered_since = None);
     }
 
     /// A server has newly named this standby. The judge did not list that server's games before.
@@ -48,10 +64,11 @@ impl GameTracker {
         LateServer { answer, server, contest }: LateServer,
         is_fresh: bool,
     ) {
-        let warning_ms = self.params.late_warning_ms();
+        // A seat's reports wait meanwhile, and must not hold up payments.
+        let most_ms = (self.params.late_warning_ms() / 2).min(self.params.challenge_window_ms / 4);
         let delay_ms = match &self.role {
             Role::Standby(servers) if servers.contains(&server) => 0,
-            Role::Watchers { lot: Some(lot) } => draw(lot, answer) % (warning_ms / 2).max(1),
+            Role::Watchers { lot: Some(lot) } => draw(lot, answer) % most_ms.max(1),
             Role::Servers | Role::Standby(_) | Role::Watchers { lot: None } => return,
         };
         // After an absence the feed brings old news, so the delay counts from the feed's own time.
@@ -63,10 +80,13 @@ impl GameTracker {
         let mut games = self.disputes.get(&answer).into_iter().flat_map(|it| it.games.values());
         let is_challenged_by_us = games.any(|game| game.side == Side::Challenger);
         if !(is_challenged_by_us || self.has_stopped_challenging || self.settled.contains(answer)) {
+            let since =
+                if is_fresh || self.knows_late_servers { self.heard_until } else { LogTime(0) };
             self.orphans.insert(
                 answer,
                 Orphan {
                     contest,
+                    unanswered_since: Some(since),
                     is_replaying: false,
                     is_right: false,
                     is_sent: false,
@@ -141,6 +161,7 @@ impl GameTracker {
         match self.orphans.get_mut(&answer) {
             Some(orphan) if orphan.contest == contest => {
                 orphan.is_sent = matches!(outcome, Ok(_) | Err(Refusal::Repeated));
+                orphan.unanswered_since.take_if(|_| orphan.is_sent);
             }
             // The server is late in a later contest, of which this says nothing.
             Some(_) => return,

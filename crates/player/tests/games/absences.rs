@@ -91,3 +91,19 @@ fn a_lie_falls_though_its_window_closes_while_the_only_watcher_is_starting() {
     world.challenge(watcher, answer);
     assert_eq!(world.settle(answer), FALLS_BY_STEP);
 }
+
+#[test]
+fn a_watcher_that_missed_a_call_for_volunteers_would_report_past_it_only_once_it_has_enrolled() {
+    let (mut world, answer, server) = besieged();
+    let watcher = server + 1;
+    world.take_seat(WATCHER);
+    [server, watcher].into_iter().for_each(|process| world.kill(process));
+    world.run_for(DEADLINE_MS + PARAMS.allowance_ms / 4);
+    world.restart(watcher);
+    while world.tracker(watcher).answered_calls_before().0 == 0 {
+        assert_eq!(world.answer(answer).status, Status::Pending);
+        world.run_for(PARAMS.max_tick_ms);
+    }
+    assert_eq!(games(&world, answer, WATCHER).len(), 1);
+    assert_saved_by_the_watcher(world, answer);
+}

@@ -54,3 +54,29 @@ fn a_standby_that_starts_after_its_predecessor_was_called_finds_that_game() {
     world.run_for(1000);
     assert!(matches!(world.processes[successor].sent[..], [Transaction::Move(_)]));
 }
+
+/// What becomes of a lost server's right answer, if the key of its standby runs a watcher.
+fn beside_a_named_watcher(has_seat: bool) -> Status {
+    let mut world = World::new(0);
+    let answer = world.sell(true, false);
+    world.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(key(WATCHER)) });
+    if has_seat {
+        world.take_seat(WATCHER);
+    }
+    world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
+    let rival = world.add(crate::CHALLENGERS, &[RIVAL], liar(20, 9));
+    world.challenge(rival, answer);
+    world.settle(answer)
+}
+
+#[test]
+fn a_seat_that_a_lost_server_names_as_its_standby_still_saves_its_answer() {
+    assert_eq!(beside_a_named_watcher(true), Status::Final);
+}
+
+/// The judge cannot tell it from a standby of an earlier release.
+#[test]
+#[should_panic(expected = "the watcher has enrolled in vain")]
+fn a_watcher_with_no_seat_or_admission_that_is_named_as_a_standby_saves_an_answer() {
+    assert_eq!(beside_a_named_watcher(false), Status::Final, "the watcher has enrolled in vain");
+}

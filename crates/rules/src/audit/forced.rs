@@ -13,10 +13,10 @@ use crate::quote::audit_price;
 use crate::state::State;
 
 impl State {
-    /// `challenger` has timed out, and is about to have `forfeit` burned. Gives the part of that which must
-    /// stay locked instead.
+    /// `challenger` has timed out, and stands to have `forfeit` burned. Gives the part of that which
+    /// pays for the audit instead.
     ///
-    /// An answer is audited once at most. On a model that has never had a seat, an audit would only wait.
+    /// An answer is audited once at most. On a model that nobody means to audit, an audit would only wait.
     pub fn force_audit(
         &mut self,
         answer: &mut Answer,
@@ -26,7 +26,7 @@ impl State {
         let undrawn = self.head.undrawn.get(&answer.no);
         if answer.audit.is_some()
             || undrawn.is_some_and(|it| it.commission.cause == Cause::Ordered)
-            || !self.finality.frontiers.has_had_a_seat(answer.model)
+            || !self.expects_a_seat(answer.model)
         {
             return Credits::ZERO;
         }

@@ -264,6 +264,9 @@ impl State {
             match cause {
                 Cause::Drawn => {}
                 Cause::Ordered => self.ledger.release(payer, payer, price),
+                Cause::Forced { by } if matches!(stage, Stage::Failed) => {
+                    self.ledger.unlock(by, price)
+                }
                 Cause::Forced { by } => self.ledger.burn(by, price),
             }
         }

@@ -1,7 +1,8 @@
 //! Seats: who can be drawn for a model's audits.
 //!
 //! A seat has one bond, which backs all its audits and the games that come of them. They lock nothing
-//! more and pay no fees, so no number of stalled lies can drain an auditor.
+//! more and pay no fees, so no number of stalled lies can drain an auditor. It also backs the defences that
+//! its party has no stake for, so no number of decoys can keep it from saving a right answer.
 //!
 //! A seat that is left is drawn no more, but must finish the audits that it has. A seat that is lost ends
 //! at a stroke: its audits name its *tenure*, which then no longer exists. Ticks have them drawn again.
@@ -145,6 +146,24 @@ impl State {
         }
     }
 
+    /// Has every open window wait for each seat that has not reported past it. Earlier rules did not record
+    /// how a seat had ended, so any may have been lost just now.
+    pub fn reopen_reports(&mut self) {
+        for party in Vec::from_iter(self.ledger.numbers()) {
+            for (model, Seat { mut reports, .. }) in self.seats(party) {
+                let State { genesis, head, finality, .. } = self;
+                finality.seat_lost_at.insert(model, head.now);
+                finality.frontiers.reopen(
+                    &genesis.settings,
+                    head.now,
+                    (model, party),
+                    &mut reports,
+                );
+                self.seat_mut(party, model).reports = reports;
+            }
+        }
+    }
+
     fn end_reports(&mut self, party: AccountNo, model: ModelNo) {
         let mut seat = self.seat(party, model);
         if seat.is_held() {
@@ -167,10 +186,22 @@ impl State {
     }
 
     fn leave_seat(&mut self, party: AccountNo, model: ModelNo) {
+        self.finality.seat_lost_at.insert(model, self.head.now);
         self.end_reports(party, model);
         let seat = self.seat(party, model);
         let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: true, ..tenure });
         self.set_seat(party, model, Seat { tenure, ..seat });
+    }
+
+    /// Whether an audit on `model` may find a seat: one is held or still at work, or was lost so lately that
+    /// its party may come back.
+    pub(super) fn expects_a_seat(&self, model: ModelNo) -> bool {
+        let wait_ms = self.head.terms.audit_wait_ms.max(self.genesis.settings.challenge_window_ms);
+        let lost_at = self.finality.seat_lost_at.get(&model);
+        let has_any = |list| self.rosters.first(list, model, SequenceNo(u64::MAX)).is_some();
+        self.finality.frontiers.seats_held(model) > 0
+            || [List::Finishing, List::Awaited].into_iter().any(has_any)
+            || lost_at.is_some_and(|&at| self.head.now.since(at) <= wait_ms)
     }
 
     /// Whether a seat that is in no draw, and could take the audit whose `turn` this is, is still at work
@@ -288,21 +319,39 @@ impl State {
 
     /// A game that `auditor` started for an audit is lost, and takes any withheld bond with it.
     pub fn lose_seat_game(&mut self, auditor: AccountNo, answer: &Answer, damages: Credits) {
-        let seat = self.seat_mut(auditor, answer.model);
-        seat.games -= 1;
-        let bond = std::mem::take(&mut seat.withheld);
+        let bond = self.end_seat_game(auditor, answer.model);
         if bond > Credits::ZERO {
             self.forfeit_bond(auditor, answer, bond, damages);
         }
     }
 
-    /// Such a game has ended with its answer's fall.
+    /// A defence that `party` made on its seat's bond is lost, and so is that bond. Gives the `damages` that
+    /// stay locked for the winner.
+    pub fn lose_seat_defence(
+        &mut self,
+        party: AccountNo,
+        model: ModelNo,
+        damages: Credits,
+    ) -> Credits {
+        let held = self.end_tenure(party, model);
+        let bond = held + self.end_seat_game(party, model);
+        if bond == Credits::ZERO { bond } else { self.burn_seat_bond(party, bond, damages) }
+    }
+
+    /// Gives the bond that was withheld for the game.
+    fn end_seat_game(&mut self, party: AccountNo, model: ModelNo) -> Credits {
+        let seat = self.seat_mut(party, model);
+        seat.games -= 1;
+        std::mem::take(&mut seat.withheld)
+    }
+
+    /// A game that a seat's bond backed has ended, and was not lost.
     pub fn win_seat_game(&mut self, auditor: AccountNo, model: ModelNo) {
         self.seat_mut(auditor, model).games -= 1;
         self.release_withheld(auditor, model);
     }
 
-    pub(super) fn start_seat_game(&mut self, auditor: AccountNo, model: ModelNo) {
+    pub fn start_seat_game(&mut self, auditor: AccountNo, model: ModelNo) {
         self.seat_mut(auditor, model).games += 1;
     }
 
@@ -314,8 +363,6 @@ impl State {
         }
     }
 
-    /// The server gets `damages` out of the bond, and the rest is burned: a greater prize would pay for
-    /// attacks on auditors.
     fn forfeit_bond(
         &mut self,
         auditor: AccountNo,
@@ -323,11 +370,18 @@ impl State {
         bond: Credits,
         damages: Credits,
     ) {
-        let damages = damages.min(bond - bond.percent(self.head.terms.burn_percent));
+        let damages = self.burn_seat_bond(auditor, bond, damages);
         self.ledger.award(auditor, answer.server, damages);
-        self.ledger.burn(auditor, bond - damages);
-        self.ledger[auditor].record.seats_lost += 1;
+    }
+
+    /// Burns all of a bond but the winner's `damages`, which it gives: a greater prize would pay for attacks
+    /// on auditors.
+    fn burn_seat_bond(&mut self, party: AccountNo, bond: Credits, damages: Credits) -> Credits {
+        let damages = damages.min(bond - bond.percent(self.head.terms.burn_percent));
+        self.ledger.burn(party, bond - damages);
+        self.ledger[party].record.seats_lost += 1;
         self.head.counts.seats_lost += 1;
+        damages
     }
 
     pub fn seat_views(&self, party: AccountNo) -> Vec<SeatView> {
@@ -395,6 +449,7 @@ impl State {
         let seat = self.seat(party, model);
         let Some(tenure) = seat.tenure else { return Credits::ZERO };
         self.head.ended_tenures.insert(tenure.no);
+        self.finality.seat_lost_at.insert(model, self.head.now);
         self.set_seat(party, model, Seat { tenure: None, awaited: Awaited::No, ..seat });
         tenure.bond
     }
@@ -411,7 +466,7 @@ impl State {
         auditor.and_then(|auditor| auditor.seats.get(&model).copied()).unwrap_or_default()
     }
 
-    /// Also gives its bond back to a seat that has been left and has no audits.
+    /// Also gives its bond back to a seat that has been left, and has no audits or games.
     fn set_seat(&mut self, party: AccountNo, model: ModelNo, mut seat: Seat) {
         let is_leaving = seat.tenure.is_some_and(|tenure| tenure.is_leaving);
         if is_leaving && seat.awaited != Awaited::Elsewhere && self.is_swamped(party) {
@@ -419,7 +474,10 @@ impl State {
         }
         let is_left = is_leaving && !seat.is_held();
         if let Some(done) = seat.tenure.take_if(|tenure| is_left && tenure.audits == 0) {
-            self.ledger.unlock(party, done.bond);
+            match seat.games {
+                0 => self.ledger.unlock(party, done.bond),
+                _ => seat.withheld += done.bond,
+            }
         }
         if !is_leaving {
             let is_taken = seat.is_taken();

@@ -4,6 +4,8 @@
 //! opponent chooses when moves come to be owed and how large they are, when idle threads take up other
 //! work, when the party crashes, and when it is cut off. There is no response window to hide an error.
 //!
+//! The time for later crashes would hide an error too. So most searches take it away, and have one crash.
+//!
 //! A server's moves may be on two answers, each with its own [`AnswerAllowance`].
 
 use stateright::{Checker, Model, Property};
@@ -27,6 +29,7 @@ struct Siege {
 }
 
 const UNEVEN: Siege = Siege { sizes: &[1, 3], moves: 4, last_demand: 4, answers: 1 };
+const FEW: Siege = Siege { moves: 3, ..UNEVEN };
 /// Long enough for a move to follow one that was late.
 const LONG: Siege = Siege { sizes: &[1], moves: 7, last_demand: 7, answers: 1 };
 const TWO_ANSWERS: Siege = Siege { sizes: &[1], moves: 4, last_demand: 6, answers: 2 };
@@ -46,23 +49,15 @@ enum Rule {
     NewestFirst,
     /// What an answer has spent of its allowance is taken at once from the deadlines of its schedule.
     NoLag,
-    /// The party crashes once more than its deadlines allow for.
-    TwoCrashes,
-    /// It crashes so many times, and has a move's work on its disk after every [`CHECKPOINT_STEPS`].
-    Checkpoints(u8),
+    /// The party crashes so many times, and its deadlines are whole.
+    Crashes(u8),
     /// It crashes so many times, and the work that all but the first lose counts as time cut off.
     LostWorkCounts(u8),
 }
 
-/// The least that leaves a crash any work to lose.
-const CHECKPOINT_STEPS: u64 = 2;
-
 impl Rule {
     fn crashes(self) -> u8 {
-        if let Self::Checkpoints(crashes) | Self::LostWorkCounts(crashes) = self {
-            return crashes;
-        }
-        1 + u8::from(self == Self::TwoCrashes)
+        if let Self::Crashes(crashes) | Self::LostWorkCounts(crashes) = self { crashes } else { 1 }
     }
 }
 
@@ -144,6 +139,9 @@ impl Scope {
             Side::Challenger => clock.owe(&settings(), now, effort, stretch, clock.allowance),
         };
         let largest_ms = world.clock.backlog.largest.ms();
+        if !matches!(self.rule, Rule::Crashes(_)) {
+            debt.deadline.0 -= u64::from(CRASHES - 1) * largest_ms;
+        }
         if self.rule == Rule::NoTimeForACrash {
             debt.deadline.0 -= largest_ms;
         } else if self.rule == Rule::LargestDivided {
@@ -227,10 +225,7 @@ impl Model for Scope {
                 world.crashes_left -= 1;
                 world.distracted = 0;
                 // A move that waits for the wire is lost as well.
-                let saves = matches!(self.rule, Rule::Checkpoints(_));
-                for Move { steps_done, .. } in &mut world.owed {
-                    *steps_done -= if saves { *steps_done % CHECKPOINT_STEPS } else { *steps_done };
-                }
+                world.owed.iter_mut().for_each(|it| it.steps_done = 0);
             }
             Action::CutOff => {
                 world.cutoff_steps_left -= 1;
@@ -302,19 +297,21 @@ fn a_party_is_never_late_while_its_time_away_and_the_work_of_its_later_crashes_f
     }
 }
 
-/// However often work is saved, a crash can come just before the next time.
 #[test]
-fn saving_the_work_of_a_move_would_allow_for_more_crashes_but_not_for_any_number() {
-    let siege = Siege { sizes: &[3], moves: 1, ..UNEVEN };
-    let is_late =
-        |crashes| forfeit(siege, Side::Challenger, Rule::Checkpoints(crashes), 1, 0).is_some();
-    assert_eq!([3, 5].map(is_late), [false, true]);
+fn a_party_that_crashes_three_times_within_its_allowance_is_never_late() {
+    for (side, threads) in [(Side::Challenger, 1), (Side::Challenger, 2), (Side::Server, 2)] {
+        assert_eq!(
+            forfeit(FEW, side, Rule::Crashes(3), threads, 0),
+            None,
+            "{side:?} with {threads}"
+        );
+    }
 }
 
-/// Known issue W13. The judge cannot count crashes, and a cheater could claim any number.
+/// The judge cannot count crashes, and a cheater could claim any number.
 #[test]
-#[should_panic(expected = "the work that a second crash loses is not allowed for")]
-fn a_party_that_crashes_twice_within_its_allowance_is_never_late() {
-    let path = forfeit(UNEVEN, Side::Challenger, Rule::TwoCrashes, 1, 0);
-    assert!(path.is_none(), "the work that a second crash loses is not allowed for");
+#[should_panic(expected = "the work that every crash loses is not allowed for")]
+fn a_party_that_crashes_again_and_again_within_its_allowance_is_never_late() {
+    let path = forfeit(Siege { moves: 1, ..UNEVEN }, Side::Challenger, Rule::Crashes(6), 1, 0);
+    assert!(path.is_none(), "the work that every crash loses is not allowed for");
 }

@@ -70,7 +70,8 @@ impl Dispute {
 
     /// About the size of its own row.
     fn row_bytes(&self) -> usize {
-        let short_lists = size_of_val(&self.deposits[..]) + self.tasks.bytes();
+        let short_lists =
+            size_of_val(&self.deposits[..]) + self.tasks.bytes() + self.forfeits.bytes();
         let lists: usize = self.lists().iter().map(|list| list.row_bytes()).sum();
         size_of::<Self>() + short_lists + lists + self.boxed_bytes()
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_game_tree::{Assertion, Reply};
+use tollgate_game_tree::{Assertion, Ending, Reply};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, encode,
 };
@@ -23,6 +23,10 @@ pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
 
 fn proof_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
     encode(&(answer_key(answer), assertion.0.to_be_bytes()))
+}
+
+fn ending_key(answer: AnswerNo, contest: AssertionNo) -> Vec<u8> {
+    encode(&(answer_key(answer), b'e', contest.0.to_be_bytes()))
 }
 
 fn roots_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
@@ -210,6 +214,19 @@ impl State {
 
     pub fn keep_roots(&mut self, dispute: &Dispute, no: AssertionNo, roots: [Root; 2]) {
         self.rows.write(Table::Pages, &roots_key(dispute.answer.no, no), &roots);
+    }
+
+    /// How the games of a contest's volunteers have ended. Their own rows say so only once a task has come to them.
+    pub fn ending(
+        &self,
+        dispute: &Dispute,
+        contest: AssertionNo,
+    ) -> Result<Option<Ending>, Refusal> {
+        self.rows.read(Table::Pages, &ending_key(dispute.answer.no, contest))
+    }
+
+    pub fn keep_ending(&mut self, dispute: &Dispute, contest: AssertionNo, ending: Ending) {
+        self.rows.write(Table::Pages, &ending_key(dispute.answer.no, contest), &ending);
     }
 
     pub fn keep_proof(&mut self, dispute: &Dispute, no: AssertionNo, proof: &Arc<[u8]>) {

@@ -13,7 +13,7 @@ use tollgate_protocol::{
 use super::{account_from, page};
 use crate::dispute::Dispute;
 use crate::numbers::AccountNo;
-use crate::players::{Player, Risk, Stance, account, defender_id, player_key, stance_key};
+use crate::players::{Player, Stance, account, defender_id, player_key, stance_key};
 use crate::rows::Item;
 use crate::{Rules, Store};
 
@@ -36,7 +36,10 @@ impl<S: Store> Rules<S> {
         let side = player.id.side;
         let opponent = if side == Side::Server { Side::Challenger } else { Side::Server };
         let is_defending = side == Side::Server && player.standing == Standing::Playing;
-        let release = dispute.tasks.release_of(player.contest).filter(|_| is_defending);
+        let mut release = None;
+        if is_defending && !dispute.tree.is_in_play(player) {
+            release = self.read(dispute, || self.state.ending(dispute, player.contest))?;
+        }
         let standing = release.map_or(player.standing, Standing::Ended);
         let verdict = match (standing, dispute.answer.settled) {
             (Standing::Ended(Ending::Lost(by)), _) => Some(Verdict { winner: opponent, by }),
@@ -157,7 +160,7 @@ impl<S: Store> Rules<S> {
 
     /// Never more than it has when it is called, however much has grown back since it enrolled.
     fn volunteers_allowance_ms(&self, dispute: &Dispute, player: &Player) -> Option<u64> {
-        let Risk::Defence(defence) = player.deposit else { return None };
+        let defence = player.deposit.defence()?;
         let settings = &self.state.genesis.settings;
         let left_ms = defence.allowance.allowance.left_ms(settings, self.state.head.now);
         let is_servers = player.id == defender_id(dispute.answer.server, player.contest);

@@ -5,19 +5,19 @@
 mod dissections;
 mod paged_list;
 mod resident;
+mod stack;
 mod store;
-mod tasks;
 
 use tollgate_protocol::Refusal;
 
 pub(crate) use self::dissections::Dissections;
 pub(crate) use self::paged_list::{Item, Key, PagedList, Pages, Weight};
 pub(crate) use self::resident::Resident;
+pub(crate) use self::stack::Stack;
 pub use self::store::{
     FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,
 };
 pub(crate) use self::store::{Rows, charge_cached_row, decode};
-pub(crate) use self::tasks::Tasks;
 
 /// How a miss reaches the rules. It gets past the pager only on a replica whose disk has failed, which
 /// sends nothing more: see [`Store::has_failed`].

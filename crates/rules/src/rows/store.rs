@@ -45,7 +45,8 @@ pub enum Table {
     /// All other disputes, by answer.
     Stories,
     /// The assertions, players and stances of both if they fill several pages, by answer and page; late
-    /// assertions' numbers, by answer and reply; and tasks that overflow.
+    /// assertions' numbers, by answer and reply; the endings of contests that had volunteers;
+    /// and tasks and forfeits that overflow.
     Pages,
     /// Unsettled answers' dissections, by answer and hash.
     Dissections,

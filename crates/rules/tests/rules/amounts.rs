@@ -151,8 +151,9 @@ fn a_lost_bond_is_burned_in_part_and_the_rest_of_the_reserve_comes_back() {
     room.challenge(RIVAL, answer);
     room.make_move(SERVER, answer, &Run::honest());
     room.wait_until(room.deadline(RIVAL, answer).after(1));
+    room.close_windows();
     assert_eq!(-room.gain(RIVAL) as u64, bond + fee);
-    assert_eq!(room.gain(SERVER) as u64, bond - bond * 30 / 100);
+    assert_eq!(room.gain(SERVER) as u64, PRICE.0 + bond - bond * 30 / 100);
 }
 
 #[test]

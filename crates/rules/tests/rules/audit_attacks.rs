@@ -66,9 +66,10 @@ fn a_server_that_throws_a_game_on_a_passed_answer_costs_its_auditor_nothing() {
     let mut room = audited(&[WATCHER]);
     let answer = room.sell_and_draw(&Run::honest());
     room.must(WATCHER, pass(answer, &Run::honest()));
-    let before = room.account(WATCHER);
+    let mut before = room.account(WATCHER);
     room.challenge(RIVAL, answer);
-    room.wait_until(room.deadline(SERVER, answer).after(1));
+    room.time_server_out(answer);
+    before.seats[0].reports = room.seat(WATCHER).unwrap().reports;
     assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
     assert_eq!((room.account(WATCHER), room.audit_status(answer)), (before, AuditStatus::Passed));
     assert!(room.gain(SERVER) + room.gain(RIVAL) < 0);

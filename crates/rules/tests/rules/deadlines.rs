@@ -48,7 +48,7 @@ pub fn given_ms(room: &Harness, party: Party, answer: AnswerNo) -> u64 {
 }
 
 #[test]
-fn every_move_of_a_game_is_given_a_window_a_stretch_twice_its_computing_and_the_allowance() {
+fn every_move_of_a_game_is_given_a_window_a_stretch_four_times_its_computing_and_the_allowance() {
     [SLOW.arity, 9, 64].into_iter().for_each(check_every_deadline_of_a_game);
 }
 
@@ -88,7 +88,7 @@ fn check_every_deadline_of_a_game(arity: u8) {
         assert_eq!(room.account(party).owed_work, expected, "{pending_move:?}");
         assert_eq!(
             given_ms(&room, party, answer),
-            expected.ms() + computing_ms + SLOW.allowance_ms
+            expected.ms() + 3 * computing_ms + SLOW.allowance_ms
         );
         if pending_move.turn == Turn::Prove {
             return;
@@ -106,7 +106,7 @@ fn a_deadline_counts_all_that_is_owed_and_the_largest_move_since_nothing_was() {
     let proof = room.play_to_proof(proven, &lie, (WATCHER, &honest));
     let (large, small) =
         (room.account(WATCHER).owed_work.0, work(CHALLENGER_MS, DISSECTION_BYTES).0);
-    let crash = large - work(0, MAX_PROOF_BYTES).0;
+    let crash = 3 * (large - work(0, MAX_PROOF_BYTES).0);
     let owe_pick = |room: &mut Harness, answer| {
         room.challenge(WATCHER, answer);
         room.make_move(SERVER, answer, &lie);
@@ -117,7 +117,7 @@ fn a_deadline_counts_all_that_is_owed_and_the_largest_move_since_nothing_was() {
     room.must(WATCHER, proof);
     assert_eq!(owe_pick(&mut room, picked[1]), Work(2 * small + crash).ms());
     picked[..2].iter().for_each(|&answer| _ = room.make_move(WATCHER, answer, &honest));
-    assert_eq!(owe_pick(&mut room, picked[2]), Work(small).ms() + CHALLENGER_MS);
+    assert_eq!(owe_pick(&mut room, picked[2]), Work(small).ms() + 3 * CHALLENGER_MS);
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn a_late_move_leaves_what_it_had_to_spare_to_a_challengers_games_or_to_a_server
             }
             let owed = room.account(party).owed_work;
             let crash = Work(owed.0 - work(0, DISSECTION_BYTES).0);
-            given_ms(room, party, answer) - owed.ms() - crash.ms()
+            given_ms(room, party, answer) - owed.ms() - 3 * crash.ms()
         };
         room.challenge(WATCHER, late);
         assert_eq!(await_move(&mut room, late), SLOW.allowance_ms);
@@ -164,7 +164,7 @@ fn each_of_a_crowd_is_told_of_its_move_only_as_its_clock_starts_and_has_all_its_
     room.rules.events();
     room.make_move(SERVER, answer, &lie);
 
-    let own_ms = work(2 * CHALLENGER_MS, DISSECTION_BYTES).ms();
+    let own_ms = work(4 * CHALLENGER_MS, DISSECTION_BYTES).ms();
     let given_ms = SLOW.response_window_ms + STRETCH_MS + own_ms + SLOW.allowance_ms;
     let mut told_at = Vec::new();
     while told_at.len() < (600 - WATCHER.0) as usize {

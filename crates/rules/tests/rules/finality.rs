@@ -169,8 +169,8 @@ fn a_seat_cannot_join_a_game_once_the_window_has_closed_and_the_frontier_has_pas
 }
 
 #[test]
-fn one_dead_seat_in_200_delays_no_payment_nor_do_100_but_101_do() {
-    for (dead, is_paid_on_time) in [(1, true), (100, true), (101, false)] {
+fn any_number_of_dead_seats_in_200_delay_payments_by_one_allowance() {
+    for (dead, is_paid_on_time) in [(0, true), (1, false), (101, false)] {
         let seats = Vec::from_iter((WATCHER.0..).take(200).map(Party));
         let mut room = watched_by(&seats);
         room.reporting.extend(seats[dead..].iter().map(|&seat| (seat, TOY.manifest.root())));
@@ -216,21 +216,6 @@ fn seats_that_are_taken_after_a_claim_neither_push_it_through_nor_hold_it_up() {
     assert_eq!(room.status(answer), Status::Pending);
     alone.report_now(WATCHER);
     assert_eq!(alone.status(answer), Status::Final);
-}
-
-#[test]
-fn a_silent_seat_that_was_once_alone_delays_no_answer_of_which_it_is_a_minority() {
-    let mut room = watched_by(&[RIVAL]);
-    room.wait(100);
-    room.sit_silently(WATCHER);
-    let answer = room.sell(&TRUTH);
-    room.wait(100);
-    room.report_now(WATCHER);
-    let unreported = room.sell(&LIE);
-    room.wait(WINDOW_MS);
-    room.restart();
-    room.wait(100);
-    assert_eq!([room.status(answer), room.status(unreported)], [Status::Final, Status::Pending]);
 }
 
 #[test]
@@ -322,11 +307,26 @@ fn a_held_answer_keeps_its_collateral_locked_and_counts_toward_its_servers_cap()
 }
 
 #[test]
-#[should_panic(expected = "a lie is final on the word of one seat in two")]
 fn a_lie_waits_for_an_absent_seat_though_the_other_reports_without_checking() {
     let mut room = watched_by(&[WATCHER, RIVAL]);
     let lie = room.sell(&LIE);
     room.wait(WINDOW_MS);
     room.report_now(RIVAL);
     assert_eq!(room.status(lie), Status::Pending, "a lie is final on the word of one seat in two");
+}
+
+/// An earlier upgrade dated its seats at the moment of that upgrade.
+#[test]
+fn an_upgrade_has_open_windows_wait_for_a_seat_that_has_never_reported_and_no_others() {
+    let mut room = watched_by(&[]);
+    let closed = room.sell(&TRUTH);
+    room.wait(1);
+    let open = room.sell(&LIE);
+    room.wait(WINDOW_MS - 1);
+    room.sit_silently(WATCHER);
+    room.rules.reopen_reports();
+    room.restart();
+    room.wait(1 + ALLOWANCE_MS);
+    assert_eq!([room.status(closed), room.status(open)], [Status::Final, Status::Pending]);
+    room.challenge(WATCHER, open);
 }

@@ -134,7 +134,7 @@ fn the_audit_waits_for_the_only_watcher_that_timed_out_and_lost_its_seat() {
 #[test]
 fn the_price_is_burned_after_all_if_no_seat_takes_the_audit() {
     let mut room = seated();
-    room.leave(WATCHER);
+    room.must(OPERATOR, permit(WATCHER, 1, false));
     let truth = Run::honest();
     let answer = room.sell(&truth);
     room.time_out(RIVAL, answer, &truth);
@@ -144,12 +144,11 @@ fn the_price_is_burned_after_all_if_no_seat_takes_the_audit() {
         (room.status(answer), room.audit_status(answer)),
         (Status::Final, AuditStatus::Unaudited)
     );
-    assert_eq!(room.overview().burned, burned + room.audit(answer).price);
+    assert_eq!(room.overview().burned, burned + room.quote().bond.percent(50));
     room.assert_at_rest();
 }
 
 #[test]
-#[should_panic(expected = "the reward has gone to an auditor that did nothing")]
 fn a_challenger_keeps_its_reward_though_anothers_timeout_forces_an_audit() {
     let (mut room, truth, lie) = (seated(), Run::honest(), Run::lying(7, 2));
     let answer = room.sell(&lie);
@@ -166,7 +165,6 @@ fn a_challenger_keeps_its_reward_though_anothers_timeout_forces_an_audit() {
 }
 
 #[test]
-#[should_panic(expected = "the answer waits for a seat")]
 fn a_challengers_timeout_holds_up_no_payment_on_a_model_whose_seats_have_all_left() {
     let (mut room, truth) = (seated(), Run::honest());
     room.leave(WATCHER);

@@ -188,16 +188,26 @@ impl<S: Store> Harness<S> {
             return LogTime(u64::MAX);
         }
         let period_ms = self.genesis.settings.challenge_window_ms / 2;
-        let checked_before = self.rules.now();
-        if checked_before >= self.reported_at.after(period_ms) {
-            self.reported_at = checked_before;
-            for &(party, model) in &self.reporting {
-                _ = self
-                    .rules
-                    .transact(party.key(), &Transaction::Report { model, checked_before });
-            }
+        if self.rules.now() >= self.reported_at.after(period_ms) {
+            self.report_all();
         }
         self.reported_at.after(period_ms)
+    }
+
+    fn report_all(&mut self) {
+        let checked_before = self.rules.now();
+        self.reported_at = checked_before;
+        for &(party, model) in &self.reporting {
+            _ = self.rules.transact(party.key(), &Transaction::Report { model, checked_before });
+        }
+    }
+
+    /// The server misses its deadline, and the seats have reported by then.
+    pub fn time_server_out(&mut self, answer: AnswerNo) {
+        self.wait_until(self.deadline(SERVER, answer));
+        self.report_all();
+        self.wait(0);
+        self.wait(1);
     }
 
     pub fn order(&mut self, task: Task) -> Order {

@@ -52,6 +52,7 @@ mod second_games;
 mod speeds;
 mod standbys;
 mod tariffs;
+mod timeouts;
 mod toy;
 mod unkept;
 mod volunteer_abuse;

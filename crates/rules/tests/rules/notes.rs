@@ -34,6 +34,6 @@ fn an_audits_deadline_counts_the_fetch_of_its_tokens() {
         room.draw();
         room.audit(AnswerNo(0)).deadline.unwrap().0
     });
-    // A replay takes 1 ms a token, and counts twice. The fetch takes 4 us a token.
-    assert_eq!(long_ms - short_ms, 2 * 2000 + 8);
+    // A replay takes 1 ms a token, and counts four times. The fetch takes 4 us a token.
+    assert_eq!(long_ms - short_ms, 4 * 2000 + 8);
 }

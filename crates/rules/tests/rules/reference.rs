@@ -44,6 +44,8 @@ pub struct Reference {
     pub clocks: BTreeMap<(PartyKey, Side, usize), (LogTime, LogTime)>,
     pub gains: BTreeMap<PartyKey, i64>,
     fees: BTreeMap<PartyKey, Credits>,
+    /// What each challenger that has timed out loses if the answer becomes final, and the server's share of it.
+    timeouts: Vec<(PartyKey, Credits, Credits)>,
     /// In the order in which they came.
     challengers: Vec<PartyKey>,
     /// The lead, and the version of the terms under which a challenger can follow it.
@@ -113,6 +115,7 @@ impl Reference {
             clocks: BTreeMap::new(),
             gains: BTreeMap::new(),
             fees: BTreeMap::new(),
+            timeouts: vec![],
             challengers: vec![],
             lead: None,
             was_lead_slow: false,
@@ -148,7 +151,7 @@ impl Reference {
             || (self.settled == Status::Pending && *outcome != Err(Refusal::Settled(status)));
         let expected = match transaction {
             Transaction::Contradict(_) if !is_pending && status == Status::Final => {
-                self.contradict_late(day.now, outcome.is_ok())
+                self.contradict_late(day, outcome.is_ok())
             }
             _ if !is_pending => Err(Refusal::Settled(status)),
             &Transaction::Challenge { refunds, .. } => self.challenge(day, by, refunds),
@@ -165,7 +168,7 @@ impl Reference {
     }
 
     /// A game may have kept the tokens for longer than the window and the retention.
-    fn contradict_late(&mut self, now: LogTime, is_taken: bool) -> Result<Effect, Refusal> {
+    fn contradict_late(&mut self, day: Day, is_taken: bool) -> Result<Effect, Refusal> {
         if self.settled == Status::Pending {
             return Err(Refusal::Busy { retry_after_ms: 100 });
         }
@@ -173,12 +176,12 @@ impl Reference {
             return Err(Refusal::Repeated);
         }
         let is_spared = is_taken && !self.games.is_empty();
-        if now >= self.window_closes_at.after(self.retention_ms) && !is_spared {
+        if day.now >= self.window_closes_at.after(self.retention_ms) && !is_spared {
             return Err(Refusal::Settled(Status::Final));
         }
         self.payer = SERVER.key();
         *self.gains.entry(USER.key()).or_default() += PRICE.0 as i64;
-        *self.gains.entry(SERVER.key()).or_default() -= PRICE.0 as i64;
+        self.lose(SERVER.key(), PRICE + self.collateral.percent(day.burn_percent));
         Ok(Effect::Accepted)
     }
 
@@ -355,6 +358,10 @@ impl Reference {
                         assert_eq!(self.status(day.now), status);
                         self.lose(self.payer, PRICE);
                         self.win(SERVER.key(), PRICE);
+                        for (challenger, bond, award) in std::mem::take(&mut self.timeouts) {
+                            self.lose(challenger, bond);
+                            self.win(SERVER.key(), award);
+                        }
                     }
                 }
                 self.settled = status;
@@ -396,9 +403,14 @@ impl Reference {
         let bond = game.quote.bond;
         let game = self.games.get_mut(&challenger).unwrap();
         (game.is_lost, game.has_timed_out) = (true, by == By::Timeout);
-        self.lose(challenger, bond);
         self.fees.remove(&challenger);
-        self.win(SERVER.key(), bond - bond.percent(day.burn_percent));
+        let award = bond - bond.percent(day.burn_percent);
+        if by == By::Timeout {
+            self.timeouts.push((challenger, bond, award));
+        } else {
+            self.lose(challenger, bond);
+            self.win(SERVER.key(), award);
+        }
     }
 
     fn overturn(&mut self, day: Day, by: By) {

@@ -36,7 +36,7 @@ fn the_user_has_the_price_back_with_the_challenge_and_the_challenger_when_the_an
     assert_eq!((view.status, view.refunded_by), (Status::Pending, Some(WATCHER.key())));
     assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, Credits::ZERO]);
 
-    room.wait_until(room.deadline(SERVER, answer).after(1));
+    room.time_server_out(answer);
     assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, PRICE]);
     assert_eq!(room.answer(answer).refunded_by, Some(WATCHER.key()));
     room.assert_at_rest();
@@ -163,7 +163,7 @@ fn an_auditor_that_can_buy_a_lies_audit_has_that_price_back_when_it_falls() {
         offer(&mut room, WATCHER, purse, answer);
         assert_eq!(room.audit(answer).refunded_by, can_pay.then_some(WATCHER.key()));
         assert_eq!(balance(&room, USER) == STAKE, can_pay);
-        room.wait_until(room.deadline(SERVER, answer).after(1));
+        room.time_server_out(answer);
         assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, purse]);
         room.assert_conserved();
     }
@@ -177,7 +177,7 @@ fn an_accomplice_cannot_pass_a_lie_at_the_cost_of_the_watcher_that_refunded_it()
     room.sit(WATCHER);
     offer(&mut room, WATCHER, Credits(100_000), answer);
     room.must(RIVAL, pass(answer, &lie));
-    room.wait_until(room.deadline(SERVER, answer).after(1));
+    room.time_server_out(answer);
     assert_eq!(balance(&room, WATCHER), Credits(100_000));
 }
 

@@ -91,7 +91,9 @@ fn a_false_challenger_pays_a_bond_each_time_and_cannot_start_again_after_the_win
     room.challenge(RIVAL, answer);
     room.make_move(SERVER, answer, &truth);
     time_out(&mut room, RIVAL, answer);
-    let (first, damages) = (room.gain(RIVAL), room.gain(SERVER));
+    let quote = room.quote();
+    let first = -((quote.bond + quote.fee).0 as i64);
+    let damages = (quote.bond - quote.bond.percent(50)).0 as i64;
     room.wait_until(LogTime(room.answer(answer).receipt.window_closes_at.0 - 1));
     room.must(RIVAL, Transaction::ChallengeAgain { answer, refunds: false, serial: 1 });
     room.make_move(SERVER, answer, &truth);

@@ -54,7 +54,7 @@ fn a_speed_divides_what_is_owed_but_neither_the_largest_move_nor_delivery() {
         // Each is delivered while the next is computed, and the schedule runs a hundredth slow.
         let each_us = (computing_us.max(delivery_us) * 100).div_ceil(99);
         let all_ms = (5 * each_us + computing_us.min(delivery_us)).div_ceil(1000);
-        let margin_ms = (2 * SERVER_MS * 1000 - computing_us).div_ceil(1000);
+        let margin_ms = (4 * SERVER_MS * 1000 - computing_us).div_ceil(1000);
         let given_ms = given_ms(&room, SERVER, answers[4]) - SLOW.allowance_ms;
         assert_eq!(given_ms, all_ms + margin_ms, "at {floors}");
     }
@@ -69,7 +69,7 @@ fn a_challengers_speed_divides_its_backlog_but_neither_the_largest_move_nor_deli
         let delivery_ms = room.account(WATCHER).owed_work.ms() - 5 * CHALLENGER_MS;
         given_ms(&room, WATCHER, answers[4]) - SLOW.allowance_ms - delivery_ms
     };
-    assert_eq!([1, 2, 4].map(given), [6, 4, 3].map(|moves| moves * CHALLENGER_MS));
+    assert_eq!([1, 2, 4].map(given), [8, 6, 5].map(|moves| moves * CHALLENGER_MS));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn a_server_that_was_cut_off_trails_its_schedule_by_all_that_it_owes_less_the_ti
         room.make_move(WATCHER, late, &Run::honest());
 
         let own_ms = Work((computing_us * 100).div_ceil(99) + delivery_us).ms();
-        let margin_ms = Work(3 * computing_us).ms();
+        let margin_ms = Work(7 * computing_us).ms();
         assert_eq!(given_ms(&room, SERVER, late), behind_ms + own_ms + margin_ms);
     }
 }
@@ -118,7 +118,7 @@ fn the_outlook_for_a_silent_server_counts_a_full_dissection_of_every_answer() {
     let (settings, manifest) = (GameParams { arity: 32, ..SLOW }, manifest());
     let outlook = Outlook::new(&settings, &manifest, LENGTHS, 1000, Some(Speed::FLOOR)).unwrap();
     let delivery_ms = settings.delivery(FRAMING_BYTES + 31 * 16).0;
-    let work_ms = manifest.longest_stretch().ms() + 1001 * worst_ms(SERVER_MS) + delivery_ms;
+    let work_ms = manifest.longest_stretch().ms() + 1003 * worst_ms(SERVER_MS) + delivery_ms;
     let waiting_ms = SLOW.response_window_ms + SLOW.allowance_ms + SLOW.max_tick_ms;
     assert_eq!(outlook.silent_ms, work_ms + waiting_ms);
 }

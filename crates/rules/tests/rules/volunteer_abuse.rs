@@ -180,15 +180,40 @@ fn a_volunteer_that_makes_none_of_its_postponed_moves_loses_each_of_those_games(
 }
 
 #[test]
-#[should_panic(expected = "a right answer has fallen beside a seat")]
+fn the_slowest_false_volunteer_with_a_full_cap_stalls_no_longer_than_its_outlook() {
+    let settings = GameParams { horizon_ms: 4000, challenge_window_ms: 10_000_000, ..SLOW };
+    let (mut room, honest, lie) = (room_with(settings, FLOOR), Run::honest(), Run::lying(6, 9));
+    let mut lies = Vec::new();
+    while lies.last().is_none_or(|&last| room.transact(VOLUNTEER, &volunteer(last)).is_ok()) {
+        lies.push(room.sell(&lie));
+        room.challenge(WATCHER, lies[lies.len() - 1]);
+    }
+    while room.overview().counts.open_games > 0 {
+        let soon = Some(room.rules.now().after(1000));
+        for &answer in &lies {
+            let deadline = room.pending_moves(VOLUNTEER, answer).pop().and_then(|it| it.deadline);
+            if deadline.is_some() && deadline < soon {
+                room.make_move(VOLUNTEER, answer, &lie);
+                while room.make_move(WATCHER, answer, &honest) {}
+            }
+        }
+        room.wait(1000);
+    }
+    let (took_ms, outlook) = (room.rules.now().0, outlook(&room, lies.len() as u64));
+    let expected = outlook.through_standby_ms..=outlook.through_slowest_volunteer_ms;
+    assert!(expected.contains(&took_ms), "{took_ms} ms, against {outlook:?}");
+}
+
+#[test]
 fn a_seat_whose_stake_decoys_have_tied_up_still_saves_a_lost_servers_answer() {
     let (mut room, honest) = (room_with(SLOW, FLOOR), Run::honest());
-    room.sit(WATCHER);
-    let total = room.account(WATCHER).funds.stake - Credits(1_000_000);
-    room.must(WATCHER, Transaction::Unstake { total });
+    room.must(WATCHER, Transaction::Unstake { total: STAKE - Credits(1_000_000) });
     let orphan = decoy(&mut room, &honest);
     volunteer_for_decoys(&mut room, &honest);
+    room.must(WATCHER, Transaction::Stake { total: STAKE + room.staffing().seat_bond });
+    room.sit(WATCHER);
     _ = room.transact(WATCHER, &volunteer(orphan));
-    miss_deadline(&mut room, SERVER, orphan);
+    room.time_server_out(orphan);
     assert_eq!(room.status(orphan), Status::Pending, "a right answer has fallen beside a seat");
+    assert!(room.make_move(WATCHER, orphan, &honest));
 }

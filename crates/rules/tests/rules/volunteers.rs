@@ -234,11 +234,11 @@ fn false_volunteers_stall_side_by_side_and_lock_no_more_of_the_challengers_stake
 
 #[test]
 fn a_volunteer_needs_the_least_stake_a_bond_for_its_own_speed_and_room_under_its_cap() {
-    // The toy's moves take a challenger 7 ms, so the floor speed has room for 57 games.
-    let mut room = Harness::with(GameParams { horizon_ms: 400, ..SETTINGS }, 7);
+    // The toy's moves take a challenger 7 ms, so the floor speed has room for 64 games in 32 horizons.
+    let mut room = Harness::with(GameParams { horizon_ms: 14, ..SETTINGS }, 7);
     room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(100) });
     room.amend(|terms| terms.min_stake = Credits(10));
-    let answers = [(); 58].map(|()| room.sell(&Run::honest()));
+    let answers = [(); 65].map(|()| room.sell(&Run::honest()));
     assert_eq!(room.refusal(VOLUNTEER, &volunteer(answers[0])), Refusal::OutOfTurn);
     answers.iter().for_each(|&answer| room.challenge(RIVAL, answer));
     let first = volunteer(answers[0]);
@@ -259,10 +259,10 @@ fn a_volunteer_needs_the_least_stake_a_bond_for_its_own_speed_and_room_under_its
         Refusal::Unfunded { fund: Fund::Stake, needed, available }
     );
 
-    answers[..57].iter().for_each(|&answer| _ = room.must(VOLUNTEER, volunteer(answer)));
-    assert_eq!(room.account(VOLUNTEER).funds.locked, bond.times(57));
+    answers[..64].iter().for_each(|&answer| _ = room.must(VOLUNTEER, volunteer(answer)));
+    assert_eq!(room.account(VOLUNTEER).funds.locked, bond.times(64));
     let needed = Speed::new(2);
-    assert_eq!(room.refusal(VOLUNTEER, &volunteer(answers[57])), Refusal::OverCap { needed });
+    assert_eq!(room.refusal(VOLUNTEER, &volunteer(answers[64])), Refusal::OverCap { needed });
 }
 
 fn challenged_answers_of_a_fast_server() -> (Harness, [AnswerNo; 200]) {
@@ -292,9 +292,7 @@ fn a_watcher_with_a_seat_or_an_admission_has_room_for_all_answers_of_a_far_faste
     }
 }
 
-/// The judge cannot tell it from an accomplice, to which more room would give more time to stall.
 #[test]
-#[should_panic(expected = "wait until answers are settled: Volunteer")]
 fn a_stranger_has_room_for_all_answers_of_a_far_faster_server() {
     let (mut room, answers) = challenged_answers_of_a_fast_server();
     answers[..100].iter().for_each(|&answer| _ = room.must(VOLUNTEER, volunteer(answer)));
@@ -401,7 +399,6 @@ fn crowds_on_both_sides_get_the_same_from_a_judge_that_keeps_nothing_in_memory()
 }
 
 #[test]
-#[should_panic(expected = "the challenger's bond has gone to a volunteer that was out")]
 fn a_volunteer_is_paid_though_one_that_is_out_made_the_same_move_first() {
     let honest = Run::honest();
     let (mut room, answer) = challenged(&honest);
@@ -412,11 +409,55 @@ fn a_volunteer_is_paid_though_one_that_is_out_made_the_same_move_first() {
         assert!(room.make_move(party, answer, &honest));
     }
     miss_deadline(&mut room, OTHER, answer);
-    let before = room.gain(OTHER);
-    miss_deadline(&mut room, WATCHER, answer);
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!(room.status(answer), Status::Final);
+    let quote = room.quote();
+    let replay = audit_price(room.overview().terms, &TOY.manifest, LENGTHS);
+    assert_eq!(room.gain(OTHER), -(quote.volunteer_bond().0 as i64));
     assert_eq!(
-        room.gain(OTHER),
-        before,
-        "the challenger's bond has gone to a volunteer that was out"
+        room.gain(VOLUNTEER),
+        (replay + (quote.bond - quote.bond.percent(50)).times(2)).0 as i64
+    );
+}
+
+#[test]
+fn a_false_volunteers_bond_goes_to_the_finder_if_the_first_to_beat_it_is_out() {
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    let (mut room, answer) = challenged(&lie);
+    room.challenge(WATCHER, answer);
+    [OTHER, VOLUNTEER].into_iter().for_each(|party| _ = room.must(party, volunteer(answer)));
+    miss_deadline(&mut room, SERVER, answer);
+    for (party, run) in [(OTHER, &lie), (VOLUNTEER, &lie), (RIVAL, &honest), (WATCHER, &honest)] {
+        assert!(room.make_move(party, answer, run));
+    }
+    room.play_out(answer, &[(VOLUNTEER, &lie), (RIVAL, &Run::lying(9, 3))]);
+    assert_eq!(room.verdict(RIVAL, answer).unwrap().winner, Side::Server);
+    let before = room.gain(RIVAL);
+    room.play_out(answer, &[(VOLUNTEER, &lie), (WATCHER, &honest)]);
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
+    assert!(room.gain(RIVAL) <= before);
+}
+
+#[test]
+fn volunteers_keep_their_verdict_while_a_later_contest_buries_their_release() {
+    let honest = Run::honest();
+    let mut room = Harness::with(LONG_WINDOW, 600);
+    let answer = room.sell(&honest);
+    room.challenge(RIVAL, answer);
+    (5..600).for_each(|party| _ = room.must(Party(party), volunteer(answer)));
+    let proof = room.play_to_proof(answer, &honest, (RIVAL, &Run::lying(2, 2)));
+    room.must(RIVAL, proof);
+    while room.verdict(RIVAL, answer).is_none() {
+        room.rules.tick(0);
+    }
+    room.challenge(WATCHER, answer);
+    room.make_move(SERVER, answer, &honest);
+    room.stop_following();
+    (100..300).for_each(|party| room.challenge(Party(party), answer));
+    assert!(room.account(VOLUNTEER).funds.locked > Credits::ZERO, "it has yet to be released");
+    assert_eq!(
+        room.verdict(VOLUNTEER, answer),
+        Some(Verdict { winner: Side::Server, by: By::Step })
     );
 }

@@ -12,6 +12,7 @@ pub mod rules_10;
 mod rules_30;
 mod rules_35;
 mod rules_38;
+mod scratch;
 mod spill;
 
 use std::collections::BTreeMap;

@@ -1,17 +1,61 @@
 //! From version 38 of the rules to this release's.
 //!
-//! Only what some transactions do has changed. So every row passes as it is, and open games go on from
-//! their last move.
+//! Two kinds of row have gained fields at their ends, and open games go on from their last move. Bonds that
+//! timeouts have cost were handed out at once, and stay so. Answers whose windows are open come to wait for
+//! every seat.
 
 use std::io;
 
-use tollgate_protocol::{Genesis, encode};
-use tollgate_rules::{FORMAT, GENESIS};
+use bytes::Bytes;
+use itertools::Itertools;
+use tollgate_protocol::{Genesis, LogTime, encode};
+use tollgate_rules::{FORMAT, GENESIS, Rules, Table};
+use tollgate_wire::Row;
 
 use super::State;
+use super::scratch::Scratch;
+
+const ACCOUNTS: u8 = Table::Accounts as u8;
 
 pub fn convert(mut state: State) -> io::Result<State> {
     let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.take(GENESIS)?)?;
-    state.put(GENESIS, encode(&(FORMAT, genesis)));
-    Ok(state)
+    state.put(GENESIS, encode(&(FORMAT, &genesis)));
+    if let Some(finality) = state.singles.get_mut(&b"finality"[..]) {
+        // No model is known to have lost a seat.
+        *finality = with_end(finality, &encode(&0_u32));
+    }
+
+    let mut store = Scratch::default();
+    for row in state.rows()? {
+        match row? {
+            row @ Row { table: ..=ACCOUNTS, .. } => store.insert(row),
+            _ => break,
+        }
+    }
+    let mut rules = Rules::open(store, &genesis).map_err(io::Error::other)?;
+    rules.reopen_reports();
+    rules.save();
+
+    let now = rules.now();
+    let (singles, accounts) = std::mem::take(rules.store_mut()).into_rows();
+    let old = state.others;
+    let others = move || {
+        let rest = old()?.filter_ok(|row| row.table > ACCOUNTS);
+        let rest = rest.map_ok(move |row| convert_dispute(row, now));
+        Ok(Box::new(accounts.clone().into_iter().map(Ok).chain(rest)) as _)
+    };
+    Ok(State { singles, others: Box::new(others), payloads: state.payloads })
+}
+
+/// An upgrade keeps every watcher away, so volunteers count as having been called at that moment. The
+/// stack of forfeits is empty.
+fn convert_dispute(row: Row, now: LogTime) -> Row {
+    if row.table != Table::Disputes as u8 && row.table != Table::Stories as u8 {
+        return row;
+    }
+    Row { value: with_end(&row.value, &encode(&(now, [0_u32; 2]))), ..row }
+}
+
+fn with_end(row: &[u8], end: &[u8]) -> Bytes {
+    [row, end].concat().into()
 }

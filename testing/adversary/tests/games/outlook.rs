@@ -214,8 +214,8 @@ fn a_silent_cheater_at_7b_loses_all_within_7_hours_as_predicted() {
 }
 
 #[test]
-fn a_stalling_cheater_at_7b_loses_all_within_17_hours_as_predicted() {
-    Storm::check(Play::InBursts, |outlook| outlook.stalling_ms, 17);
+fn a_stalling_cheater_at_7b_loses_all_within_18_hours_as_predicted() {
+    Storm::check(Play::InBursts, |outlook| outlook.stalling_ms, 18);
 }
 
 #[test]

@@ -108,7 +108,12 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
             i128::from(*locked) == at_risk,
             "{key} has {locked} locked, and not {at_risk}"
         );
+        let burn_percent = i128::from(evidence.history.run.genesis.terms.burn_percent);
+        let contradicted = sales.iter().filter(|(it, _)| it.is_refunded_late());
         let earned = paid
+            - contradicted
+                .map(|(it, _)| i128::from(it.collateral) * burn_percent / 100)
+                .sum::<i128>()
             - volunteers_pay[key]
             - sum(Status::Overturned, |it| it.collateral)
             - sales.iter().map(|(it, _)| i128::from(it.paid_for_audit())).sum::<i128>();

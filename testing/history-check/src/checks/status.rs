@@ -31,7 +31,7 @@ pub fn forward(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
-/// An answer is final when, and only when, its window has closed, half of the seats have reported past it,
+/// An answer is final when, and only when, its window has closed, all the seats have reported past it,
 /// every challenger has lost and no audit of it is open.
 pub fn finality(evidence: &Evidence, finding: &mut Finding) {
     let seats = Seats::of(evidence);
@@ -58,7 +58,9 @@ pub fn finality(evidence: &Evidence, finding: &mut Finding) {
                 Status::Pending => {
                     let is_in_audit =
                         view.audit.is_some_and(|it| it.is_drawn() && it.status.is_open());
-                    let waits = now < closes || !seats.must_have_passed(claimed, now);
+                    let waits = now < closes
+                        || !(seats.must_have_passed(claimed, now)
+                            || seats.must_have_run_out(claimed, now));
                     !has_won && (waits || has_open || is_in_audit || !view.lists_every_game())
                 }
             };

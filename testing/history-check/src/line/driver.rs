@@ -40,6 +40,7 @@ pub struct GameParams {
     pub arity: u8,
     pub challenge_window_ms: LogTime,
     pub response_window_ms: LogTime,
+    pub allowance_ms: LogTime,
     pub max_tick_ms: LogTime,
     pub retention_ms: LogTime,
 }

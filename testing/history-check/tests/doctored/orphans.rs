@@ -92,11 +92,17 @@ fn an_answer_that_is_final_before_the_seats_have_reported_is_caught() {
 fn an_answer_waits_past_its_window_and_a_seat_may_challenge_it_only_until_the_seats_have_reported()
 {
     let reports = json!({ "acts": { "act": "report" } });
-    let late_read = json!({ "status": "pending", "log_time_ms": 60_000 });
-    let pending = || orphaned().change(saved(), late_read.clone());
+    let pending_at =
+        |ms: u64| orphaned().change(saved(), json!({ "status": "pending", "log_time_ms": ms }));
+    let closes_at_ms = orphaned().field(saved(), "/receipt/window_closes_at_ms");
+    let end_of_allowance_ms = closes_at_ms.as_u64().unwrap() + 3000;
+    let pending = || pending_at(60_000);
     pending().breaks("finality");
-    let unreported = pending().without(reports.clone());
-    assert!(unreported.without(read("final")).without(event("settled")).keeps("finality"));
+    let unreported = |at_ms| {
+        pending_at(at_ms).without(reports.clone()).without(read("final")).without(event("settled"))
+    };
+    assert!(unreported(end_of_allowance_ms).keeps("finality"));
+    unreported(60_000).breaks("finality");
 
     let unaudited = json!({ "kind": "read", "audit": null, "games": { "by": "step" } });
     let answer = orphaned().field(unaudited, "/receipt/answer");

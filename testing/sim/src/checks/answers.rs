@@ -127,10 +127,17 @@ impl History {
     }
 
     /// A watcher hears of a late server a replay and over half an allowance ahead. Its lot may take half of the latter.
+    /// A seat may be away for its whole allowance before it volunteers.
     fn check_orphan(&mut self, scenario: &Scenario, view: &AnswerView) {
         let Receipt { answer: no, claimed_at, .. } = view.receipt;
         let spare_ms = scenario.genesis.settings.allowance_ms / 6;
-        let is_live = |&&node: &&Node| self.away_since(node, claimed_at) <= spare_ms;
+        let is_awaited = |node| {
+            scenario.first_seats().any(|seat| seat.0 == node)
+                && self.is_within_allowance(scenario, node)
+                && view.games.items.iter().all(|game| self.hosts[&game.party] != node)
+        };
+        let is_live =
+            |&&node: &&Node| self.away_since(node, claimed_at) <= spare_ms || is_awaited(node);
         // A volunteer is given the time of one replay, so it needs a core to spare.
         let has_time = scenario.party_machine.is_none() || scenario.kind == Kind::Orphans;
         if let Some(watcher) = scenario
@@ -169,7 +176,7 @@ impl History {
                 || (!has_played(node)
                     && self.away_since(node, claimed_at) <= scenario.genesis.settings.allowance_ms)
         };
-        // Only a majority of seats can count on more than the window.
+        // Only a seat can count on more than the window.
         let spare_ms = window_ms - scenario.genesis.settings.response_window_ms;
         let was_in_time = |node| self.away_since(node, claimed_at) <= spare_ms;
         let is_watching = |&node: &Node| was_there(node) && was_in_time(node) && has_means(node);

@@ -1,4 +1,4 @@
-//! Finality waits for a majority of honest seats, and for nobody else. These checks hold only in runs
+//! Finality waits for each honest seat, and for nobody else. These checks hold only in runs
 //! whose seats are all taken before the first sale.
 
 use tollgate_protocol::{AnswerView, By, Receipt, Side, Status, Verdict};
@@ -28,7 +28,7 @@ impl History {
         require!(
             story,
             Soundness,
-            !is_final_lie || 2 * present <= seats,
+            !is_final_lie || present == 0,
             "{no} is wrong, and final, with {present} of {seats} seats honest and within their allowance"
         );
 
@@ -37,10 +37,14 @@ impl History {
             && view.games.items.is_empty()
             && view.audit.is_none();
         story.count_many("reads of answers that wait for seats", is_held.into());
+        // One that is false or away is gone once its allowance is spent.
+        let allowance_ms = scenario.genesis.settings.allowance_ms;
+        let may_wait = view.now
+            <= window_closes_at.after(response_window_ms + allowance_ms + allowance_ms / 50);
         require!(
             story,
             Progress,
-            !is_held || 2 * live < seats,
+            !is_held || (live < seats && may_wait),
             "{no} waits for reports at {}, with {live} of {seats} seats honest and live",
             view.now
         );

@@ -202,6 +202,7 @@ impl Nemesis {
             | Kind::Standby
             | Kind::Orphans
             | Kind::Finality
+            | Kind::Calls
             | Kind::Consents => (&[HAND_OVER][..], [3000, 6000, 24_000]),
         };
         let (episodes, gap_ms) = (rng.some_of(episodes), rng.choose(&gaps_ms));

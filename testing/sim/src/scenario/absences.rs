@@ -81,6 +81,17 @@ impl Scenario {
         self.reporting = Some(Reporting { absent, away_at_ms, away_ms });
     }
 
+    pub(super) fn miss_the_call_for_volunteers(&mut self, rng: &SharedRng) {
+        let lost_at_ms = rng.within(self.trouble_ms / 6..=self.trouble_ms / 2);
+        self.server_lost_at_ms = Some(lost_at_ms);
+        self.send_the_watchers_away(rng);
+        let allowance_ms = self.genesis.settings.allowance_ms;
+        let away_at_ms = lost_at_ms + allowance_ms * 2 / 5;
+        let away_ms = allowance_ms * 9 / 10;
+        self.trouble_ms = self.trouble_ms.max(away_at_ms + away_ms);
+        self.reporting = Some(Reporting { absent: self.watchers.clone(), away_at_ms, away_ms });
+    }
+
     /// The holder of each seat that is taken before the first sale. No other is ever taken in such a run.
     pub fn first_seats(&self) -> impl Iterator<Item = &(Node, Identity)> {
         let sits = |node| node == Node::ATTACKER || self.watchers.contains(&node);

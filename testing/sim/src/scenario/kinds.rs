@@ -93,6 +93,9 @@ pub enum Kind {
     Consents,
     /// Windows are so long that members of the mob time out in them, and then play again. Only when asked for.
     Rematches,
+    /// The honest server is lost for good, and every seat is away from the call for volunteers until after
+    /// its deadlines. Only when asked for.
+    Calls,
 }
 
 /// What the servers' standby is like.
@@ -125,7 +128,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 25] = [
+    const ALL: [Self; 26] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -151,6 +154,7 @@ impl Kind {
         Self::Tokens,
         Self::Consents,
         Self::Rematches,
+        Self::Calls,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -187,7 +191,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, batches, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, tokens, consents, rematches, orphans and finality",
+             vouches, salvages, tokens, consents, rematches, calls, orphans and finality",
         )
     }
 }

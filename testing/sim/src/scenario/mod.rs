@@ -197,6 +197,7 @@ impl Scenario {
             Kind::Siege => scenario.lay_siege(&rng),
             Kind::Orphans => scenario.lose_the_server(&rng),
             Kind::Finality => scenario.send_the_watchers_away(&rng),
+            Kind::Calls => scenario.miss_the_call_for_volunteers(&rng),
             Kind::Consents => scenario.withhold_consents(&rng),
             Kind::Rematches => scenario.allow_for_second_games(),
             Kind::Standby => scenario.name_a_standby(&rng),

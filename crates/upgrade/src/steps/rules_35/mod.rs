@@ -15,7 +15,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use itertools::Itertools;
 use tollgate_judge_state::host::Rows;
 use tollgate_protocol::{Genesis, PartyKey, Query, Reply, encode};
@@ -23,8 +22,9 @@ use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, Rules, Store, T
 use tollgate_wire::Row;
 
 use self::disputes::Disputes;
+use super::State;
+use super::scratch::Scratch;
 use super::spill::{Source, Spill};
-use super::{SINGLES, State};
 
 const ACCOUNTS: u8 = 1;
 /// The tables of games are the last, and this is the first of them.
@@ -69,15 +69,14 @@ pub fn convert(mut state: State) -> io::Result<State> {
     let context =
         Arc::new(tokens::Context { cluster: genesis.cluster, keys, manifests, first_tokens });
 
-    let (singles, held): (Vec<_>, Vec<_>) =
-        std::mem::take(rules.store_mut()).into_rows().partition(|row| row.table == SINGLES);
+    let (singles, held) = std::mem::take(rules.store_mut()).into_rows();
     let mut sources: Vec<Source> = new_games.into_values().map(Spill::finish).try_collect()?;
     sources.push(Box::new(move || Ok(Box::new(held.clone().into_iter().map(Ok)))));
     let old = Arc::new(state.others);
     let old_rows = old.clone();
     sources.push(Box::new(move || Ok(between_accounts_and_games(old_rows()?))));
     Ok(State {
-        singles: singles.into_iter().map(|row| (row.key, row.value)).collect(),
+        singles,
         others: Box::new(move || merge(&sources)),
         payloads: Box::new(move || tokens::payloads(context.clone(), &old)),
     })
@@ -102,49 +101,4 @@ fn merge(sources: &[Source]) -> io::Result<Rows> {
         (Ok(left), Ok(right)) => (left.table, &left.key) < (right.table, &right.key),
         _ => left.is_err(),
     })))
-}
-
-/// What the rules work on: the single values, the accounts, and the dispute that they have just written.
-#[derive(Default)]
-struct Scratch(BTreeMap<(u8, Bytes), Bytes>);
-
-impl Scratch {
-    fn insert(&mut self, row: Row) {
-        self.0.insert((row.table, row.key), row.value);
-    }
-
-    /// Removes the rows of games whose keys begin with `answer`. An open game may have a few others.
-    fn take_games(&mut self, answer: &Bytes) -> Vec<Row> {
-        let mut rows = Vec::new();
-        for table in Table::Disputes as u8..Table::ALL.len() as u8 {
-            let keys = self.0.range((table, answer.clone())..).map(|(key, _)| key.clone());
-            let keys = keys.take_while(|key| key.0 == table && key.1.starts_with(answer));
-            for key in keys.collect_vec() {
-                rows.extend(self.0.remove(&key).map(|value| Row { table, key: key.1, value }));
-            }
-        }
-        rows
-    }
-
-    fn into_rows(self) -> impl Iterator<Item = Row> {
-        self.0.into_iter().map(|((table, key), value)| Row { table, key, value })
-    }
-}
-
-impl Store for Scratch {
-    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        self.0.get(&(table as u8, Bytes::copy_from_slice(key))).cloned()
-    }
-
-    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
-        self.insert(Row { table: table as u8, key: Bytes::copy_from_slice(key), value });
-    }
-
-    fn delete(&mut self, table: Table, key: &[u8]) {
-        self.0.remove(&(table as u8, Bytes::copy_from_slice(key)));
-    }
-
-    fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
-        self.0.iter().filter(|(key, _)| key.0 == table as u8).for_each(|(_, row)| visit(row));
-    }
 }

@@ -2,6 +2,11 @@
 //!
 //! One answer is claimed, at any time. A tick is a millisecond, so no allowance grows back.
 
+mod timeouts;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
 use stateright::{Checker, Model, Property};
 use tollgate_game_tree::{Allowance, BadReport, Frontier, Reporter};
 use tollgate_protocol::{GameParams, LogTime};
@@ -50,6 +55,7 @@ enum Action {
     Report { seat: usize, checked_before: u64 },
     Take(usize),
     Leave(usize),
+    Upgrade,
     Tick,
 }
 
@@ -57,6 +63,7 @@ struct Market {
     params: GameParams,
     roles: Vec<Role>,
     is_lie: bool,
+    has_upgrades: bool,
 }
 
 impl State {
@@ -152,6 +159,7 @@ impl Model for Market {
         );
         actions
             .extend((unchallenged_lie.is_some() && !state.is_final()).then_some(Action::Challenge));
+        actions.extend(self.has_upgrades.then_some(Action::Upgrade));
         for (seat, &role) in self.roles.iter().enumerate() {
             if state.seats[seat].reporter.is_none() {
                 let is_later = state.claimed_at.is_some_and(|at| at < state.now);
@@ -189,20 +197,25 @@ impl Model for Market {
                 seat.reporter = Some(state.frontier.seat(params, now, seat.allowance));
             }
             Action::Leave(seat) => state.leave(params, seat),
+            Action::Upgrade => {
+                for reporter in state.seats.iter_mut().filter_map(|seat| seat.reporter.as_mut()) {
+                    state.frontier.reopen(params, now, reporter);
+                }
+            }
             Action::Tick => self.tick(&mut state)?,
         }
-        while state.frontier.advance(state.seats.iter().filter_map(|seat| seat.reporter)) {}
+        state.frontier.advance(state.seats.iter().filter_map(|seat| seat.reporter));
         Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("LieWaitsForAnHonestMajority", |market: &Self, state: &State| {
+            Property::always("LieWaitsForOneHonestSeat", |market: &Self, state: &State| {
                 let honest = market.count(&[Role::Prompt, Role::Away]);
-                !(market.is_lie && 2 * honest > market.voters() && state.is_final())
+                !(market.is_lie && honest > 0 && state.is_final())
             }),
-            Property::always("PromptHalfIsEnough", |market: &Self, state: &State| {
-                2 * market.count(&[Role::Prompt]) < market.voters() || !state.is_held_up(0)
+            Property::always("PromptSeatsDelayNothing", |market: &Self, state: &State| {
+                market.count(&[Role::Prompt]) < market.voters() || !state.is_held_up(0)
             }),
             Property::always("DelayIsBounded", |_, state: &State| !state.is_held_up(ALLOWANCE + 1)),
             Property::always("SeatStallsOnce", |_, state: &State| {
@@ -233,7 +246,15 @@ fn verify(roles: &[Role]) {
 }
 
 fn verify_answer(roles: &[Role], is_lie: bool) {
-    let market = Market { params: params(), roles: roles.to_vec(), is_lie };
+    check(Market { params: params(), roles: roles.to_vec(), is_lie, has_upgrades: false });
+}
+
+fn check<M>(market: M)
+where
+    M: Model + Send + Sync + 'static,
+    M::Action: Clone + Debug + PartialEq,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+{
     let checker = market.checker().finish_when(stateright::HasDiscoveries::AnyFailures);
     let checker = checker.spawn_bfs().join();
     let states = checker.unique_state_count();
@@ -245,7 +266,7 @@ fn verify_answer(roles: &[Role], is_lie: bool) {
         }
     }
     checker.assert_properties();
-    println!("{roles:?}: {states} states");
+    println!("{states} states");
 }
 
 #[test]
@@ -254,14 +275,20 @@ fn a_lie_waits_for_the_only_watcher_whatever_seats_are_taken_later() {
 }
 
 #[test]
-fn a_lie_waits_for_a_majority_that_is_away_despite_a_false_seat() {
-    verify_answer(&[Role::Away, Role::Away, Role::Hostile], true);
+fn a_lie_waits_for_one_seat_that_is_away_though_most_are_false() {
+    verify_answer(&[Role::Away, Role::Hostile, Role::Hostile], true);
 }
 
 #[test]
-fn half_of_the_seats_delay_no_payment() {
-    verify(&[Role::Prompt, Role::Hostile]);
+fn seats_that_report_in_time_delay_no_payment() {
+    verify(&[Role::Prompt, Role::Prompt]);
     verify(&[Role::Prompt, Role::Latecomer]);
+}
+
+#[test]
+fn an_upgrade_makes_no_final_answer_pending() {
+    let roles = vec![Role::Hostile, Role::Latecomer];
+    check(Market { params: params(), roles, is_lie: false, has_upgrades: true });
 }
 
 #[test]
@@ -270,7 +297,8 @@ fn an_answer_stays_final_when_the_seat_that_passed_it_leaves() {
 }
 
 #[test]
-fn a_hostile_majority_stalls_for_one_allowance() {
+fn a_hostile_seat_stalls_for_one_allowance() {
+    verify(&[Role::Prompt, Role::Hostile]);
     verify(&[Role::Hostile]);
     verify(&[Role::Hostile, Role::Latecomer]);
 }
@@ -282,14 +310,14 @@ fn with_no_seat_finality_waits_for_nobody() {
 }
 
 #[test]
-fn the_dead_seats_of_two_hundred_hold_the_frontier_only_if_they_are_more_than_half() {
-    for (dead, has_passed) in [(1, true), (99, true), (100, true), (101, false)] {
+fn one_dead_seat_of_two_hundred_holds_the_frontier() {
+    for (dead, has_passed) in [(0, true), (1, false), (199, false)] {
         let mut frontier = Frontier::default();
         let mut seats = [frontier.seat(&params(), LogTime(0), Allowance::default()); 200];
         for seat in &mut seats[dead..] {
             seat.report(&params(), LogTime(1), LogTime(1)).unwrap();
         }
-        assert!(!frontier.advance(seats.into_iter()));
+        frontier.advance(seats.into_iter());
         assert_eq!(frontier.has_passed(LogTime(0)), has_passed, "{dead} dead");
     }
 }

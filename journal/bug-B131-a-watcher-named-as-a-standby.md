@@ -1,0 +1,14 @@
+# B131: a watcher that was named as a standby volunteered in vain (open)
+
+**Found by** an independent test of the judge, on real processes.
+
+**How it showed.** A server names a key as its standby, and that key runs a watcher. The server is lost, and its right answer is challenged. The judge accepted the watcher as a volunteer, but it never moved, and the answer fell.
+
+**Cause.** The rules took a named key's Volunteer as the standby's enrolment. A watcher ignores a standby's games, since any stranger may name it.
+
+**Fix.** A key with a seat or an admission always gets a game of its own. That covers every watcher of a private market.
+To do so for all keys was rejected. A standby of `630d404a` still sends Volunteer, so until it was upgraded it would lock bonds, play none of those games, and let its server's answers fall.
+
+**What is left.** In a public market, a named watcher with neither a seat nor an admission still enrols in vain. The expected failure is player `a_watcher_with_no_seat_or_admission_that_is_named_as_a_standby_saves_an_answer`.
+
+**Test.** player `a_seat_that_a_lost_server_names_as_its_standby_still_saves_its_answer`.
