@@ -114,7 +114,7 @@ A find may be replayed before it is challenged. After a loss at the judge, a few
 
 - A restart is [time away](bug-W25-away-past-the-allowance.md). A connection takes three round trips, and up to 2.5 s more if its call outlasts 2 s. The first move arrives four and a half round trips later: the first reads, the feed, the duties, the transcripts and the move.
 - The first new challenge is sent five round trips after the connection: the first reads, the feed, the overview, the last closed answer and the claims. It takes six with earlier finds, and nine or ten for a key that must also change its speed and take a seat.
-  A lie whose window closes meanwhile stands. To make the checks' own four together was not tried.
+  A lie whose window closes meanwhile stands if the watcher has no seat. Finality now [waits for every seat](bug-N14-half-of-the-seats-pass-a-lie.md), where it waited for half. To make the checks' own four together was not tried.
   `a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most` is expected to fail.
 - TCP can hold a line back for a round trip. BBR does so every 10 to 20 s, and the traces showed late news in those spells. So a response window under two round trips still costs some allowance, which grows back by only 1%.
   To follow the feed at two replicas would hide that, at twice the cost to the judge, and was not tried. `news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move` is expected to fail.

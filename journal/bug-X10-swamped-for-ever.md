@@ -33,3 +33,8 @@ The bound is long: about a week for each audit ahead, if the model has only dish
 
 Promise 134 first gave a flat 7 days. It was reworded to allow these waits, which is no fix. So it has its 7 days back, beside today's bound, and what is left is a known issue.
 The expected failure `an_audit_waits_a_bounded_time_though_a_former_seat_pays_to_stay_swamped` holds one audit for four weeks. By reading, no way was found to let a lie lapse beside a watcher that has only ever had one model.
+
+## A flat limit was built, and is worse
+
+An audit was made to lapse a week after its claim, whoever was awaited. The expected failure then passed. But four tests failed, among them `no_flood_of_audits_buries_a_drawn_lie` and `no_flood_of_lies_buries_a_drawn_one`.
+Drawn audits lapsed beside an honest seat that was still at work. A lie that stands is worse than a payment that waits, so the limit was not kept.

@@ -1,6 +1,6 @@
 # X8: a seat buys delay below its price
 
-Open. Two fixes were built and failed. None can keep promises 20 and 130 with a seat's bond as it is.
+Open. Three fixes were built and failed. None can keep promises 20 and 130 with a seat's bond as it is.
 
 **Found by** whoever held [X5](bug-X5-documents-disagree.md#new-bugs)'s contradictions against the code, by reading.
 
@@ -26,3 +26,20 @@ So a fix must refuse or put off an honest auditor, raise every seat's bond, or c
 
 **To try.** The server could pay for that time, but only if one of its answers falls. An honest server then pays nothing. The collateral of its right answers would have to stay locked for as long as any game is open on another,
 and a dishonest seat could add to what one outage costs it.
+
+## A third attempt: demand the unpaid moves later
+
+If nobody can be made to pay, the time might not be given. While no paying challenger was in play, the server's move got a turn in place of a deadline, at half of its speed. That refuses no auditor.
+It was built in the rules and run on the toy model, with an allowance of 120 s.
+
+| When the verdict is due | As it is | With turns |
+|---|--:|--:|
+| A silent cheater's lie, alone | 130 s | 130 s |
+| The same, behind 5,000 games of a false seat | 155 s | 130 s |
+| A staller's lie, alone | 160 s | 160 s |
+| The same, behind those games | 216 s | 191 s |
+| The last of 5,000 lies that an honest seat has challenged | 155 s | 180 s |
+
+A staller keeps over half of the delay, and an honest seat's verdicts lose as much as the others gain. That also passes the bound that `quote` gives. It was not kept.
+
+Volunteers pay no fees either. So a slow false one buys delay under its price, and a seat can [defend lies on its one bond](bug-N13-decoys-tie-up-a-volunteer.md).
