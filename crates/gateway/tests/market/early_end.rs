@@ -785,3 +785,53 @@ async fn a_run_that_gives_way_is_no_failure_of_its_server_unless_its_limit_was_s
     }
     assert_eq!(*ratings.lock().unwrap(), [Service::Declined, Service::Failed]);
 }
+
+/// A string of one token, which this answer has only in its reasoning.
+#[derive(Debug)]
+struct InReasoning(Token);
+
+impl StopStrings for InReasoning {
+    fn rule(&self) -> Option<Arc<StopRule>> {
+        Spelling(vec![511]).rule()
+    }
+
+    fn scanner(&self) -> StopScanner {
+        Box::new(|_| false)
+    }
+
+    fn ended_earlier_run(&self, tokens: &[Token]) -> bool {
+        tokens.last() == Some(&self.0)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_finds_the_answer_of_a_release_that_made_a_stop_token_of_its_stop_string() {
+    let square = Square::open().await;
+    let [_, other, last] = square.truth()[..3] else { unreachable!() };
+    let asked = purchase(&square.party(PLENTY).await, &[&square.plain_server("server").await]);
+    let earlier = Purchase { stop: vec![last], retry_for: PATIENCE, ..asked.clone() };
+    let receipt = square.buyer.buy(earlier).await.unwrap().receipt;
+    for (stop, expected) in [(last, Some(receipt)), (other, None)] {
+        let mut retry = asked.clone();
+        retry.early_end.stop_strings = Some(Arc::new(InReasoning(stop)));
+        assert_eq!(square.buyer.buy_again(retry).await.ok().map(|it| it.receipt), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_runs_no_order_that_its_stop_rule_would_not_let_it_claim() {
+    let square = Square::open().await;
+    let server = square.server("server", |_| {}).await;
+    let user = square.party(PLENTY).await;
+    let [sound, other] = [1, 2].map(|token| Spelling(vec![token]).rule());
+    let text = StopText::plain(["a".into()]);
+    let partial = StopRule::compile(&text, 256, |_| (TokenKind::Text, b"b")).map(Arc::new);
+    for (sealed, sent) in [(&sound, &None), (&sound, &other), (&None, &sound), (&partial, &partial)]
+    {
+        let seal =
+            |it: &mut Order| it.stop_seal = sealed.as_ref().map(|rule| rule.seal(it.task.salt));
+        let placed = PlacedOrder { stop_rule: sent.clone(), ..square.order(&user, &server, seal) };
+        let first = square.seller(&server).sell(placed, PROMPT.to_vec()).next().await;
+        assert!(matches!(first, Some(Delivery::Declined(Decline::Refused(_)))), "{first:?}");
+    }
+}
