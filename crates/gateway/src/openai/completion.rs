@@ -32,7 +32,6 @@ use super::stop::Stops;
 use super::{Gateway, budget, logprobs};
 use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase};
 use crate::directory::Lottery;
-use crate::purchase_log::Demand;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
 const RETRY_FOR: Duration = Duration::from_secs(1);
@@ -357,18 +356,18 @@ async fn route(
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
     let pricing = Pricing::new(gateway, model, request).await;
-    let whole = pricing.quote(lengths)?;
-    let need = pricing.need(lengths)?;
     let is_funded = payer.hold.is_some() || payer.share.is_some();
     if payer.reservation.is_none() && payer.share != Some(Credits::ZERO) {
-        let demand = Demand { nonce, least: need.least, enough: whole.least, most: whole.most };
-        let reserved = payer.set_aside(&gateway.purchase_log, &[demand]).await;
+        // Want of a server must not pass for want of credits.
+        pricing.quote(lengths)?;
+        let reserved = pricing.set_aside(payer, &[(nonce, lengths)]).await;
         // With nothing left, a retry takes an answer that ended at the key's limit.
         payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?.pop();
     }
     if !is_funded {
-        payer.hold = Some(pricing.hold(payer.user().key(), need).await?);
+        payer.hold = Some(pricing.hold(payer.user().key(), pricing.need(lengths)?).await?);
     }
+    let whole = pricing.quote(lengths)?;
     let balance = payer.hold.as_ref().and_then(|hold| hold.short_balance);
     *shortage =
         payer.share.or(balance).map(|balance| Shortage { user: payer.user().key(), balance });

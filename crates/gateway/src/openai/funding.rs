@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join_all};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tollgate_protocol::{Credits, Economics, Lengths, PartyKey};
 
 use super::budget::{Hold, Need};
@@ -20,7 +20,7 @@ use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
 use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::directory::Lottery;
-use crate::purchase_log::{Demand, divide};
+use crate::purchase_log::{Demand, Reservation, divide};
 
 /// A purchase with a default limit holds credits for so many tokens from the start, which no faster one can take.
 const ASSURED_TOKENS: u32 = 384;
@@ -84,6 +84,35 @@ impl<'a> Pricing<'a> {
         })
     }
 
+    fn demands(&self, all: &[(Nonce, Lengths)]) -> Result<Vec<Demand>, ApiError> {
+        let demand = |&(nonce, lengths): &_| {
+            let Quote { least: enough, most, .. } = self.quote(lengths)?;
+            Ok(Demand { nonce, least: self.quote_shortest(lengths)?.least, enough, most })
+        };
+        all.iter().map(demand).collect()
+    }
+
+    /// Sets aside these purchases' parts of the API key's limit. If prices rise while they wait, they give up
+    /// their parts and ask anew. Several that each kept a part and asked for more could wait for each other.
+    pub async fn set_aside(
+        &self,
+        payer: &Payer,
+        all: &[(Nonce, Lengths)],
+    ) -> Result<Vec<Reservation>, ApiError> {
+        let arrived = Instant::now();
+        let mut demands = self.demands(all)?;
+        loop {
+            let parts = payer.set_aside(&self.gateway.purchase_log, &demands).await?;
+            if parts.is_empty() || arrived.elapsed() > LONGEST_QUEUE_WAIT {
+                return Ok(parts);
+            }
+            let asked = std::mem::replace(&mut demands, self.demands(all)?);
+            if demands.iter().zip(asked).all(|(now, asked)| now.enough <= asked.enough) {
+                return Ok(parts);
+            }
+        }
+    }
+
     /// Sets credits of `user` aside, once its other requests leave enough.
     pub async fn hold(&self, user: PartyKey, need: Need) -> Result<Arc<Hold>, ApiError> {
         let Gateway { client, budgets, .. } = self.gateway;
@@ -97,23 +126,14 @@ impl<'a> Pricing<'a> {
         if all.is_empty() {
             return Ok(Vec::new());
         }
-        let mut demands = Vec::new();
-        for &(nonce, lengths) in all {
-            let Quote { least: enough, most, .. } = self.quote(lengths)?;
-            demands.push(Demand {
-                nonce,
-                least: self.quote_shortest(lengths)?.least,
-                enough,
-                most,
-            });
-        }
+        let reservations = self.set_aside(payer, all).await?;
+        let demands = self.demands(all)?;
         let shortest = Vec::from_iter(demands.iter().map(|it| it.least));
         let least = Vec::from_iter(demands.iter().map(|it| it.enough));
         let most = demands.iter().map(|it| it.most).sum();
         let sum = |parts: &[Credits]| parts.iter().copied().sum();
         let mut payers = Vec::from_iter(all.iter().map(|_| payer.again()));
         let parts = |whole| divide(whole, if whole < sum(&least) { &shortest } else { &least });
-        let reservations = payer.set_aside(&self.gateway.purchase_log, &demands).await?;
         let is_short = reservations.iter().map(|it| it.credits).sum::<Credits>() < sum(&least);
         for (payer, reservation) in payers.iter_mut().zip(reservations) {
             payer.share = is_short.then_some(reservation.credits);
