@@ -41,7 +41,7 @@ impl Run {
             let name = format!("surge-{number}");
             Tap::new(self.tap.cluster(), &name, self.recorder.clone(), self.clock.clone())
         };
-        let taps = Vec::from_iter((0..CLIENTS).map(tap));
+        let taps = Vec::from_iter((0..surge.clients.map_or(CLIENTS, u32::from)).map(tap));
         let is_real = !self.plan.workload.has_made_up_surge();
         let sale = is_real.then(|| self.run_once()).transpose()?.map(Arc::new);
         let servers = self.servers(&taps);

@@ -102,6 +102,8 @@ pub struct Surge {
     claim_s: Option<(Seconds, Seconds)>,
     rate: Vec<(Seconds, f64)>,
     made_up: bool,
+    /// How many clients carry the claims, each with the ticket of another server.
+    pub clients: Option<std::num::NonZeroU32>,
 }
 
 fn anywhere() -> Vec<Lie> {
