@@ -3,8 +3,8 @@
 //! Heartbeats show that a replica is alive, and not that it does this client's work: a path may
 //! lose large packets, a follower's way to the leader may be stuck, and its reads may be flooded.
 //! So each kind of work is timed by itself. It is **late** at a replica that has answered none of
-//! that kind for a *patience* of log time. Nothing is lost by waiting while log time stands still,
-//! and a party that the clock is waiting for is told so by its replica.
+//! that kind for a *patience* of log time. While the replica heartbeats, a quarter of real time counts
+//! too: the clock may be waiting for this very work, at a replica that will never do it.
 //!
 //! Late work is not given up, since it may be nearly done. A **spare** copy goes through another
 //! replica, and one more after each further patience. The first answer counts. If that is a spare's,
@@ -139,7 +139,7 @@ impl Router {
             timings
                 .edit(Work::Batch(class), replica, |wait| wait.since = wait.since.and(Some(now)));
         }
-        *lock(&timings.kinds[work.index()].last_answer) = (now.0.since(began.0), now.1);
+        *lock(&timings.kinds[work.index()].last_answer) = (now.since(began), now.1);
         Some(answer)
     }
 
@@ -147,8 +147,13 @@ impl Router {
     fn is_late(&self, work: Work, replica: ReplicaId, began: Moment) -> bool {
         let since = self.timings.edit(work, replica, |wait| wait.since).unwrap_or(began);
         let window = Duration::from_millis(self.timings.window_ms);
-        self.has_passed(self.timings.patience(work), since)
-            || (work == Work::Query && self.has_passed(window, began))
+        // If log time stands still beside a silent replica, this machine or the whole judge has stalled.
+        let has_passed = |span, since: Moment| {
+            let has_clock_run = Duration::from_millis(self.now().since(since.0)) >= span;
+            self.has_passed(span, since) && (has_clock_run || self.hears(replica))
+        };
+        has_passed(self.timings.patience(work), since)
+            || (work == Work::Query && has_passed(window, began))
     }
 
     /// The replica that has gone longest without failing this work. Then one that is connected.
@@ -170,7 +175,7 @@ impl Router {
 
     /// On both clocks, since log time is told in steps of up to a rest.
     fn has_passed(&self, span: Duration, since: Moment) -> bool {
-        since.1.elapsed() >= span && Duration::from_millis(self.now().since(since.0)) >= span
+        since.1.elapsed() >= span && self.moment().since(since) >= span
     }
 }
 

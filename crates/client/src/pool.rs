@@ -12,7 +12,8 @@
 //! | Work is late, and [goes another way](crate::hedging) | That replica |
 //! | It has lately made a move | The leader |
 //! | It is busy, or shows every replica's standing | All |
-//! | Log time stands still, and a replica says that it cannot hear this party | All |
+//! | Log time stands still, and a replica says that it cannot hear this party | All, for a moment |
+//! | Its home says that it cannot hear this party | One of those that can, which it keeps |
 //! | It was driven from the follower that it prefers | That one, now and then |
 
 use std::time::Duration;
@@ -27,6 +28,8 @@ use crate::health::beat;
 pub(crate) const BUSY_REQUESTS: u64 = 64;
 /// How long a connection is kept after its reason has passed.
 const LINGER: Duration = Duration::from_secs(20);
+/// How long it takes every replica to say whether it hears this party.
+const HEARING: Duration = Duration::from_secs(4);
 /// How long any connection is kept, so that a replica that is slow to greet still gets its chance.
 const TRIAL: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -52,6 +55,8 @@ pub(crate) struct ConnectionState {
     pub is_good: bool,
     pub is_in_doubt: bool,
     pub is_awaited: bool,
+    /// Whether its replica says that it cannot hear this party.
+    pub is_unheard: bool,
 }
 
 /// The client's present reasons for more connections.
@@ -189,6 +194,8 @@ impl Pool {
         let (favourite, home) = (followers().next(), followers().find(|&it| is_sound(it)));
         let wants_witness = home.is_some() && now < self.witness_until;
         let witness = followers().find(|&it| Some(it) != home).filter(|_| wants_witness);
+        let hears = |it: ReplicaId| looks[it as usize].is_some_and(|look| !look.is_unheard);
+        let hearer = followers().chain(needs.leader).find(|&it| is_sound(it) && hears(it));
         let is_homing = home.is_some() && home != favourite && self.is_due(self.homing_at, now);
         if is_homing || home == favourite {
             self.homing_at = now + self.jitter.around(HOMING);
@@ -206,7 +213,10 @@ impl Pool {
                 || (Some(replica) == favourite && is_homing)
                 || Some(replica) == home
                 || Some(replica) == witness;
-            let is_kept = is_wanted || home.is_none() || look.is_some_and(|it| it.is_awaited);
+            let is_kept = is_wanted
+                || Some(replica) == hearer
+                || home.is_none()
+                || look.is_some_and(|it| it.is_awaited);
             let Slot { dialled_at, redial_at, .. } = self.slots[replica as usize];
             let dialled_at = match dialled_at {
                 None => (is_wanted && self.is_due(redial_at, now)).then_some(now),
@@ -230,7 +240,7 @@ impl Pool {
             self.witness_until = now + LINGER;
         }
         if needs.is_missed {
-            self.missed_until = now + LINGER;
+            self.missed_until = now + HEARING;
         }
         if needs.wants_glance {
             self.glance_at = Some(now + self.jitter.around(2 * self.rest));

@@ -354,6 +354,12 @@ impl Router {
         lock(&self.known).connections[replica as usize].is_some()
     }
 
+    /// Whether the heartbeats of `replica` arrive.
+    pub(crate) fn hears(&self, replica: ReplicaId) -> bool {
+        let connections = &lock(&self.known).connections;
+        connections[replica as usize].as_ref().is_some_and(|it| !it.is_silent.load(Relaxed))
+    }
+
     pub(crate) fn handle_loss(&self, replica: ReplicaId) {
         let mut known = lock(&self.known);
         known.epochs.handle_loss(replica);
@@ -409,6 +415,7 @@ impl Router {
             is_in_doubt: health.is_in_doubt(connection.replica)
                 || known.is_shunned(connection.replica),
             is_awaited: connection.is_awaited(),
+            is_unheard: connection.judge.is_unheard(),
         };
         let needs = Needs {
             leader: health.leader(),

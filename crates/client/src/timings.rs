@@ -13,6 +13,8 @@ use crate::lock;
 const PATIENCES_PER_WINDOW: u64 = 8;
 /// For so many windows a slow answer is taken as a sign of how slow the next will be.
 const REMEMBERED_WINDOWS: u32 = 6;
+/// However log time crawls, a wait counts for one part in so many of its real time.
+const SLOWEST_CLOCK: u32 = 4;
 const KINDS: usize = TrafficClass::ALL.len() + 1;
 
 /// A kind of work. One may be stuck while the others pass.
@@ -55,8 +57,8 @@ pub(crate) struct WorkTimings {
 pub(crate) struct Kind {
     /// By replica.
     waits: Mutex<Vec<Wait>>,
-    /// The log time that the last answer took, and when it came.
-    pub last_answer: Mutex<(u64, Instant)>,
+    /// [How long](Moment::since) the last answer took, and when it came.
+    pub last_answer: Mutex<(Duration, Instant)>,
     /// When the next spare may go. Whoever has spares under way holds the lock.
     pub spare_at: tokio::sync::Mutex<Instant>,
 }
@@ -76,11 +78,18 @@ pub(crate) struct Wait {
 #[derive(Clone, Copy)]
 pub(crate) struct Moment(pub LogTime, pub Instant);
 
+impl Moment {
+    /// The log time since `earlier`, or a share of the real time if that is more.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.since(earlier.0)).max((self.1 - earlier.1) / SLOWEST_CLOCK)
+    }
+}
+
 impl WorkTimings {
     pub(crate) fn new(replicas: u64, settings: &GameParams) -> Self {
         let kind = |_| Kind {
             waits: vec![Wait::default(); replicas as usize].into(),
-            last_answer: (0, Instant::now()).into(),
+            last_answer: (Duration::ZERO, Instant::now()).into(),
             spare_at: Instant::now().into(),
         };
         Self { window_ms: settings.response_window_ms, kinds: std::array::from_fn(kind) }
@@ -92,9 +101,9 @@ impl WorkTimings {
 
     /// The longest wait that a slow judge would explain.
     pub fn slowness(&self, work: Work) -> Duration {
-        let (took_ms, at) = *lock(&self.kinds[work.index()].last_answer);
+        let (took, at) = *lock(&self.kinds[work.index()].last_answer);
         let is_recent = at.elapsed() < Duration::from_millis(self.window_ms) * REMEMBERED_WINDOWS;
-        if is_recent { 2 * Duration::from_millis(took_ms) } else { Duration::ZERO }
+        if is_recent { 2 * took } else { Duration::ZERO }
     }
 
     pub fn patience(&self, work: Work) -> Duration {

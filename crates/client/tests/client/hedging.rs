@@ -183,3 +183,41 @@ async fn an_idle_party_leaves_a_home_whose_log_time_has_stopped_though_it_report
     }
     assert!(party.client().now() > stopped_at);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_log_time_is_waiting_for_finds_the_one_way_that_works() {
+    for sound in 0..5 {
+        let (stage, party) = stuck_but_for(sound).await;
+        stage.edit(|script| script.is_paused = true);
+        let moved = timeout(3 * WINDOW, party.transact(pick(0))).await;
+        moved.expect("it waits for the clock that waits for it").unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_judge_that_is_slow_everywhere_gets_no_more_copies_while_its_clock_stands_still() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| script.delay = 3 * WINDOW / 4);
+    stage.edit(|script| script.is_paused = true);
+    for answer in 0..20 {
+        party.transact(pick(answer)).await.unwrap();
+    }
+    assert!(stage.replicas_sent_to().len() <= 20 + 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_party_that_was_missed_soon_keeps_only_its_home_and_one_replica_that_hears_it() {
+    for (deaf, kept) in [(vec![], vec![1]), (vec![0, 1, 2, 4], vec![1, 3])] {
+        let (stage, _party) = Stage::open().await;
+        stage.edit(|script| script.deaf = (0..5).collect());
+        stage.edit(|script| script.is_paused = true);
+        sleep(MINUTE).await;
+        assert_eq!(stage.open_lines().len(), 5);
+        stage.edit(|script| script.deaf = deaf);
+        stage.edit(|script| script.is_paused = false);
+        for wait in [3 * WINDOW, MINUTE] {
+            sleep(wait).await;
+            assert_eq!(stage.open_lines(), kept);
+        }
+    }
+}

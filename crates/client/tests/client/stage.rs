@@ -37,6 +37,10 @@ pub struct Script {
     pub boots: u64,
     /// They heartbeat, and answer nothing else.
     pub stuck: Vec<ReplicaId>,
+    /// They say that they cannot hear the party.
+    pub deaf: Vec<ReplicaId>,
+    /// Log time stands still.
+    pub is_paused: bool,
     /// They heartbeat, and turn every batch and query away.
     pub refusing: Vec<ReplicaId>,
     /// A connection to one of them falls silent once it is asked for the feed.
@@ -111,7 +115,9 @@ impl Stage {
         tokio::spawn(async move {
             loop {
                 sleep(Duration::from_millis(TICK_MS)).await;
-                ticker.edit(|it| it.ticks += u64::from(!it.frozen.contains(&it.leader)));
+                ticker.edit(|it| {
+                    it.ticks += u64::from(!it.is_paused && !it.frozen.contains(&it.leader))
+                });
             }
         });
         let identity = Identity::from_secret([2; 32]);
@@ -309,6 +315,10 @@ impl Judge for Replica {
             })
         }
         .boxed()
+    }
+
+    fn is_unheard(&self) -> bool {
+        self.is_among(|it| &it.deaf)
     }
 
     fn received_bytes(&self) -> u64 {
