@@ -21,6 +21,6 @@ The same sale now leaves 4 KiB, which by the same calculation puts a follower at
 
 **Cost.** One allocation for each message and each frame, where a buffer was used again. It was not measured. The wire is as it was.
 
-**Not shown.** The evictions and the slow clock of `real-fleet` were never reproduced on one machine, and that workload was not run again. That this charge caused them rests on the calculation. Clients still leave a slow replica by log time.
+**Not shown.** The evictions and the slow clock of `real-fleet` were never reproduced on one machine, and that workload was not run again. That this charge caused them rests on the calculation.
 
 **Tests.** judge `a_connection_is_not_charged_for_a_long_submission_once_that_has_been_answered` for the charge. wire `an_open_call_keeps_no_buffer_of_a_long_message_either_way` counts the allocator's bytes.

@@ -23,6 +23,8 @@ So the only replica with the whole log spoke for a moment in each second. A rene
 
 ### S1: log time stands for just over 5 s after stalls
 
+It has [since been fixed](bug-S1-freezes-after-stalls.md).
+
 The limit is 5 s for a second of log time. The first guess was that these three had the lease's cause too, but they break with that fix as well.
 
 - In two, four replicas wake from a pause of over 2 s while the fifth is down. They wait 3 s for it to say that they have not been replaced. An election and a grace follow.

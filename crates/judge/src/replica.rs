@@ -247,6 +247,11 @@ impl Replica {
         halt.spawn(raft::expire_leadership(raft.clone(), leading.clone(), lease.clone()));
         let _consensus = host.consensus.enter();
         halt.spawn(raft::watch_leadership(raft.clone(), leading, lease.clone(), halt.clone()));
+        let stall_guard = self.stall_guard.clone();
+        halt.spawn(lease.clone().pass_over_stalls(move || {
+            let stall_guard = stall_guard.clone();
+            async move { stall_guard.wait_until_confirmed().await }
+        }));
         halt.spawn(lease.keep_entries_flowing(raft.clone()));
         halt.spawn(self.clone().order_hashes(transfers.clone()));
         halt.spawn(raft::compact(
@@ -273,6 +278,7 @@ impl Replica {
             self.payloads.clone(),
             monitor.clone(),
         ));
+        halt.spawn(clock_driver::give_way(self.clock.clone(), self.leader_transfer.clone()));
         let lag = move || monitor.lag();
         halt.spawn(self.append_validation.clone().keep_time(
             raft.clone(),

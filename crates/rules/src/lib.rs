@@ -306,9 +306,9 @@ impl<S: Store> Rules<S> {
         self.state.ledger.find(party).is_some()
     }
 
-    /// The highest number of a process of `party`'s that has stopped, or 0.
-    pub fn stopped_process(&self, party: PartyKey) -> u64 {
-        self.state.ledger.find(party).map_or(0, |party| self.state.ledger[party].processes.stopped)
+    /// Which of `party`'s processes have started and stopped.
+    pub fn processes(&self, party: PartyKey) -> Option<tollgate_protocol::Processes> {
+        Some(self.state.ledger[self.state.ledger.find(party)?].processes)
     }
 
     /// Every party that [has an account](Self::has_account).

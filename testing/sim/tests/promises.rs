@@ -387,3 +387,27 @@ fn log_time_keeps_its_pace_while_four_replicas_need_a_snapshot_from_one() {
     let campaign = Campaign { seed: 56, runs: 1, kind, threads, stops_early: true };
     assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &["snapshots installed"]);
 }
+
+#[test]
+fn log_time_soon_goes_on_after_four_replicas_have_stalled_beside_a_silent_one() {
+    [1_430_045_443, 1_430_052_816].into_iter().for_each(assert_seed_holds);
+}
+
+#[test]
+fn log_time_keeps_its_pace_through_jumps_of_several_leaders_clocks() {
+    [1_430_041_280, 1_430_066_568].into_iter().for_each(assert_seed_holds);
+}
+
+#[test]
+fn log_time_soon_goes_on_when_a_quorum_needs_two_snapshots_that_have_no_witness() {
+    assert_seed_holds(1_430_074_624);
+}
+
+#[test]
+fn log_time_does_not_wait_for_a_crowd_whose_goodbyes_were_read_while_nobody_led() {
+    for seed in [207, 489, 574] {
+        let (kind, threads) = (Some(Kind::Crowd), NonZeroUsize::MIN);
+        let campaign = Campaign { seed, runs: 1, kind, threads, stops_early: true };
+        assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &[]);
+    }
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
-use tollgate_protocol::{AnswerNo, By, Event, PartyKey, Refusal, Status, Transaction};
+use tollgate_protocol::{AnswerNo, By, Event, LogTime, PartyKey, Refusal, Status, Transaction};
 use tollgate_rules::{Rules, Store};
 
 /// Answers are numbered in order, so the ones that a storm is about rarely share a slot.
@@ -23,7 +23,8 @@ pub struct Hints {
     /// Every party that has an account. None is ever closed.
     holders: RwLock<BTreeSet<PartyKey>>,
     /// The last process that each party has stopped, by the party's [short id](PartyKey::short_id).
-    stopped: RwLock<BTreeMap<u64, u64>>,
+    /// With it is the time of the stop, unless the party has a newer process.
+    stopped: RwLock<BTreeMap<u64, (u64, Option<LogTime>)>>,
 }
 
 impl Default for Hints {
@@ -58,7 +59,12 @@ impl Hints {
 
     /// Whether the party with this [short id](PartyKey::short_id) has said that `process` has stopped.
     pub fn has_stopped(&self, party: u64, process: u64) -> bool {
-        self.stopped.read().get(&party) == Some(&process)
+        self.stopped.read().get(&party).is_some_and(|it| it.0 == process)
+    }
+
+    /// When that party's newest process said that it has stopped, if it has.
+    pub fn retired_at(&self, party: u64) -> Option<LogTime> {
+        self.stopped.read().get(&party)?.1
     }
 
     pub(super) fn reset_accounts(&self, rules: &Rules<impl Store>) {
@@ -66,11 +72,14 @@ impl Hints {
         *self.holders.write() = holders;
         self.stopped.write().clear();
         rules.account_holders().for_each(|party| self.note_processes(party, rules));
+        // The state does not say when they stopped.
+        self.stopped.write().values_mut().for_each(|(_, at)| *at = None);
     }
 
     pub(super) fn note_processes(&self, party: PartyKey, rules: &Rules<impl Store>) {
-        if let process @ 1.. = rules.stopped_process(party) {
-            self.stopped.write().insert(party.short_id(), process);
+        if let Some(processes) = rules.processes(party).filter(|it| it.stopped > 0) {
+            let retired_at = (processes.stopped >= processes.started).then(|| rules.now());
+            self.stopped.write().insert(party.short_id(), (processes.stopped, retired_at));
         }
     }
 

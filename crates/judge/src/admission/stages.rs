@@ -269,7 +269,11 @@ impl Admission {
             add_paths(&self.receipts, self.proposer.admit(batch, hold).await)
         } else {
             batch.payloads = self.payloads.take_as_follower(payloads).await;
-            self.forwarder.forward(batch, wait).await
+            let mut applied = self.forwarder.forward(batch, wait).await?;
+            // The way to the leader and back is no sign of a queue either.
+            let distance_us = self.machine.meters.peer_round_trip_us.get().min(applied.trip_us);
+            applied.trip_us = applied.trip_us.saturating_add(distance_us);
+            Some(applied)
         }
     }
 

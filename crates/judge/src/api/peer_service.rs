@@ -332,7 +332,8 @@ impl Replica {
         let arrival = Arrival { hash: (position == entry).then_some(hash), has_anchors_digest };
         // Side by side, since each waits out the peers that are silent.
         let rows = inquiry.confirm(arrival, self.rejoin.gate().is_open());
-        let head = OptionFuture::from(last_head.map(|head| self.hash_check.admit(head)));
+        let admit = |head| self.hash_check.admit(head, |peer| self.witness.patience(peer));
+        let head = OptionFuture::from(last_head.map(admit));
         if let Err(refusal) = try_join(rows, head.map(Option::transpose)).await {
             snapshot::discard(staged, &self.host);
             return Err(refusal);

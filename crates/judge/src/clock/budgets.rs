@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{GameParams, LogTime};
 use tollgate_wire::REPLICAS;
 
@@ -19,6 +20,7 @@ use super::presence::{Headcount, SWEEP, Silence};
 /// - Only a new silence begins an outage, and no departure does. So a market that everybody has
 ///   left still settles.
 /// - Guests cost nothing, so all of them together outweigh just one absence.
+/// - It is the judge's, and not one leader's. Followers keep a copy of the leader's [`OutageRecord`].
 pub struct OutageBudget {
     /// For when some parties are present, and kept waiting. It is as long as a party's allowance.
     partial: Bucket,
@@ -26,11 +28,22 @@ pub struct OutageBudget {
     total: Bucket,
     /// How much longer the pause lasts after the outage, for the remaining parties to reconnect.
     grace: Duration,
+    /// The grace that an outage had earned under the last leader. An election takes nothing from it.
+    inherited_grace: Duration,
     silences: BTreeSet<Silence>,
     is_outage: bool,
     is_total: bool,
     is_pausing: bool,
     updated_at: Instant,
+}
+
+/// What the next leader must know of an [`OutageBudget`].
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct OutageRecord {
+    partial_spent_ms: u64,
+    total_spent_ms: u64,
+    grace_ms: u64,
+    is_outage: bool,
 }
 
 struct Bucket {
@@ -44,6 +57,8 @@ impl OutageBudget {
     const LEAST: Duration = Duration::from_secs(60);
     /// The budget grows back by one part in so many of the time for which the clock runs.
     const REFILL: u32 = 10;
+    /// A longer gap between headcounts is a stall of the judge's or a jump of its clock, and is not spent.
+    const LONGEST_GAP: Duration = Duration::from_secs(1);
 
     pub fn new(params: &GameParams, now: Instant) -> Self {
         let bucket = |size| Bucket { size, spent: Duration::ZERO };
@@ -53,6 +68,7 @@ impl OutageBudget {
             partial: bucket(allowance),
             total: bucket(allowance.max(window)),
             grace: Duration::ZERO,
+            inherited_grace: Duration::ZERO,
             silences: BTreeSet::new(),
             is_outage: false,
             is_total: false,
@@ -65,7 +81,7 @@ impl OutageBudget {
         let Headcount { present, absent, has_guests, silences } = headcount;
         let passed = now - std::mem::replace(&mut self.updated_at, now);
         if self.is_pausing {
-            self.bucket().spent += passed;
+            self.bucket().spent += passed.min(Self::LONGEST_GAP);
         } else {
             for bucket in [&mut self.partial, &mut self.total] {
                 bucket.spent = bucket.spent.min(bucket.size).saturating_sub(passed / Self::REFILL);
@@ -80,9 +96,35 @@ impl OutageBudget {
             true => (self.grace + passed).min(Self::LONGEST_GRACE),
             false => self.grace.saturating_sub(passed),
         };
+        if self.is_outage {
+            self.grace = self.grace.max(std::mem::take(&mut self.inherited_grace));
+        }
         let is_left = self.bucket().spent + SWEEP <= self.bucket().size;
         self.is_pausing = is_left && (self.is_outage || !self.grace.is_zero());
         self.is_pausing
+    }
+
+    pub fn record(&self) -> OutageRecord {
+        OutageRecord {
+            partial_spent_ms: self.partial.spent.as_millis() as u64,
+            total_spent_ms: self.total.spent.as_millis() as u64,
+            grace_ms: self.grace.max(self.inherited_grace).as_millis() as u64,
+            is_outage: self.is_outage || !self.inherited_grace.is_zero(),
+        }
+    }
+
+    /// Takes up the leader's `record`, in place of what this follower had.
+    pub fn inherit(&mut self, now: Instant, record: OutageRecord) {
+        self.partial.spent = Duration::from_millis(record.partial_spent_ms).min(self.partial.size);
+        self.total.spent = Duration::from_millis(record.total_spent_ms).min(self.total.size);
+        self.grace = Duration::from_millis(record.grace_ms).min(Self::LONGEST_GRACE);
+        self.inherited_grace = if record.is_outage { self.grace } else { Duration::ZERO };
+        self.updated_at = now;
+    }
+
+    /// The clock runs, so any earlier leader's outage is over.
+    pub fn handle_tick(&mut self) {
+        self.inherited_grace = Duration::ZERO;
     }
 
     fn bucket(&mut self) -> &mut Bucket {
@@ -92,7 +134,7 @@ impl OutageBudget {
 
 /// How long the clock may still pause for followers that are behind.
 ///
-/// Any two followers may be faulty, and their parties go elsewhere only as log time passes. So the
+/// Any two followers may be faulty, and must not stop the other three. So the
 /// clock waits for one or two only while they keep serving, and they can slow it only to a tenth of
 /// its pace. It waits for three without limit.
 pub struct LagBudget {
@@ -121,8 +163,8 @@ impl LagBudget {
     }
 }
 
-/// The bonded parties that wait for a connection slot at one port. Each has a **turn**: a time from
-/// which it gets in when it next asks.
+/// The bonded parties that wait for a connection slot at one port, and that no replica serves. Each has a
+/// **turn**: a time from which it gets in when it next asks.
 #[derive(Clone, Copy, Debug)]
 pub struct SlotQueue {
     /// How many bonded parties' connections have ever been closed for want of memory.

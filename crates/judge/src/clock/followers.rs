@@ -10,6 +10,8 @@ use crate::position::Boot;
 
 /// A follower counts as behind only if it has said so within this time.
 const BEHIND_FOR: Duration = Duration::from_secs(1);
+/// The same for being sound. It is more than the time between the probes of a distant follower.
+const SOUND_FOR: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub struct Followers([Option<Probe>; REPLICAS]);
@@ -25,6 +27,10 @@ pub struct Probe {
     pub is_behind: bool,
     /// Whether it has lately served none.
     pub is_stuck: bool,
+    /// Whether it has applied about as much of the log as the leader has.
+    pub keeps_pace: bool,
+    /// Whether it has just connected to its own port, as a leader that seeks an heir asks it to.
+    pub is_port_open: bool,
 }
 
 /// How many followers are behind.
@@ -51,6 +57,12 @@ impl Followers {
         let behind =
             || self.0.iter().flatten().filter(|it| it.is_behind && now - it.at < BEHIND_FOR);
         Laggards { all: behind().count(), busy: behind().filter(|it| !it.is_stuck).count() }
+    }
+
+    /// The followers that have just reported that they serve their parties as they should.
+    pub fn sound(&self, now: Instant) -> impl Iterator<Item = (ReplicaId, &Probe)> {
+        let probes = (0..).zip(&self.0).filter_map(|(id, probe)| Some((id, probe.as_ref()?)));
+        probes.filter(move |(_, it)| it.keeps_pace && !it.is_behind && now - it.at < SOUND_FOR)
     }
 
     /// What each replica's report still shows, with the run that made it if it is still fresh.

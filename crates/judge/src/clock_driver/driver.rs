@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_service::Probes;
 
-use super::path_probe::PathProbe;
+use super::path_probe::{Briefing, PathProbe};
 use crate::ReplicaId;
 use crate::clock::presence::SWEEP;
 use crate::clock::{Governor, Pause, PortId, Signal};
@@ -23,6 +23,8 @@ use crate::state::Machine;
 
 /// A reason is logged once it has paused the clock for over half of such a period.
 const REPORT_PERIOD: Duration = Duration::from_secs(2);
+/// A leader that has been blocked for so long has its followers try their ports.
+pub(super) const SEEK_HEIR_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct ClockDriver {
     pub path_probe: Arc<PathProbe>,
@@ -111,7 +113,20 @@ impl ClockDriver {
                 self.path_probe.sweep();
             }
             let headcount = self.path_probe.leads().then(|| self.path_probe.headcount());
+            if let Some(record) = self.path_probe.leaders_outages.lock().take() {
+                self.signal(Signal::LeadersOutages(record));
+            }
             self.signal(Signal::Headcount(headcount.unwrap_or_default()));
+            let briefing = self.briefing();
+            *self.path_probe.briefing.lock() = Some(briefing);
+        }
+    }
+
+    fn briefing(&self) -> Briefing {
+        let governor = self.governor();
+        Briefing {
+            outages: governor.outages(),
+            seeks_heir: governor.blocked_for() >= SEEK_HEIR_AFTER,
         }
     }
 

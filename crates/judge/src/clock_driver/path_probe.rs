@@ -7,22 +7,27 @@
 //!
 //! - A probe carries the follower's presence report, and says whether it [lags](FollowerLag).
 //! - An echo begins with the leader's log time, by which a follower that is behind dates a silence.
-//! - An echo ends with the leader's [`LastSeen`], which the follower keeps for the next leader.
+//! - The leader's [`Briefing`] follows.
+//! - An echo ends with the leader's [`LastSeen`], which the follower keeps for the next leader. A replica that
+//!   restarts while there is no leader gets its copy from its peers.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::LogTime;
+use tollgate_protocol::{LogTime, PartyKey, encode};
 
 use super::follower_lag::FollowerLag;
+use super::port_trial::PortTrial;
 use super::presence::Presence;
 use crate::ReplicaId;
+use crate::clock::budgets::OutageRecord;
 use crate::clock::followers::{Followers, Laggards, Probe};
 use crate::clock::presence::{Headcount, LastSeen, PresenceReport};
 use crate::consensus::peer::{Peers, others, unexpected};
@@ -42,11 +47,23 @@ static PADDING: [u8; 2 << 10] = [0; 2 << 10];
 /// Many times the connections that a replica has room for.
 const MOST_PARTIES: usize = 1 << 16;
 
+/// What a leader tells its followers of its clock.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Briefing {
+    pub outages: OutageRecord,
+    pub seeks_heir: bool,
+}
+
 pub(crate) struct PathProbe {
     pub presence: Presence,
     pub lag: FollowerLag,
     /// Told whenever a follower may have reported a new absence.
     pub(super) has_news: Notify,
+    /// What this replica's echoes say if it leads.
+    pub(super) briefing: Mutex<Option<Briefing>>,
+    /// On a follower: what the last echo said of outages, until the governor has been told.
+    pub(super) leaders_outages: Mutex<Option<OutageRecord>>,
+    pub(super) port_trial: PortTrial,
     id: ReplicaId,
     boot: Boot,
     machine: Arc<Machine>,
@@ -70,6 +87,9 @@ impl PathProbe {
             presence: Presence::new(&machine.genesis.settings),
             lag: FollowerLag::new(machine.clone()),
             has_news: Notify::new(),
+            briefing: Mutex::default(),
+            leaders_outages: Mutex::default(),
+            port_trial: PortTrial::default(),
             id,
             boot,
             machine,
@@ -105,6 +125,22 @@ impl PathProbe {
         self.followers.lock().laggards(Instant::now().into_std())
     }
 
+    /// The followers that could serve parties as leader.
+    pub(super) fn heirs(&self) -> Vec<ReplicaId> {
+        let followers = self.followers.lock();
+        let sound = followers.sound(Instant::now().into_std());
+        sound.filter(|(_, probe)| probe.is_port_open).map(|(id, _)| id).collect()
+    }
+
+    /// Says whether a party is heard now, by this replica or by a sound follower of it.
+    pub fn served_parties(&self) -> impl Fn(PartyKey) -> bool + use<> {
+        let mut lists = vec![self.presence.report().present];
+        let followers = self.followers.lock();
+        let sound = followers.sound(Instant::now().into_std());
+        lists.extend(sound.map(|(_, probe)| probe.presence.present.clone()));
+        move |party| lists.iter().any(|list| list.binary_search(&party.short_id()).is_ok())
+    }
+
     pub(super) fn note_ping(&self, is_waiting: bool) {
         *self.pinging_since.lock() = is_waiting.then(|| self.machine.now());
     }
@@ -123,7 +159,13 @@ impl PathProbe {
         let before = self.presence.report();
         let hints = &self.machine.hints;
         let has_stopped = |party, process| hints.has_stopped(party, process);
-        self.presence.sweep(self.latest_log_time(), |key| hints.was_bonded(key), has_stopped);
+        // Until a leader says what is committed, a replica that has restarted may lack the latest stakes.
+        let is_leaderless = self.leadership.borrow().leader.is_none();
+        let copy = is_leaderless.then(|| self.presence.last_seen.lock().clone());
+        let is_bonded = |key: PartyKey| {
+            hints.was_bonded(key) || copy.as_ref().is_some_and(|it| it.lists(key.short_id()))
+        };
+        self.presence.sweep(self.latest_log_time(), is_bonded, has_stopped);
         if self.log_time_as_leader().is_none() {
             self.presence.last_seen.lock().note_departures(&before, &self.presence.report());
         }
@@ -141,6 +183,8 @@ impl PathProbe {
         let (boots, reports): (Vec<_>, Vec<_>) =
             followers.into_iter().chain([(Some(self.boot), own)]).unzip();
         last_seen.mark_lost(&Vec::from_iter(boots.into_iter().flatten()));
+        last_seen.strike_stopped(log_time, |party| self.machine.hints.retired_at(party));
+        tracing::trace!(?reports, ?last_seen, "counting parties");
         Headcount::of(&reports, &last_seen, log_time)
     }
 
@@ -175,17 +219,27 @@ impl PathProbe {
             }
             let log_time = self.machine.now().min(presence.missed_at);
             let at = Instant::now().into_std();
-            let probe = Probe { at, log_time, boot, presence, is_behind, is_stuck };
+            let probe = Probe {
+                at,
+                log_time,
+                boot,
+                presence,
+                is_behind,
+                is_stuck,
+                keeps_pace: message.keeps_pace,
+                is_port_open: message.is_port_open,
+            };
             self.followers.lock().handle_probe(caller, probe);
             if has_absences {
                 self.has_news.notify_one();
             }
         }
         let mut echo = Vec::from(message.padding);
-        if let Some(start) = echo.first_chunk_mut() {
-            *start = self.machine.now().0.to_le_bytes();
+        let head = encode(&(self.machine.now(), as_leader.and(*self.briefing.lock())));
+        if let Some(start) = echo.get_mut(..head.len()) {
+            start.copy_from_slice(&head);
         }
-        if as_leader.is_some() {
+        if as_leader.is_some() || message.wants_sightings {
             echo.extend(last_seen.to_bytes());
         }
         Ok(echo.into())
@@ -194,6 +248,11 @@ impl PathProbe {
     /// Keeps probing whichever other replica leads.
     pub async fn run(self: Arc<Self>, peers: Peers) {
         let mut leadership = self.leadership.clone();
+        tokio::select! {
+            biased;
+            _ = leadership.wait_for(|it| it.leader.is_some()) => {}
+            _ = join_all(others(self.id).map(|peer| self.copy_last_seen(&peers, peer))) => {}
+        }
         loop {
             let leader = leadership.borrow_and_update().leader.filter(|&it| it != self.id);
             let probing = OptionFuture::from(leader.map(|it| self.probe_leader(&peers, it)));
@@ -203,6 +262,20 @@ impl PathProbe {
                 Some(()) = probing => {}
             }
             *self.probing_since.lock() = None;
+        }
+    }
+
+    /// Only with a copy can this replica note that a party has left which the next leader would miss.
+    async fn copy_last_seen(&self, peers: &Peers, peer: ReplicaId) {
+        let echo = loop {
+            let probe = ProbeMessage { wants_sightings: true, ..self.message(false, false) };
+            match timeout(SHORTEST_TIMEOUT, peers.sound(peer, probe)).await {
+                Ok(Ok(echo)) => break echo,
+                _ => sleep(PERIOD).await,
+            }
+        };
+        if let (log_time, _, Some(copy)) = read_echo(&echo) {
+            self.presence.last_seen.lock().merge(copy, log_time);
         }
     }
 
@@ -223,9 +296,13 @@ impl PathProbe {
                 sleep(PERIOD / 2).await;
                 continue;
             };
-            *self.echoed.lock() =
-                LogTime(echo.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)));
-            if let Some(last_seen) = echo.get(PADDING.len()..).and_then(LastSeen::from_bytes) {
+            let (log_time, briefing, last_seen) = read_echo(&echo);
+            *self.echoed.lock() = log_time;
+            *self.leaders_outages.lock() = briefing.map(|it| it.outages);
+            if briefing.is_some_and(|it| it.seeks_heir) {
+                self.port_trial.ask();
+            }
+            if let Some(last_seen) = last_seen {
                 *self.presence.last_seen.lock() = last_seen;
                 is_offering = false;
             }
@@ -252,7 +329,16 @@ impl PathProbe {
             sightings: offer.into(),
             is_behind: self.lag.is_behind(),
             is_stuck: self.lag.is_stuck(),
+            keeps_pace: self.echoed.lock().since(self.machine.now())
+                <= self.machine.genesis.settings.tolerated_lag_ms(),
+            is_port_open: self.port_trial.has_passed(),
+            wants_sightings: false,
             padding: Bytes::from_static(&PADDING),
         }
     }
+}
+
+fn read_echo(echo: &[u8]) -> (LogTime, Option<Briefing>, Option<LastSeen>) {
+    let (log_time, briefing) = BorshDeserialize::deserialize(&mut &*echo).unwrap_or_default();
+    (log_time, briefing, echo.get(PADDING.len()..).and_then(LastSeen::from_bytes))
 }

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join4;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::driver::ClockDriver;
 use super::follower_lag::Reader;
+use super::port_trial::PortTrial;
 use crate::clock::budgets::{CrowdRounds, SlotQueue};
 use crate::clock::{PortId, Signal};
 
@@ -59,8 +60,8 @@ struct Port<P> {
 }
 
 impl<P: PortProbes> Port<P> {
-    /// Only a leader dials. It serves all that followers do, and a client leaves a follower whose
-    /// heartbeats are late.
+    /// A follower dials only when it may be made leader. A leader serves all that followers do, and a
+    /// client leaves a follower whose heartbeats are late.
     async fn keep_dialling(&self) {
         loop {
             self.clock.signal(Signal::SelfDial(self.id, true));
@@ -70,7 +71,13 @@ impl<P: PortProbes> Port<P> {
                 sleep(REDIAL_PAUSE).await;
             }
             self.clock.signal(Signal::SelfDial(self.id, false));
-            sleep(DIAL_PERIOD).await;
+            let due_at = Instant::now() + DIAL_PERIOD;
+            let trial = &self.clock.path_probe.port_trial;
+            if trial.is_asked_for() {
+                let dial = timeout(PortTrial::TIMEOUT, self.probes.dial_self());
+                trial.handle_result(dial.await == Ok(true));
+            }
+            sleep_until(due_at).await;
         }
     }
 

@@ -3,7 +3,7 @@
 //! | Symptom | Confirmed by | Remedy |
 //! |---|---|---|
 //! | Committed entries are not applied for 2 s, or a snapshot cannot be read | | Fall silent |
-//! | No quorum calls the leader, or nothing commits, for 2 s | Only another replica reaches a quorum | Fall silent |
+//! | No quorum calls the leader for 1 s, or nothing commits for 2 s | Only another replica reaches a quorum | Fall silent |
 //! | Nothing commits for 2 s, and a payload is damaged | No peer has a copy | Fall silent |
 //! | The leader applies entries slowly | A peer has applied them | Transfer the lead |
 //! | Only two followers answer the leader | Both reach everyone | Transfer the lead |
@@ -31,6 +31,8 @@ const PERIOD: Duration = Duration::from_millis(25);
 const QUICK_PERIOD: Duration = Duration::from_millis(10);
 /// Several times the longest save, and the stores' longest write stall.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The survey that follows takes 2 s more, and log time stands still meanwhile.
+const UNCALLED_TIMEOUT: Duration = Duration::from_secs(1);
 /// A longer gap between decisions counts as this much of a stall, so that a process that was paused
 /// does not blame its disk or its links.
 const MAX_STALL_STEP: Duration = Duration::from_millis(100);
@@ -244,7 +246,8 @@ impl Connectivity {
     fn check(&mut self, cx: &mut Context) -> bool {
         let Facts { leads, quorum_called_at, committed, is_replicating, .. } = cx.facts;
         let is_watching = leads && self.survey_at.is_none();
-        let is_uncalled = self.calls.check(cx, quorum_called_at, is_watching);
+        self.calls.check(cx, quorum_called_at, is_watching);
+        let is_uncalled = self.calls.lasted >= UNCALLED_TIMEOUT;
         let is_uncommitted = self.commits.check(cx, committed, is_watching && is_replicating);
         if is_uncalled || is_uncommitted {
             self.survey_at = Some(cx.now);

@@ -20,7 +20,7 @@ use crate::proto::{Nothing, request, response};
 const PAUSE: Duration = Duration::from_secs(2);
 /// A disk whose flushes are quicker than this is not worth an election.
 const SLOW_FLUSH: Duration = Duration::from_millis(100);
-/// The leader's shortest flush must take this many times as long as the heir's longest. So disks that are
+/// Most of the leader's flushes must take this many times as long as the heir's longest. So disks that are
 /// alike never pass the lead around, however their times vary.
 const SLOWER_BY: u32 = 2;
 /// A peer that has been offered the lead is passed over for a time, which doubles between these. If this

@@ -165,10 +165,12 @@ impl PayloadDisk {
         is_awaited.then(|| self.machine.meters.payload_flushes.get())
     }
 
-    /// From the shortest of the latest flushes to the longest. None until there have been enough.
+    /// From the third shortest of the latest flushes to the longest. None until there have been enough.
+    /// A disk that stalls is often quick with the flush that follows.
     pub fn flush_times(&self) -> Option<RangeInclusive<Duration>> {
-        let times = self.flush_times.lock();
-        (times.len() == TIMED_FLUSHES).then_some(*times.iter().min()?..=*times.iter().max()?)
+        let mut times = Vec::from(self.flush_times.lock().clone());
+        times.sort_unstable();
+        Some(*times.get(2)?..=*times.get(TIMED_FLUSHES - 1)?)
     }
 
     fn note_flush_time(&self, took: Duration) {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_protocol::Head;
 use tollgate_wire::Backoff;
 
@@ -129,10 +129,16 @@ impl HashCheck {
     ///
     /// A quorum must have that head if any peer made another of the same entry. If none did, fewer
     /// will do: the replica that needs the snapshot may itself be the third of the quorum.
-    pub async fn admit(&self, head: Head) -> io::Result<()> {
-        let theirs =
-            self.ask_peers(Wanted { head: head.number, rows: None, checkpoint: None }).await;
-        let theirs = theirs.iter().filter_map(|it| it.head);
+    pub async fn admit(
+        &self,
+        head: Head,
+        patience: impl Fn(ReplicaId) -> Duration,
+    ) -> io::Result<()> {
+        let peers = Peers::new(self.host.network.clone());
+        let wanted = Wanted { head: head.number, rows: None, checkpoint: None };
+        let ask = |peer| timeout(patience(peer).max(PERIOD / 2), peers.hashes(peer, wanted));
+        let theirs = join_all(others(self.id).map(ask)).await;
+        let theirs = theirs.into_iter().filter_map(|it| it.ok()?.ok()?.head);
         let rivals = theirs.filter(|it| (it.term, it.index) == (head.term, head.index));
         let (same, other): (Vec<_>, Vec<_>) = rivals.partition(|it| *it == head);
         if same.len() >= QUORUM || other.is_empty() {

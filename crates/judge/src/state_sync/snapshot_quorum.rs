@@ -93,6 +93,16 @@ impl Witness {
         }
     }
 
+    /// How long to wait for `peer`'s next word on a snapshot. A second round of silence begins where the
+    /// first ended, though the next snapshot comes later.
+    pub fn patience(&self, peer: ReplicaId) -> Duration {
+        match self.silences.lock().get(&peer).filter(|(_, at)| at.elapsed() < FINDING_LIFETIME) {
+            Some((1, at)) => ROUND.saturating_sub(at.elapsed()).max(ROUND / 2),
+            Some(_) => SHORT_ROUND,
+            None => ROUND,
+        }
+    }
+
     /// What `peer` says of the rows at `position`, unless it is silent.
     async fn question(
         &self,
@@ -100,16 +110,14 @@ impl Witness {
         peer: ReplicaId,
         position: Position,
     ) -> Option<Testimony> {
-        let (times, last_at) = self.silences.lock().get(&peer).copied().unzip();
-        let is_absent =
-            times >= Some(2) && last_at.is_some_and(|at| at.elapsed() < FINDING_LIFETIME);
+        let times = self.silences.lock().get(&peer).map(|&(times, _)| times);
         let asked_at = Instant::now();
-        let answer =
-            timeout(if is_absent { SHORT_ROUND } else { ROUND }, peers.testify(peer, position));
+        let patience = self.patience(peer);
+        let answer = timeout(patience, peers.testify(peer, position));
         let testimony = answer.await.ok().and_then(Result::ok);
         if testimony.is_some() {
             self.silences.lock().remove(&peer);
-        } else if asked_at.elapsed() >= ROUND {
+        } else if asked_at.elapsed() >= patience.max(ROUND / 2) {
             self.silences.lock().insert(peer, (times.unwrap_or(0) + 1, Instant::now()));
         }
         testimony

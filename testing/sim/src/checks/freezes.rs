@@ -1,37 +1,45 @@
 //! A freeze is a span of true time in which log time gains less than a second.
 //!
-//! While three sound replicas can talk, only three things excuse a long one. Log time waits for the
-//! [work that the judge cannot put off](crate::scenario::Burden). It pauses after a change of leader
-//! that the operator has asked for, and while faults keep most bonded parties silent or have
-//! [hidden their leaving](super::missed_keys). How much more a flood sends excuses nothing, and nor does
-//! the reason that a leader gives.
+//! While three sound replicas can talk, only these excuse a long one, and each only for as long as it lasts:
+//!
+//! - [Work that the judge cannot put off](crate::scenario::Burden). How much more a flood sends excuses nothing.
+//! - A change of leader that the operator has asked for.
+//! - A [promised wait](super::waits) for parties that are cut off or kept out.
+//! - The share of the time that buyers' turns at the leader do not pay for.
+//!
+//! The reason that a leader gives excuses nothing, and nor does a fault that a new leader would leave behind.
 
 use std::collections::VecDeque;
 
 use tollgate_protocol::LogTime;
 
-use super::missed_keys::MissedKeys;
 use super::require;
-use crate::world::{Conditions, Node, Outage, World};
+use super::waits::{Wait, Waits};
+use crate::world::{Conditions, Node, World};
 
 /// The longest with no excuse. It has room for an election after the last fault.
 const LONGEST_MS: u64 = 5000;
 /// A new leader's grace, and its election.
 const HAND_OVER_MS: u64 = 600;
-/// A crowd is waited for until so long after the faults, with whose end it leaves.
-const CROWD_LINGERS_MS: u64 = 13_000;
 
 #[derive(Default)]
 pub struct Freezes {
     pub longest_ms: u64,
-    /// The true time, the log time and `silence_ms` at each survey in the present freeze.
-    surveys: VecDeque<(u64, LogTime, u64)>,
-    /// For how long in all most bonded parties have been silent.
-    silence_ms: u64,
-    missed_keys: MissedKeys,
+    /// The true time, the log time and `waited` at each survey in the present freeze.
+    surveys: VecDeque<(u64, LogTime, Waited)>,
+    waited: Waited,
+    waits: Waits,
     hand_overs_at_ms: Vec<u64>,
     /// Which replicas could send to which, at the last survey.
     links: Vec<bool>,
+}
+
+/// For how long in all log time has had to wait.
+#[derive(Clone, Copy, Default)]
+struct Waited {
+    /// For parties that are absent, and for buyers' turns.
+    unheard_ms: u64,
+    crowded_ms: u64,
 }
 
 impl Freezes {
@@ -50,7 +58,7 @@ impl Freezes {
         conditions: &Conditions,
         now: LogTime,
         serving: &[Node],
-        calm_since_ms: Option<u64>,
+        leader: Option<Node>,
     ) {
         let pairs = Node::REPLICAS.into_iter().flat_map(|a| Node::REPLICAS.map(|b| (a, b)));
         let links = pairs.map(|(a, b)| conditions.is_running(a) && !conditions.is_cut(a, b));
@@ -60,28 +68,28 @@ impl Freezes {
         if conditions.is_judge_impaired && !(is_steady && can_work(world, conditions, serving)) {
             self.surveys.clear();
         }
-        let are_most_missed = self.missed_keys.excuse_a_pause(world, conditions, now);
-        if let Some((surveyed_at_ms, ..)) = self.surveys.back()
-            && (are_most_missed || are_most_silent(world, conditions))
-        {
-            self.silence_ms += world.now_ms() - surveyed_at_ms;
+        let passed_ms = self.surveys.back().map_or(0, |(at_ms, ..)| world.now_ms() - at_ms);
+        let slow_port = conditions.obstacle.filter(|it| it.at == leader && it.pace_percent > 0);
+        match (self.waits.survey(world, conditions, now, leader), slow_port) {
+            (Some(Wait::Absent), _) => self.waited.unheard_ms += passed_ms,
+            (Some(Wait::Crowded), _) => self.waited.crowded_ms += passed_ms,
+            (None, Some(it)) => self.waited.unheard_ms += passed_ms * (100 - it.pace_percent) / 100,
+            (None, None) => {}
         }
-        self.surveys.push_back((world.now_ms(), now, self.silence_ms));
+        self.surveys.push_back((world.now_ms(), now, self.waited));
         while self.surveys.pop_front_if(|(_, then, _)| now.since(*then) >= 1000).is_some() {}
-        let (began_at_ms, _, earlier_silence_ms) = self.surveys[0];
+        let (began_at_ms, _, earlier) = self.surveys[0];
         let freeze_ms = world.now_ms() - began_at_ms;
         self.longest_ms = self.longest_ms.max(freeze_ms);
 
-        let mut burden = world.scenario.burden();
-        if let Some(calm_since_ms) = world.scenario.crowd().and(calm_since_ms) {
-            let crowded_ms = (calm_since_ms + CROWD_LINGERS_MS).saturating_sub(began_at_ms);
-            burden.log_second_ms = burden.log_second_ms.min(crowded_ms);
-        }
+        let burden = world.scenario.burden();
+        let rounds_ms = world.scenario.crowd().map_or(0, |it| it.longest_freeze_ms());
         self.hand_overs_at_ms.retain(|&at_ms| at_ms + HAND_OVER_MS >= began_at_ms);
         let hand_overs = self.hand_overs_at_ms.len() as u64;
         let excused_ms = burden.log_second_ms
             + hand_overs * (HAND_OVER_MS + burden.reign_ms)
-            + (self.silence_ms - earlier_silence_ms);
+            + (self.waited.unheard_ms - earlier.unheard_ms)
+            + (self.waited.crowded_ms - earlier.crowded_ms).min(rounds_ms);
         require!(
             world.history.lock().story,
             Pace,
@@ -91,35 +99,19 @@ impl Freezes {
     }
 }
 
-/// Whether more bonded parties' machines are silent than can be heard. A killed process is neither,
-/// since its connections are closed.
-fn are_most_silent(world: &World, conditions: &Conditions) -> bool {
-    let others = [Node::CHEATER, Node::MOB, Node::ATTACKER, Node::STANDBY];
-    let hosts = Node::HONEST_PLAYERS.into_iter().chain(others).filter(|&host| {
-        conditions[host].outage != Some(Outage::Killed)
-            && !world.scenario.identities(host).is_empty()
-    });
-    let is_heard =
-        |&host: &Node| Node::REPLICAS.into_iter().any(|it| conditions.can_talk(host, it));
-    let (heard, silent): (Vec<_>, Vec<_>) = hosts.partition(is_heard);
-    silent.len() > heard.len()
-}
-
-/// Whether no replica is slow, and three that serve from good disks can all talk to each other.
+/// Whether no replica is slow, and three that are sound and serve can all talk to each other.
 fn can_work(world: &World, conditions: &Conditions, serving: &[Node]) -> bool {
-    let is_slow = |node: Node| {
-        let health = conditions[node];
-        health.cpu_delay_ms + health.disk_delay_ms > 0 || health.are_rules_stalled
+    let is_slow = |node: Node| conditions[node].cpu_delay_ms + conditions[node].disk_delay_ms > 0;
+    let is_sound = |node: &Node| {
+        let health = conditions[*node];
+        let is_stalled = health.are_rules_stalled || health.are_signatures_stalled;
+        !is_stalled && !health.is_disk_full && !world.disks[node.index()].lock().is_damaged
     };
-    let has_good_disk = |node: &Node| {
-        !conditions[*node].is_disk_full && !world.disks[node.index()].lock().is_damaged
-    };
-    let able = Vec::from_iter(serving.iter().copied().filter(has_good_disk));
+    let able = Vec::from_iter(serving.iter().copied().filter(is_sound));
     let talk = |a, b| a < b && conditions.can_talk(a, b);
     let has_third = |a, b| able.iter().any(|&c| talk(a, c) && talk(b, c));
     able.iter().any(|&a| able.iter().any(|&b| talk(a, b) && has_third(a, b)))
         && !Node::REPLICAS.into_iter().any(is_slow)
-        && conditions.obstacle.is_none()
         && !conditions.is_noisy
         && !conditions.is_unnoticed
 }

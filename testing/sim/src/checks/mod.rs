@@ -10,13 +10,13 @@ mod finality;
 mod freezes;
 mod games;
 mod history;
-mod missed_keys;
 mod pauses;
 mod record;
 mod settlement;
 mod survey;
 mod tap;
 mod tokens;
+mod waits;
 mod watch;
 mod watchers;
 

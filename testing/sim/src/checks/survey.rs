@@ -96,7 +96,7 @@ impl Survey {
         self.check_pace(world, &conditions, passed_ms);
         self.exclusion.check(world, &conditions, passed_ms);
         self.pauses.check(world, leader, passed_ms);
-        self.freezes.check(world, &conditions, now, &self.serving, calm_since_ms);
+        self.freezes.check(world, &conditions, now, &self.serving, self.leader);
 
         let history = &mut *world.history.lock();
         for party in Node::all().filter(|&node| !self.is_in_touch(&conditions, node)) {

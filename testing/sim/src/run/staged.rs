@@ -49,6 +49,11 @@ impl Run {
         self.coming.push(Spell { from_ms, until_ms: from_ms + for_ms, fault });
     }
 
+    /// The parties are not told for so long that the faults are over.
+    fn put_off_healing(&mut self, for_ms: u64) {
+        self.strike(for_ms, Fault::Cut(vec![], vec![]));
+    }
+
     /// Runs until `node` has fetched some payloads by their answers' numbers, and is whole.
     fn pass_until_refilled(&mut self, node: Node) {
         let has_refilled = |run: &Self| {
@@ -168,7 +173,11 @@ fn a_leader_whose_disk_alone_is_slow_gives_way() {
             run.coming.push(Spell { from_ms, until_ms: from_ms + 1300, fault });
         }
         run.pass(32_000);
-        assert!(run.survey.leader.is_some() && run.survey.leader != slow, "it still leads");
+        let account = run.world.history.lock().story.account.clone();
+        assert!(
+            run.survey.leader.is_some() && run.survey.leader != slow,
+            "it still leads: {account}"
+        );
         assert_eq!(run.finish().violation, None);
     }
 }
@@ -180,13 +189,80 @@ fn log_time_soon_goes_on_without_a_crowd_that_left_unseen() {
     assert!(freeze_after_leaving(0, true) <= 5000, "log time has stood for a crowd that has left");
 }
 
-/// Known issue S1. Each jump ends a lease, and so costs an election and a grace.
 #[test]
-#[should_panic(expected = "log time has gained under a second")]
 fn log_time_goes_on_while_each_leaders_clock_jumps() {
-    let mut run = Run::calm(Scenario::draw(0, Kind::Faults));
-    for _ in 0..20 {
-        run.strike(0, Fault::ClockJump(run.survey.leader.unwrap(), 500));
-        run.pass(1100);
+    for jump_ms in [500, 1500, 30_000] {
+        let mut run = Run::calm(Scenario::draw(0, Kind::Faults));
+        for _ in 0..20 {
+            run.strike(0, Fault::ClockJump(run.survey.leader.unwrap(), jump_ms));
+            run.pass(1100);
+        }
+    }
+}
+
+/// The crowd's one replica restarts, and reads its goodbyes, while there is no quorum.
+#[test]
+fn log_time_does_not_wait_for_a_crowd_that_left_a_restarted_replica_while_nobody_led() {
+    for seed in 0..3 {
+        let mut run = Run::with_a_harmless_crowd(seed);
+        run.strike(20_000, Fault::Cut(vec![Node::ATTACKER], Node::REPLICAS[1..].to_vec()));
+        run.pass(8000);
+        for (node, for_ms) in Node::REPLICAS.into_iter().zip([200, 7000, 7000]) {
+            run.strike(for_ms, Fault::Crash(node, Outage::Killed, Loss::Unflushed));
+        }
+        run.pass(5000);
+        run.milestones.lock().healed_at_ms = Some(run.world.now_ms() + 2000);
+        run.pass(12_000);
+        assert!(run.survey.freezes.longest_ms <= 5000, "{} ms", run.survey.freezes.longest_ms);
+    }
+}
+
+#[test]
+fn log_time_waits_one_minute_in_all_for_a_crowd_that_is_cut_off_whoever_leads() {
+    let mut run = Run::with_a_harmless_crowd(0);
+    run.put_off_healing(8000);
+    run.pass(7000);
+    run.strike(75_000, Fault::Cut(vec![Node::ATTACKER], Node::REPLICAS.to_vec()));
+    for heir in Node::REPLICAS {
+        run.pass(10_000);
+        run.strike(0, Fault::HandOver(heir));
+    }
+    run.pass(22_000);
+    let longest_ms = run.survey.freezes.longest_ms;
+    assert!((59_000..64_000).contains(&longest_ms), "{longest_ms} ms");
+}
+
+#[test]
+fn a_leader_whose_port_is_jammed_gives_way_unless_every_port_is() {
+    for is_alone in [true, false] {
+        let mut run = Run::calm(Scenario::draw(0, Kind::Clock));
+        run.pass(2000);
+        let leader = run.survey.leader;
+        for node in Node::REPLICAS.into_iter().filter(|&it| !is_alone || Some(it) == leader) {
+            run.strike(4000, Fault::JammedPort(node));
+        }
+        run.pass(3900);
+        assert_eq!(run.survey.leader != leader, is_alone);
+    }
+}
+
+#[test]
+fn a_region_that_is_cut_off_150_ms_away_freezes_log_time_for_five_seconds_at_most() {
+    for seed in 0..12 {
+        let mut scenario = Scenario::draw(seed, Kind::Leaders);
+        scenario.distance_ms = 75;
+        let mut run = Run::calm(scenario);
+        run.put_off_healing(28_000);
+        run.pass(8000);
+        // Each third run cuts the leader's region.
+        let region = run.survey.leader.and_then(Node::region).map(|it| (it + seed) % 3);
+        let (inside, outside) = Node::all().partition(|it| it.region() == region);
+        run.strike(20_000, Fault::Cut(inside, outside));
+        run.pass(28_000);
+        let longest_ms = run.survey.freezes.longest_ms;
+        println!("seed {seed}: {longest_ms} ms");
+        assert!(longest_ms <= 5000);
+        let record = run.finish();
+        assert_eq!(record.violation, None, "{}", record.account);
     }
 }

@@ -26,6 +26,12 @@ pub struct Crowd {
 
 impl Crowd {
     pub const CONNECTIONS_OF_A_GREEDY_KEY: usize = 12;
+
+    /// A second of log time spans two rounds. In each, every key may ask for a turn, wait for it, and be
+    /// waited for.
+    pub fn longest_freeze_ms(self) -> u64 {
+        2 * (2 * 12_000 + 100 * self.keys as u64)
+    }
 }
 
 impl Scenario {

@@ -66,6 +66,8 @@ pub struct Scenario {
     pub log_retention_bytes: u64,
     /// How far the processes run between two deliveries, and so the least that a message takes.
     pub step_ms: u64,
+    /// How much longer a message takes between two [regions](Node::region).
+    pub distance_ms: u64,
     pub errands: Vec<Errand>,
     /// Those that run. Mostly there is only one, since a second would cover for its mistakes.
     pub watchers: Vec<Node>,
@@ -159,6 +161,7 @@ impl Scenario {
             replicas,
             log_retention_bytes: rng.choose(&[16 << 10, 64 << 10, 256 << 10, 512 << 20]),
             step_ms: rng.choose(&[4, 10, 10, 20]),
+            distance_ms: 0,
             errands: vec![],
             watchers: rng
                 .choose(&[&Node::WATCHERS[..1], &Node::WATCHERS[1..], &Node::WATCHERS])
@@ -267,12 +270,6 @@ impl Scenario {
         match (&self.attack, self.judge_machine) {
             (Some(Attack::Flood(flood)), Some(machine)) => {
                 flood.burden(machine, self.genesis.settings.max_tick_ms)
-            }
-            // A second of log time spans two rounds. In each, every key may ask for a turn, wait
-            // for it, and be waited for.
-            (Some(Attack::Crowd(crowd)), _) => {
-                let round_ms = 2 * 12_000 + 100 * crowd.keys as u64;
-                Burden { log_second_ms: 2 * round_ms, ..Burden::default() }
             }
             _ => Burden::default(),
         }

@@ -23,15 +23,8 @@ const OWNER_POLL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Gates {
     gates: Mutex<[Weak<Gate>; Node::REPLICAS.len()]>,
-    connections: Mutex<Vec<Admitted>>,
-}
-
-/// A connection that a replica has let in, and still holds.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Admitted {
-    pub party: Node,
-    pub replica: Node,
-    pub key: Option<PartyKey>,
+    /// The host of each connection that a replica has let in, and still holds.
+    connections: Mutex<Vec<Node>>,
 }
 
 impl Gates {
@@ -40,16 +33,12 @@ impl Gates {
     }
 
     pub fn is_inside(&self, party: Node) -> bool {
-        self.connections.lock().iter().any(|it| it.party == party)
-    }
-
-    pub fn connections(&self) -> Vec<Admitted> {
-        self.connections.lock().clone()
+        self.connections.lock().contains(&party)
     }
 }
 
 /// Counts one connection until it is dropped.
-struct Counted(Arc<World>, Admitted);
+struct Counted(Arc<World>, Node);
 
 impl Drop for Counted {
     fn drop(&mut self) {
@@ -88,6 +77,11 @@ impl World {
     ) -> Option<()> {
         let gate = self.gates.at(replica)?;
         let count = |what| self.history.lock().story.count(what);
+        let turn_away = |what| {
+            count(what);
+            let times = &mut self.attendance.lock().turned_away_at_ms;
+            times.extend(key.map(|key| ((replica, key), self.now_ms())));
+        };
         wait_until_accepting(&gate).await;
         let address = Owner::at(Ipv4Addr::new(10, 0, 0, party.index() as u8).into());
         let owner = || key.and_then(|key| gate.owner(key)).unwrap_or(address);
@@ -97,7 +91,7 @@ impl World {
         };
         let evicted = Arc::default();
         let Ok(mut slot) = gate.admit(owner(), &evicted).await else {
-            count("parties told to wait");
+            turn_away("parties told to wait");
             return None;
         };
         let turn = Duration::from_millis(self.rng.within(0..=self.scenario.crowd()?.handshake_ms));
@@ -106,9 +100,8 @@ impl World {
             return None;
         }
         drop(place);
-        let admitted = Admitted { party, replica, key };
-        self.gates.connections.lock().push(admitted);
-        let _counted = Counted(self.clone(), admitted);
+        self.gates.connections.lock().push(party);
+        let _counted = Counted(self.clone(), party);
         greeting.unbounded_send(()).ok()?;
         while timeout(OWNER_POLL, evicted.notified()).await.is_err() {
             if let (Owner::Party(key), None) = (owner(), &slot)
@@ -117,7 +110,7 @@ impl World {
                 slot = Some(gate.take_slot(key, &evicted));
             }
         }
-        count(if party == Node::ATTACKER { "evictions" } else { "evictions of players" });
+        turn_away(if party == Node::ATTACKER { "evictions" } else { "evictions of players" });
         None
     }
 }

@@ -1,5 +1,6 @@
 //! The machines that a market runs on.
 
+mod attendance;
 mod conditions;
 mod cores;
 mod cpu;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tollgate_judge::host::Flushed;
 
+use self::attendance::Attendance;
 pub use self::conditions::{Conditions, Obstacle, Outage};
 pub use self::cores::{Cores, compute};
 pub use self::cpu::Processor;
@@ -44,6 +46,7 @@ pub struct World {
     pub rng: SharedRng,
     pub network: Network,
     pub gates: Gates,
+    pub attendance: Mutex<Attendance>,
     pub conditions: Mutex<Conditions>,
     pub disks: [Mutex<Disk>; Node::COUNT],
     pub history: Mutex<History>,
@@ -56,6 +59,7 @@ impl World {
             rng: SharedRng::new(scenario.seed, "timing"),
             network: Network::default(),
             gates: Gates::default(),
+            attendance: Mutex::default(),
             conditions: Mutex::default(),
             disks: Default::default(),
             history: History::new(&scenario).into(),

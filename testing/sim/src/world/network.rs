@@ -228,6 +228,9 @@ impl Socket {
     fn send(&self, packet: Packet) {
         let World { rng, network, conditions, .. } = &*self.world;
         let mut calls = network.calls.lock();
+        let is_far = |call: &Call| call.ends[0].node.region() != call.ends[1].node.region();
+        let is_far = calls.open.get(&self.call).is_some_and(is_far);
+        let distance_ms = if is_far { self.world.scenario.distance_ms } else { 0 };
         let end = calls.open.get_mut(&self.call).map(|call| &mut call.ends[self.end]);
         // A dying process drops its tasks in no fixed order, so it must not draw.
         let Some(end) = end.filter(|end| !end.is_dead) else { return };
@@ -237,7 +240,7 @@ impl Socket {
             (_, 90..) => (rng.within(1..=25), packet),
             _ => (1, packet),
         };
-        end.sent.push_back((self.world.now_ms() + latency_ms, packet));
+        end.sent.push_back((self.world.now_ms() + distance_ms + latency_ms, packet));
     }
 }
 

@@ -9,6 +9,11 @@ use tollgate_wire::{REPLICAS, ReplicaId};
 pub struct Node(u8);
 
 impl Node {
+    /// The replicas are two, two and one to a region. The parties are in none of those.
+    pub fn region(self) -> Option<u64> {
+        self.replica().map(|id| id / 2)
+    }
+
     pub const REPLICAS: [Self; REPLICAS] = [Self(0), Self(1), Self(2), Self(3), Self(4)];
     /// The operator, who also reads from every replica. No fault touches it.
     pub const AUDITOR: Self = Self(5);

@@ -15,6 +15,7 @@ use tollgate_judge::{Gate, Padder, PortProbes, Reader, Replica, SlotQueue};
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{Echo, End, Judge, Pace, Sign};
 
+use super::attendance::{OpenVisit, Visit};
 use super::gate::wait_until_accepting;
 use super::network::Broken;
 use super::{Node, World};
@@ -171,6 +172,8 @@ pub(super) fn serve_connection(
             while incoming.next().await.is_some() {}
             return;
         };
+        let visit =
+            owner.and_then(|key| OpenVisit::new(&world, Visit { key, host: party, replica: node }));
         let mut padder = Padder::new(monitor.clone());
         let mut ping_at = Some(Instant::now() + monitor.ping_period);
         loop {
@@ -193,7 +196,7 @@ pub(super) fn serve_connection(
             match frame {
                 Some(Frame::Sign(sign)) => padder.handle_sign(sign),
                 Some(Frame::Ping) => {}
-                None => return,
+                None => return visit.into_iter().for_each(OpenVisit::end),
             }
             ping_at = Some(Instant::now() + monitor.ping_period);
         }

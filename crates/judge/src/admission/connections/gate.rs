@@ -122,7 +122,8 @@ impl Gate {
 
     /// Who is waiting for a slot. So many parties have ever been evicted for want of memory.
     pub fn slot_queue(&self, evictions: u64) -> SlotQueue {
-        self.slots.lock().queue(now(), evictions)
+        let is_served = self.replica.clock.path_probe.served_parties();
+        self.slots.lock().queue(now(), evictions, is_served)
     }
 
     /// Whether `party` owes a move, or has a game in which it may at any moment. A replica that is

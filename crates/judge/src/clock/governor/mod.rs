@@ -2,6 +2,9 @@
 //!
 //! Each pause has a starting time, and holds back only the ticks that fall due after it. So pauses
 //! that keep beginning and ending can slow the clock, but cannot stop it between them.
+//!
+//! A pause for the leader's own port or queue has no budget that would let the clock run, since parties
+//! are then shut out. A leader that they keep from ticking is **blocked**, and must give way instead.
 
 #[cfg(test)]
 mod tests;
@@ -11,14 +14,17 @@ use std::time::{Duration, Instant};
 
 use tollgate_protocol::{GameParams, LogTime};
 
-use super::budgets::{CrowdRounds, LagBudget, OutageBudget, SlotQueue};
+use super::budgets::{CrowdRounds, LagBudget, OutageBudget, OutageRecord, SlotQueue};
 use super::followers::Laggards;
 use super::pause::Pause;
 use super::presence::Headcount;
 use super::ticker::Ticker;
 
-/// The clock runs for this long into a leader's attempt to connect to its own port.
-const SELF_DIAL_TIMEOUT: Duration = Duration::from_millis(300);
+/// So much log time passes in a leader's attempt to connect to its own port. By real time, a judge that
+/// is slow in everything would stop its clock at every attempt, however little that had cost a party.
+const SELF_DIAL_MS: u64 = 300;
+/// A longer gap between signals counts as this much of being blocked, since the process was not running.
+const LONGEST_BLOCKED_STEP: Duration = Duration::from_millis(100);
 
 /// Tells a replica's ports for parties apart.
 pub type PortId = usize;
@@ -39,6 +45,8 @@ pub enum Signal {
     Laggards(LogTime, Laggards),
     /// How many bonded parties are heard, and how many are missed.
     Headcount(Headcount),
+    /// What the leader has told this follower of its pauses for absent parties.
+    LeadersOutages(OutageRecord),
     /// Whether this replica is trying to connect to its own port.
     SelfDial(PortId, bool),
     /// Who waits for a connection slot, at this log time. It is due every [`CrowdRounds::POLL`].
@@ -56,11 +64,14 @@ pub struct Governor {
     outage: OutageBudget,
     lag: LagBudget,
     crowds: BTreeMap<PortId, CrowdRounds>,
+    /// How much more log time may pass in each attempt to connect.
+    dials: BTreeMap<PortId, u64>,
     /// The starting time of each pause, by its reason and the port that it concerns, if any.
     pauses: BTreeMap<(Pause, Option<PortId>), Instant>,
     updated_at: Instant,
     paused_for: [Duration; Pause::ALL.len()],
     lag_pauses: u64,
+    blocked_for: Duration,
 }
 
 impl Governor {
@@ -72,10 +83,12 @@ impl Governor {
             outage: OutageBudget::new(&params, now),
             lag: LagBudget::new(now),
             crowds: BTreeMap::new(),
+            dials: BTreeMap::new(),
             pauses: BTreeMap::new(),
             updated_at: now,
             paused_for: Default::default(),
             lag_pauses: 0,
+            blocked_for: Duration::ZERO,
         }
     }
 
@@ -107,9 +120,11 @@ impl Governor {
                 let pauses = self.outage.pauses(now, headcount);
                 self.set(Pause::PartiesAbsent, None, pauses.then_some(now));
             }
-            Signal::SelfDial(port, is_dialling) => {
-                let overdue_at = is_dialling.then_some(now + SELF_DIAL_TIMEOUT);
-                self.set(Pause::PortUnreachable, Some(port), overdue_at);
+            Signal::LeadersOutages(record) => self.outage.inherit(now, record),
+            Signal::SelfDial(port, true) => _ = self.dials.entry(port).or_insert(SELF_DIAL_MS),
+            Signal::SelfDial(port, false) => {
+                self.dials.remove(&port);
+                self.set(Pause::PortUnreachable, Some(port), None);
             }
             Signal::Slots(port, log_time, queue) => {
                 let crowd = self.crowds.entry(port).or_insert(CrowdRounds::new(&self.params));
@@ -127,12 +142,31 @@ impl Governor {
     /// Propose the tick once and on this replica only: a copy would count the same time twice.
     pub fn poll_tick(&mut self, now: Instant) -> Option<u64> {
         self.count_paused_time(now);
-        self.ticker.poll(now, self.pauses.values().copied().min())
+        let step_ms = self.ticker.poll(now, self.pauses.values().copied().min())?;
+        self.outage.handle_tick();
+        self.blocked_for = Duration::ZERO;
+        for (&port, left_ms) in &mut self.dials {
+            *left_ms = left_ms.saturating_sub(step_ms);
+            if *left_ms == 0 {
+                self.pauses.entry((Pause::PortUnreachable, Some(port))).or_insert(now);
+            }
+        }
+        Some(step_ms)
+    }
+
+    /// For how long this leader's own port or queue has held back a tick that it could otherwise commit.
+    pub fn blocked_for(&self) -> Duration {
+        self.blocked_for
     }
 
     /// Why log time is held back, as of the last signal. None while it runs, and on a follower.
     pub fn pause(&self) -> Option<Pause> {
         Pause::ALL.into_iter().find(|&reason| self.applies(reason))
+    }
+
+    /// What followers must be told, in case one of them leads next.
+    pub fn outages(&self) -> OutageRecord {
+        self.outage.record()
     }
 
     /// For how long in all `reason` has applied. Overlapping pauses each count in full.
@@ -178,6 +212,12 @@ impl Governor {
                 self.paused_for[reason as usize] += passed;
             }
         }
+        let is_own = |reason| matches!(reason, Pause::PortUnreachable | Pause::QueuedMoves);
+        let is_blocked = self.ticker.due_at().is_some()
+            && self.pauses.keys().any(|key| is_own(key.0))
+            && !self.ticker.awaits_commit(self.updated_at);
+        let blocked_for = self.blocked_for + passed.min(LONGEST_BLOCKED_STEP);
+        self.blocked_for = if is_blocked { blocked_for } else { Duration::ZERO };
         self.updated_at += passed;
     }
 }

@@ -152,3 +152,32 @@ fn the_clock_stays_paused_when_one_of_two_pauses_ends() {
     assert_eq!(leader.run(5 * SECOND, Faults(&[Pause::BuyersUnread])), 0);
     assert_eq!(leader.governor.pause(), Some(Pause::BuyersUnread));
 }
+
+#[test]
+fn a_slow_judge_gains_as_much_log_time_in_a_dial_of_its_port_as_a_quick_one() {
+    let [dial, commits] = [Pause::PortUnreachable, Pause::SlowCommits];
+    let quick_ms = Leader::new().run(5 * SECOND, Faults(&[dial]));
+    let mut leader = Leader::new();
+    let turn =
+        |_| leader.run(SECOND / 5, Faults(&[dial, commits])) + leader.run(POLL, Faults(&[dial]));
+    let slow_ms: u64 = (0..25).map(turn).sum();
+    for passed_ms in [quick_ms, slow_ms] {
+        assert!((SELF_DIAL_MS..=SELF_DIAL_MS + 60).contains(&passed_ms), "{passed_ms} ms");
+    }
+}
+
+#[test]
+fn only_its_own_port_and_queue_block_a_leader() {
+    for reason in Pause::ALL {
+        let mut leader = Leader::new();
+        leader.run(3 * SECOND, Faults(&[reason]));
+        let is_own = matches!(reason, Pause::PortUnreachable | Pause::QueuedMoves);
+        assert_eq!(
+            leader.governor.blocked_for().as_secs(),
+            if is_own { 2 } else { 0 },
+            "{reason:?}"
+        );
+        leader.run(SECOND, Faults::default());
+        assert_eq!(leader.governor.blocked_for(), Duration::ZERO);
+    }
+}

@@ -29,11 +29,11 @@ const MOST_SIGHTINGS: usize = 64;
 const COPIES_DIFFER_MS: u64 = 1000;
 
 /// The leader's record, or a follower's copy of it.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct LastSeen(Vec<Sighting>);
 
 /// Parties that were last seen by one run of a replica.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Sighting {
     boot: Boot,
     /// Whether they had fallen silent there. Otherwise they were heard.
@@ -73,8 +73,11 @@ impl LastSeen {
         let mut departed = sorted(&before.present);
         strike(&mut departed, &sorted(&after.present));
         strike(&mut departed, &sorted(&Vec::from_iter(after.silent())));
-        for Sighting { parties, departed: noted, .. } in &mut self.0 {
-            noted.extend(parties.extract_if(.., |party| departed.binary_search(party).is_ok()));
+        departed.retain(|&party| self.lists(party));
+        // A party with several connections may be listed under another replica in another copy.
+        for sighting in &mut self.0 {
+            strike(&mut sighting.parties, &departed);
+            sighting.departed.extend(&departed);
         }
     }
 
@@ -96,6 +99,25 @@ impl LastSeen {
     /// Marks every run as lost but those in `reporting`.
     pub fn mark_lost(&mut self, reporting: &[Boot]) {
         self.0.iter_mut().for_each(|it| it.is_lost = !reporting.contains(&it.boot));
+    }
+
+    /// Strikes off the stranded parties that have just said in the log that they have stopped. `retired_at`
+    /// gives the time at which a party's newest process said so. A visit to another replica for that one act
+    /// may be in no report.
+    pub fn strike_stopped(
+        &mut self,
+        log_time: LogTime,
+        retired_at: impl Fn(PartyId) -> Option<LogTime>,
+    ) {
+        for sighting in self.0.iter_mut().filter(|it| it.is_lost) {
+            // A key that stopped long ago may have come back as a process that takes no number.
+            let is_running = |at| log_time.since(at) > MISSED_MS;
+            sighting.parties.retain(|&party| retired_at(party).is_none_or(is_running));
+        }
+    }
+
+    pub fn lists(&self, party: PartyId) -> bool {
+        self.0.iter().any(|it| it.parties.binary_search(&party).is_ok())
     }
 
     /// The runs that have lately been lost.
@@ -222,6 +244,17 @@ mod tests {
         for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
             assert_eq!(merged(order.map(|it| &copies[it])), [3]);
         }
+    }
+
+    #[test]
+    fn a_departure_counts_under_whichever_of_a_partys_replicas_another_copy_lists_it() {
+        let mut copies = [[1, 2], [2, 1]].map(|boots| {
+            let mut copy = LastSeen::default();
+            boots.into_iter().for_each(|boot| copy.handle_report(Boot(boot), &hearing([1]), NOW));
+            copy
+        });
+        copies[0].note_departures(&hearing([1]), &hearing([]));
+        assert!(merged(&copies).is_empty() && merged(copies.iter().rev()).is_empty());
     }
 
     #[test]

@@ -18,6 +18,7 @@ const FRESH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct PresenceReport {
+    /// In ascending order.
     pub present: Arc<[PartyId]>,
     pub absent: Arc<[PartyId]>,
     /// Those of the absent that have hung up since.

@@ -31,6 +31,8 @@ struct Market {
     log_time: LogTime,
     /// The process of each party's that has stopped, by the log.
     stopped: Option<u64>,
+    /// When it did, if it is each party's newest.
+    retired_at: Option<LogTime>,
     /// The connections that answer.
     heard: Vec<Arc<ConnectionMonitor>>,
     silent: Vec<Arc<ConnectionMonitor>>,
@@ -48,6 +50,7 @@ impl Market {
             now,
             log_time: LogTime(0),
             stopped: None,
+            retired_at: None,
             heard: vec![],
             silent: vec![],
         };
@@ -113,6 +116,15 @@ impl Market {
         self.last_seen = self.last_seen.after_a_crash(self.log_time);
     }
 
+    /// A follower that has had the leader's last echo leads, after two seconds in which nobody does.
+    fn elect(&mut self) {
+        let record = self.budget.record();
+        self.budget = OutageBudget::new(&params(), self.now);
+        self.budget.inherit(self.now, record);
+        self.now += 2 * SECOND;
+        self.budget.pauses(self.now, Headcount::default());
+    }
+
     fn restart_replica(&mut self, id: usize) {
         let (tracker, report) = &mut self.replicas[id];
         let saved = tracker.after_a_crash(report, self.log_time);
@@ -129,6 +141,7 @@ impl Market {
             self.last_seen.handle_report(boot, report, self.log_time);
         }
         self.last_seen.mark_lost(&boots);
+        self.last_seen.strike_stopped(self.log_time, |_| self.retired_at);
         Headcount::of(&reports, &self.last_seen, self.log_time)
     }
 
@@ -159,13 +172,11 @@ impl Market {
 }
 
 #[test]
-#[should_panic(expected = "the new leader gives them less time")]
 fn parties_have_as_long_to_return_if_the_lead_changes_just_before_an_outage_ends() {
     let mut market = Market::of(1..=3);
     market.cut(3);
     market.paused_in(MINUTE);
-    // A budget is the leader's own, and nothing of it is handed over.
-    market.budget = OutageBudget::new(&params(), market.now);
+    market.elect();
     market.paused_in(SECOND / 2);
     (1..=2).for_each(|party| market.connect(party, 1));
     assert_eq!(market.paused_in(MINUTE), GRACE_S - 1, "the new leader gives them less time");
@@ -562,4 +573,36 @@ fn a_crowd_that_keeps_falling_silent_costs_one_allowance_and_then_a_tenth_of_the
     }
     assert!(paused <= 120 + 1200 / 10, "{paused} s");
     assert!(market.log_time > LogTime(950_000), "{:?}", market.log_time);
+}
+
+#[test]
+fn an_outage_has_one_budget_under_any_number_of_leaders() {
+    let mut market = Market::of(1..=3);
+    market.cut(2);
+    let reign = |_| {
+        market.elect();
+        market.paused_in(25 * SECOND)
+    };
+    let paused: u64 = (0..10).map(reign).sum();
+    assert!((118..=121).contains(&paused), "{paused} s");
+}
+
+#[test]
+fn a_stall_of_the_judge_spends_none_of_the_budget() {
+    let mut market = Market::of(1..=3);
+    market.cut(2);
+    market.paused_in(10 * SECOND);
+    market.now += 60 * MINUTE;
+    assert_eq!(market.paused_in(MINUTE), 60, "the clock ran");
+}
+
+#[test]
+fn stranded_parties_are_not_waited_for_once_they_have_said_that_they_have_stopped() {
+    for (has_just_stopped, paused) in [(true, 0), (false, 60)] {
+        let mut market = Market::padded(1..=3);
+        market.paused_in(MINUTE);
+        market.boots[0] = None;
+        market.retired_at = Some(if has_just_stopped { market.log_time } else { LogTime(0) });
+        assert_eq!(market.paused_in(MINUTE), paused);
+    }
 }

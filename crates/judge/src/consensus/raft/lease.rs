@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::handle::Raft;
 use super::types::Commands;
@@ -69,6 +69,21 @@ impl LeaderLease {
             let age = renewed.borrow_and_update().1.elapsed();
             let Some(left) = quiet_for(self.length(), age) else { return };
             let _ = timeout(left, renewed.changed()).await;
+        }
+    }
+
+    /// Keeps the lease from ageing while this process does not run, or its clock jumps, or it has yet to
+    /// `resume` after that. It could have heard no answer meanwhile. If its followers have elected no other
+    /// leader, to fall quiet would only make them.
+    pub async fn pass_over_stalls<F: Future>(self, resume: impl Fn() -> F) {
+        loop {
+            let due_at = Instant::now() + HEARTBEAT / 2;
+            sleep_until(due_at).await;
+            resume().await;
+            let lost = due_at.elapsed();
+            if lost > HEARTBEAT {
+                self.renewed.send_modify(|(_, at)| *at = Instant::now().min(*at + lost));
+            }
         }
     }
 

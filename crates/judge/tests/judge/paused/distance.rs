@@ -150,3 +150,18 @@ async fn a_leader_whose_link_has_grown_too_slow_to_take_entries_is_replaced() {
         assert!(passed_ms >= 9000, "{passed_ms} ms at a round trip of {round_trip_ms}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn credit_grows_at_a_distant_follower_after_the_same_wait_as_at_the_leader() {
+    let (bench, round_trip) = (Bench::new().await, Duration::from_millis(150));
+    bench.spread(round_trip);
+    sleep(10 * SECOND).await;
+    for node in &bench.roles()[..2] {
+        node.cpu.stall(Pool::Signatures);
+        let mut acks = node.submit(bench.server.identity(), picks()[..1].to_vec(), 1);
+        assert!(timeout(round_trip, acks.next()).await.is_err());
+        node.cpu.resume();
+        let credit = acks.next().await.unwrap().credit.unwrap();
+        assert!(credit > tollgate_wire::MIN_CREDIT, "replica {} gives {credit}", node.id);
+    }
+}

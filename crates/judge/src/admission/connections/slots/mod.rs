@@ -9,7 +9,8 @@
 //! - Whoever is told to wait is given a **turn**, which is a time. It gets in when it next asks after that.
 //!
 //! A party that waits may be a watcher or a standby, whose time runs out though it owes no move. So the
-//! leader slows log time while anyone is in the [queue](Slots::queue).
+//! leader slows log time while anyone is in the [queue](Slots::queue). A party that another
+//! connection serves, here or at a sound follower, is not kept out and is not in it.
 
 #[cfg(test)]
 mod tests;
@@ -42,8 +43,8 @@ pub struct Slots<T> {
     /// Slots are considered for eviction in sweeps. This is the last that was, and the sweep's end.
     considered: u64,
     sweep_end: u64,
-    /// When a party was last told to wait, or lost its slot to another.
-    turned_away_at: Option<Instant>,
+    /// When each party last found no slot, or lost its own to another.
+    turned_away_at: BTreeMap<PartyKey, Instant>,
     next_turnover_at: Instant,
     /// Only bonded keys get in here, which bounds it.
     turns: BTreeMap<PartyKey, Instant>,
@@ -83,7 +84,7 @@ impl<T> Slots<T> {
             issued: 0,
             considered: 0,
             sweep_end: 0,
-            turned_away_at: None,
+            turned_away_at: BTreeMap::new(),
             next_turnover_at: now,
             turns: BTreeMap::new(),
             last_turn: now,
@@ -96,12 +97,20 @@ impl<T> Slots<T> {
     }
 
     /// Who is waiting, for the clock. `evictions` is passed through.
-    pub fn queue(&self, now: Instant, evictions: u64) -> SlotQueue {
+    pub fn queue(
+        &mut self,
+        now: Instant,
+        evictions: u64,
+        is_served: impl Fn(PartyKey) -> bool,
+    ) -> SlotQueue {
         let is_recent = |at: &Instant| now < *at + RETURN;
+        self.turned_away_at.retain(|_, at| is_recent(at));
+        self.had_turn_at.retain(|_, at| is_recent(at));
+        let turns = self.turns.iter().filter(|&(&party, at)| is_recent(at) && !is_served(party));
         SlotQueue {
             evictions,
-            is_awaited: self.turned_away_at.as_ref().is_some_and(is_recent),
-            first_turn: self.turns.values().copied().filter(is_recent).min(),
+            is_awaited: self.turned_away_at.keys().any(|&party| !is_served(party)),
+            first_turn: turns.map(|(_, &at)| at).min(),
             last_turn: self.last_turn,
             retry_within: RETURN,
         }
@@ -114,7 +123,7 @@ impl<T> Slots<T> {
         if let Some(evicted) = self.evict_greedy(party) {
             return Step::Admit(Some(evicted));
         }
-        self.turned_away_at = Some(now);
+        self.turned_away_at.insert(party, now);
         let request = Request {
             party,
             has_turn: self.turns.get(&party).is_some_and(|&turn| turn <= now),
@@ -135,8 +144,12 @@ impl<T> Slots<T> {
             None if request.has_turn || self.take_turnover(now) => {}
             None => return self.give_turn(now, party),
             Some(_) if is_in_dispute => {}
-            Some(slot) => match self.release(slot) {
-                Some(evicted) => return self.admit(now, party, Some(evicted)),
+            Some(slot) => match self.taken.get(&slot) {
+                Some(&(occupant, _)) => {
+                    self.turned_away_at.insert(occupant, now);
+                    let evicted = self.release(slot);
+                    return self.admit(now, party, evicted);
+                }
                 None => request.has_lost_a_race = true,
             },
         }

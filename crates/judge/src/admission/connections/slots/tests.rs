@@ -56,8 +56,8 @@ impl Port {
         self.slots.by_party.contains_key(&PartyKey([key; 32]))
     }
 
-    fn queue(&self) -> SlotQueue {
-        self.slots.queue(self.now, 0)
+    fn queue(&mut self) -> SlotQueue {
+        self.slots.queue(self.now, 0, |_| false)
     }
 }
 
@@ -103,21 +103,34 @@ fn a_watcher_that_parties_in_disputes_keep_out_is_waited_for_as_long_as_it_asks(
     let ask_all = |port: &mut Port| Vec::from_iter((1..=100).filter_map(|it| port.enter(2 * it)));
     assert!(ask_all(&mut port).is_empty() && port.enter(0).is_none());
     let last = port.queue().last_turn;
-    let is_turn_awaited = |port: &Port| port.queue().first_turn.is_some_and(|turn| turn <= last);
+    let is_turn_awaited =
+        |port: &mut Port| port.queue().first_turn.is_some_and(|turn| turn <= last);
     for _ in 0..100 {
         port.now += TURNOVER;
         ask_all(&mut port).into_iter().for_each(|slot| _ = port.slots.release(slot));
         assert!(port.enter(0).is_none());
-        assert!(port.queue().is_awaited && is_turn_awaited(&port));
+        assert!(port.queue().is_awaited && is_turn_awaited(&mut port));
     }
     port.now += TURNOVER;
     port.enter(0).expect("its turn has come");
-    assert!(!is_turn_awaited(&port));
+    assert!(!is_turn_awaited(&mut port));
 
     assert!((30..100).all(|number| port.enter(2 * number + 1).is_some()));
     assert!(port.is_inside(0));
     port.now += RETURN;
     assert!(!port.queue().is_awaited);
+}
+
+#[test]
+fn the_clock_waits_for_a_party_that_is_refused_or_evicted_only_while_nobody_serves_it() {
+    let mut port = Port::new(1);
+    port.take(0);
+    assert!(port.enter(2).is_some() && port.enter(4).is_none());
+    assert_eq!(port.evicted, [0]);
+    for (outside, is_awaited, has_turn) in [(0, true, false), (4, true, true), (6, false, false)] {
+        let queue = port.slots.queue(port.now, 0, |party| party.0[0] != outside);
+        assert_eq!((queue.is_awaited, queue.first_turn.is_some()), (is_awaited, has_turn));
+    }
 }
 
 /// The longest log time for which a key is outside in ten minutes, and how far the clock gets.
@@ -245,7 +258,7 @@ fn no_play_of_a_crowd_lengthens_a_pause_past_its_keys_or_keeps_a_party_out() {
 #[test]
 fn endless_evictions_slow_the_clock_however_they_are_timed() {
     for period in [1, CrowdRounds::RECONNECT_POLLS, CrowdRounds::RECONNECT_POLLS + 1] {
-        let port = Port::new(SLOTS);
+        let mut port = Port::new(SLOTS);
         let mut rounds = CrowdRounds::new(&GameParams::default());
         let mut log_time = LogTime(0);
         for poll in 0..POLLS_IN_TEN_MINUTES {
