@@ -7,7 +7,7 @@
 | Four replicas wake beside a silent fifth | 1430045443, 1430052816 | Over 5,000 | 4,360 |
 | Leaders' clocks jump in turn | 1430041280 | Over 5,000 | 2,640 |
 | Jumps, while several parties are down | 1430066568 | 9,640 | 1,840 |
-| A quorum needs two snapshots that have no witness | 1430074624 | Over 5,000 | Under 5,000 |
+| A quorum needs two snapshots that have no witness | 1430074624 | Over 5,000 | 4,460 |
 
 **The first three had one cause.** A leader's lease aged while the leader did not run, or its clock jumped, or it waited to hear that it had not been replaced. It then fell quiet, though its followers were loyal, and so forced an election and a grace.
 In the third, the elections presumably kept log time from passing between the parties' faults, so that those added up to an outage. That was not traced further once the freeze had gone.

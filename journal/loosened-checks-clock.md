@@ -30,3 +30,6 @@ With the judge unchanged, 12 of 32 runs of the kind `clock` failed, 31 of 60 of 
 | Goodbyes that were read while nobody led were lost | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) |
 
 [S1](bug-S1-freezes-after-stalls.md) and [N17](bug-N17-grace-is-not-handed-over.md) were fixed with them.
+
+The new timing also failed `shortened_orders_end_the_bill_and_cost_no_honest_server_its_collateral`, with no promise broken. It requires an event that had come once in its 160 runs, by luck: a server that restarts in mid-stream.
+Those runs now also kill the server at that moment, in about one such purchase of 16.

@@ -51,6 +51,10 @@ impl Actor {
                 match delivery {
                     Delivery::Excerpt(tokens) => {
                         sent += tokens.body.tokens.len() as u32;
+                        // Random faults strike at this moment in about one run of 160.
+                        let is_second_token = tokens.body.start == 1;
+                        self.milestones.lock().is_server_doomed |=
+                            is_second_token && purchase.nonce[0].is_multiple_of(16);
                         signed.push(tokens);
                         if sent > 1 {
                             let permit = EndPermit { order: full.clone(), least: 1 };

@@ -40,6 +40,8 @@ use crate::world::{Cores, Disk, Drive, Node, Port, Processor, WeakProcessor, Wor
 /// How far the roles have got. It outlives their processes.
 #[derive(Default)]
 pub struct Milestones {
+    /// Whether the honest server is to be killed now, in mid-stream.
+    pub is_server_doomed: bool,
     /// When every party had been given its credits.
     pub opened_at_ms: Option<u64>,
     /// When the last fault ended.

@@ -326,6 +326,10 @@ impl Run {
 
     fn update_faults(&mut self, now_ms: u64) {
         self.plan_restore(now_ms);
+        if std::mem::take(&mut self.milestones.lock().is_server_doomed) {
+            let fault = Fault::Crash(Node::SERVER, Outage::Killed, Loss::Unflushed);
+            self.coming.push(Spell { from_ms: now_ms, until_ms: now_ms + RESTART_MS, fault });
+        }
         self.advance_disaster();
         let is_recovering = self.is_recovering();
         let Some(nemesis) = &mut self.nemesis else { return };
