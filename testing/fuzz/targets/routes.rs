@@ -11,6 +11,7 @@ mod openai {
     pub mod reply;
     pub mod request;
     pub mod steering_cache;
+    pub mod stop;
 }
 
 use std::sync::LazyLock;
