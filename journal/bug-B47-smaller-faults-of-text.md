@@ -23,6 +23,5 @@ No fix was built for these.
 
 | Fault | Why it stays | Test that is expected to fail |
 |---|---|---|
-| A stop string matches inside reasoning, so the answer is empty | A server ends the run at any match, so an order would have to say where matches begin to count | `a_stop_string_applies_only_to_the_answer` |
 | With `parallel_tool_calls: false` and no strict tool, the run goes on past its one call. The rest is billed and hidden | Only an automaton could end it. That would cost every such request steering, and its control tokens | `without_parallel_calls_a_run_ends_at_its_call_though_no_tool_is_strict` |
 | `tollgate ask` shows no text, and no reason, if the limit falls inside reasoning | Not reproduced | None. The tests' real markets have no model that reasons |

@@ -32,6 +32,7 @@ That removed the 502 `cut_short`, the buyer's guess at who had cut an answer, th
 **Cost.**
 - The wire and the rules change. An order with no stop strings keeps its encoding, and no stored row or payload needs converting.
 - An order with stop strings carries its table, its payload the pages that it needs, and its answer's row 33 more bytes. A gateway reads the vocabulary once for each new set of strings.
+  On `smollm2` a rule has 5 KB for `\n` or `\nObservation:`, 71 KB for four short words and 98 KB for four common letters. It took 4 to 32 ms to compile. No larger vocabulary was measured.
 - A rule has [limits](../docs/protocol.md#ending-early). Past them the buyer ends the run by a permit, as at a hang-up.
 
 **Tests.** gateway `a_server_that_ends_before_or_after_the_stop_string_is_unpaid_and_the_next_one_serves` replaces two tests that were expected to fail. The rules' `early_ends` try every length, with and without a permit,

@@ -73,3 +73,10 @@ A purchase went to all eight, which used up its choices, and never to the two. A
 `rich_servers_that_decline_do_not_use_up_the_choices_of_a_purchase_in_a_crush` failed before that. The test that lost its `should_panic` keeps its assertion.
 
 **Cost.** While every rich server has declined since its last sale, quotas do not bound the later orders that poor keys get.
+
+## One more rule of choice, which failed
+
+I counted the next order in each server's backlog, so that a server that had proved quick would beat an idle one, and drew among equals without regard to stake. I expected the quick server to be found after some 700 orders, and to keep the rest.
+The other tests of the directory passed, and `so_do_as_many_such_servers_as_it_has_places` still failed. The honest server's one sale was the oldest, so it came last of all. An attacker can arrange just that, so I undid the change.
+
+That test has 1,024 places. A gateway with 20,000 files now has over 10,000, and only keys by the thousand could hold one each. That is calculated, and no real gateway was filled.

@@ -6,6 +6,6 @@
 To hold the collateral through the retention was rejected, since that doubles the stake of every honest server. So a cheater that has locked or spent all its credits pays less, and after the retention nothing can be shown.
 The tests are rules `a_contradiction_after_finality_costs_the_server_more_than_it_was_paid` and `a_server_that_has_unstaked_pays_for_a_late_contradiction_from_its_balance`.
 
-**A sponsor can waste a server's advances** on keys with no account, and gets one token of each run. The server starts before it has read the judge, which saves a round trip. Gateway `a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account` holds it to that one token.
+**A sponsor can waste a server's advances** on keys with no account, up to a sixteenth of its limit in ten minutes. It no longer [gets a token](bug-B126-free-tokens.md) of those runs.
 
 No fix was tried for that.

@@ -4,6 +4,10 @@
 
 **How it shows.** At twice its capacity a gateway keeps 61 to 77% of its goodput, for a goal of 90. Out of processor time it closes new connections with no `Retry-After`. Some runs were ended before they could rule out a hang.
 
-**State.** Those runs have not been traced or repeated, and no fix was tried.
+**Cause** of the closes. A full port evicts its oldest waiting stranger, and a connection is a stranger's until its first request has been read.
 
-**Test.** None. It is a rate, which means nothing on cores that other tests share. `testing/bench/overload.py` measures it.
+**Fix** of those. A connection that is evicted unread is sent a 503 with `Retry-After: 5` as it closes. I rejected leaving new connections in the kernel's backlog, since a flood of idle ones would then keep everyone out.
+
+**What stays open.** Under TLS nothing can be sent before the handshake. A connection that is evicted between requests is just closed. The goodput has not been measured again, nor those runs traced.
+
+**Test.** listener `a_connection_that_is_evicted_before_its_first_turn_is_told_when_to_come_back`. The goodput is a rate, which means nothing on cores that other tests share. `testing/bench/overload.py` measures it.

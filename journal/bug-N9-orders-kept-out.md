@@ -7,4 +7,6 @@ its last sale. The 422 `order_too_large` rests on one measurement. Many very sho
 
 **Cause** of the first: such a run takes its room as it grows. To take all at once would keep a server with a small stake from selling any default chat. No fix was tried for the others.
 
+The gateway could order again at the length that the server reached, and end in `length`. Any server could then choose where an answer ends and be paid, as in [B72](bug-B72-stopped-short-and-paid.md), so that was not built.
+
 **Test.** gateway `an_order_with_no_limit_is_served_or_else_refused_before_any_token`, which is expected to fail. It shows the first case only.

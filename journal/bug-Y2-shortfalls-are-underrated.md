@@ -1,12 +1,18 @@
-# Y2: a server can underrate the work of its defence (open)
+# Y2: a server can underrate the work of its defence (partly open)
 
 **Found by** reading, during [X45](bug-X45-idle-and-full.md#what-is-left). No gap has been shown on real processes. Each would spend the server's margin, and then its allowance.
 
-| Gap | Cause | What would close it | Expected failure |
+| Gap | Cause | Fix | Test, in the server |
 |---|---|---|---|
-| After a restart, steered answers count as plain ones of one token | The account gives only their number | Read the pending answers' lengths at a start | server `a_steered_answer_falls_as_short_after_a_restart` |
-| An answer that a dispute keeps open drops out early | Answers are taken to settle oldest first | Follow which ones settle | server `a_short_answer_that_a_dispute_keeps_open_counts_after_a_later_one_has_settled` |
-| A sale's shortfall could peak between its first and last token | Only those two are looked at | Search for the peak | None |
-| Challengers can scatter | Each answer counts for one move | Not known | None |
+| After a restart, steered answers counted as plain ones of one token | Only their number was read | The account also gives their load. All of it counts as the work that the machine is slowest at | `a_steered_answer_falls_as_short_after_a_restart` |
+| An answer that a dispute kept open dropped out early | Answers were taken to settle oldest first | One read checks that: the oldest claim that should be pending must be. If it is not, the load that is unaccounted for counts as above | `a_short_answer_that_a_dispute_keeps_open_counts_after_a_later_one_has_settled` |
+| A sale's shortfall could peak between its first and last token | Only those two were looked at | Lengths a quarter apart are | `a_sale_counts_for_its_worst_length_even_between_its_first_and_last_token` |
 
-**Not tried.** To count every inherited answer at its worst needs no lengths, but would stop a restarted server's short sales for a window.
+**Options rejected.** To read the pending answers' lengths at a start takes the notes of the whole market. The server's pending moves do not name a disputed answer between its turns.
+To keep the worst of the claims that may be overdue would keep the worst ever sold, for as long as sales go on.
+
+**Cost.** A server that restarts at a raised speed sells no short or steered answer, and raises its speed no further, until most of what it inherited has settled. A review of its speed takes one more read.
+
+**What stays open.** Each answer counts for one move a round, and challengers can scatter. Each further move gets its own time, and finds the trace in hand, so only an answer that is mostly fixed work falls short again.
+No sum can bound that, since challengers can be any number. The only cure that I found is to declare no more than the rate of the shortest answers, which would undo [the speed of long batches](speed-of-long-batches.md).
+Each such challenger loses its bond. This gap has no test.

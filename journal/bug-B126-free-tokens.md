@@ -1,0 +1,13 @@
+# B126: tokens for nothing, again and again (partly open)
+
+**Found by** reading. The list of attacks admitted both cases, and a review of it called them bugs.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A user who moved its balance during its runs had 64 contexts free from each server, every ten minutes | Unpaid runs were forgiven with time, since an honest failover causes them too | A run for which nobody was paid is a default. Only paying makes up for that, at four tokens for one. With no trust left a user has one order at a time, and waits ten minutes if that goes unpaid | server `a_user_who_has_defaulted_on_all_its_trust_gets_one_order_at_a_time_until_it_pays` |
+| A key with no account got the first token of each run, on its [sponsor's](bug-N24-cheating-that-costs-nothing.md) advance | A stream's first token went out before the judge was read | It does so only to a user who has been good for an earlier order | gateway `a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account` |
+
+**Cost.** A user's first stream at each server waits for one read of the judge. An honest user whose [last credits were promised twice](bug-N2-last-credits.md) has fewer calls at once there, until it has paid.
+
+**What stays open.** Such a user still gets its first 64 contexts, and then one order in ten minutes. A server forgets defaults when it restarts. Only a judge that held credits before each run could prevent that.
+To shut the user out for good would punish an honest race as hard. gateway `a_user_who_moves_its_balance_during_a_run_gets_no_token` is expected to fail.
