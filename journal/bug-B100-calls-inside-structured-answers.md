@@ -9,7 +9,7 @@
 
 **Cause.** The automaton allows either calls or the format's JSON. The parser did not know that, and looked for calls everywhere. And the two branches overlapped, since a call is a JSON object too.
 
-**Fix.** The two now share one rule: such an answer is calls exactly if it begins with a call's lead, spelt as the automaton spells it. The parser takes anything else as text, whole. The format's branch loses the texts that begin with a strict tool's lead.
+**Fix.** The two now share one rule: such an answer is calls exactly if it begins with a call's lead. A strict tool's must be spelt as the automaton spells it. The parser takes anything else as text, whole. The format's branch loses the texts that begin with a strict tool's lead.
 
 **Rejected.** To take only the opening, `{"name": "`, out of the format's branch would be much smaller. But it would force every object that begins with a name into a call, which is [B31](bug-B31-json-forced-into-a-call.md).
 

@@ -12,6 +12,8 @@ And a rerun after a kill was still refused.
 
 **Fix.** On a host whose directory is empty, the old replica runs on a scratch folder, which is then removed. The directory stays empty, and the new judge refills it.
 
+The script that gives it a stale backup expects a refusal, and so still fails. The upgrade now succeeds there, and converts nothing.
+
 **Cost.** That disk counts as lost until it is refilled. A replica that was so far behind that it needed a snapshot can still be refused, and loses nothing. The refusal says what to do.
 
 **Test.** `a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_its_peers_send`.

@@ -13,6 +13,12 @@
 
 None of them found a fault in the product.
 
+## An independent review
+
+It found three still too loose, and they were mended. `money` passed a watcher's rewards that had gone to a server. `deadlines` let a gap excuse a timeout whose demand had been heard. The rules' tests trusted a pruning cursor that might be stuck.
+
+These remain: a read over HTTP has no `newest`. `money` does not divide the lost bonds between a server and its volunteers. The outside checks see a price that is never released only in a run that outlasts its retention.
+
 ## Where the old check was wrong
 
 - **Moves.** A game's `moves` is the depth of its newest assertion, and a volunteer opens a new branch from the top. So it rightly falls. Making it the greatest depth was considered, but a read's interval and history

@@ -755,6 +755,7 @@ def money(r):
     players = [name for name, party in r.parties.items() if party["role"] not in ("user", "server", "cheater", "pest")]
     volunteers_gain = sum(gain[name] - due[name] for name in players) - rewards if volunteers_pay else 0
     if not has_auditor:
+        yield unless(volunteers_gain >= 0, lambda: f"the watchers are {-volunteers_gain} short of their rewards")
         bonds, games = due["pest"] - gain["pest"] - fees["pest"], sum(lost_games[name] for name in honest)
         damages = sum(gain[name] - due[name] for name in honest) + volunteers_gain
         yield unless(bonds >= games * terms["bond"] and abs(damages - bonds * kept / 100) <= games / 2,

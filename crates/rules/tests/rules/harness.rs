@@ -341,6 +341,10 @@ impl<S: Store> Harness<S> {
     /// The prices of a server's final answers that can still be contradicted, since their tokens are kept.
     fn refundable(&self, server: PartyKey) -> Credits {
         let live = self.rules.live_answers();
+        if !live.recent.is_empty() && !self.rules.has_deferred() {
+            let closed_at = self.answer(live.recent.start).receipt.window_closes_at;
+            assert!(self.rules.now() <= closed_at.after(self.genesis.settings.retention_ms));
+        }
         let kept = (live.recent.start.0..live.recent.end.0).map(AnswerNo).chain(live.late);
         kept.map(|no| self.answer(no))
             .filter(|it| (it.server, it.status, it.refunded_by) == (server, Status::Final, None))

@@ -25,7 +25,9 @@ use crate::restores::restore;
 const NOT_LISTED: &str = "no such purchase at its upgrade";
 
 fn upgrade(fixture: &Fixture) -> Command {
-    let mut command = tollgate(&fixture.path("market"), "upgrade --accept-loss --close-windows");
+    let mut command = tollgate(&fixture.path("market"), "upgrade --accept-loss");
+    // Only the oldest release has no mirror, and windows that cannot stay open.
+    command.args((!fixture.path("market/data/mirror-0").exists()).then_some("--close-windows"));
     command.arg("--backup").arg(fixture.path("last.backup"));
     command.stdout(Stdio::null()).stderr(Stdio::null());
     command

@@ -130,6 +130,19 @@ impl<'a> Clocks<'a> {
 
     /// Whether a move that was demanded during a `gap` in a client's feed could be overdue by `now`.
     fn may_hide_demand(&self, gap: &RangeInclusive<LogTime>, game: &GameId, now: LogTime) -> bool {
+        // Against the server alone a challenger owes one move at a time, so one that it heard of is the only one.
+        let debtor = (game.party, false);
+        let mut heard = self.deadlines.get(&debtor).into_iter().flat_map(BTreeMap::keys);
+        let has_one_debt = !self.tree.has_volunteers && !self.tree.has_played_again(&game.party);
+        let has_replied = |at| {
+            self.dossier.attempts.iter().any(|it| {
+                it.batch.signer == Some(game.party)
+                    && matches!(it.transaction.deed, Deed::Move { reply_to, .. } if reply_to == at)
+            })
+        };
+        if has_one_debt && heard.any(|&at| !has_replied(at)) {
+            return false;
+        }
         let claimed_ms = self.dossier.receipt().map_or(0, |receipt| receipt.claimed_at_ms);
         let demanded_ms = self.earliest_demand(game).unwrap_or(claimed_ms).max(*gap.start());
         demanded_ms <= *gap.end()

@@ -79,6 +79,6 @@ impl Scenario {
         let is_naming =
             matches!(self.consents, Some(Consents { consent: Consent::Naming { .. }, .. }));
         let has_standby = matches!(self.standby, Some(Standby::Honest { .. }));
-        !(is_naming || (has_standby && SharedRng::new(self.seed, "volunteers").one_in(2)))
+        !(is_naming || (has_standby && !SharedRng::new(self.seed, "volunteers").one_in(2)))
     }
 }

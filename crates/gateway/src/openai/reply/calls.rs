@@ -23,8 +23,8 @@ type Lead = (String, String);
 /// White space within the format is ignored, since a model that no automaton holds may vary it.
 pub struct CallParser {
     marker: String,
-    /// The first leads as an automaton writes them.
-    exact_leads: Vec<String>,
+    /// Where there is no free text, the leads of strict tools as the automaton writes them. It holds no other spelling.
+    strict_leads: Vec<String>,
     first_leads: Vec<Lead>,
     later_leads: Vec<Lead>,
     close: String,
@@ -68,9 +68,7 @@ impl CallParser {
         };
         Self {
             marker: format.marker().to_owned(),
-            exact_leads: Vec::from_iter(
-                names.iter().map(|name| format!("{}{name}{}{{", format.open, format.middle)),
-            ),
+            strict_leads: Vec::new(),
             first_leads: leads(&format.open),
             later_leads: format.between.as_ref().map(leads).unwrap_or_default(),
             close: compact(&format.close),
@@ -84,8 +82,10 @@ impl CallParser {
     }
 
     /// For an answer that an automaton holds to calls or to a schema. It has calls only if it begins with one.
-    pub fn without_free_text(self) -> Self {
-        Self { state: State::Undecided, outside_calls: State::Json, ..self }
+    pub fn without_free_text(self, format: &CallFormat, strict: &[&str]) -> Self {
+        let lead = |name| format!("{}{name}{}{{", format.open, format.middle);
+        let strict_leads = strict.iter().map(lead).collect();
+        Self { strict_leads, state: State::Undecided, outside_calls: State::Json, ..self }
     }
 
     /// The pieces that `text` completes. They never depend on how the text was split.
@@ -113,12 +113,15 @@ impl CallParser {
             State::Json => self.emit(Piece::Text, character),
             State::Undecided => {
                 self.held.push(character);
-                if self.exact_leads.contains(&self.held) {
-                    self.state = State::Text;
-                    return std::mem::take(&mut self.held);
-                }
-                if !self.exact_leads.iter().any(|lead| lead.starts_with(&self.held)) {
-                    return self.give_up();
+                let read = compact(&self.held);
+                let is_respaced = |lead: &String| compact(lead) == read && *lead != self.held;
+                match self.first_leads.iter().find(|(lead, _)| lead.starts_with(&read)) {
+                    Some((lead, _)) if *lead != read => {}
+                    Some(_) if !self.strict_leads.iter().any(is_respaced) => {
+                        self.state = State::Text;
+                        return std::mem::take(&mut self.held);
+                    }
+                    _ => return self.give_up(),
                 }
             }
             State::Arguments { depth, is_in_string, is_escaped } => {

@@ -38,7 +38,9 @@ impl Reply {
             let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
             let parser = CallParser::new(format, &names, tools.is_parallel);
             let has_free_text = !request.is_constrained || request.has_free_text;
-            if has_free_text { parser } else { parser.without_free_text() }
+            let strict = tools.callable.iter().filter(|tool| tool.is_strict);
+            let strict = Vec::from_iter(strict.map(|tool| tool.name.as_str()));
+            if has_free_text { parser } else { parser.without_free_text(format, &strict) }
         });
         let heading = Heading {
             endpoint: request.endpoint,

@@ -175,6 +175,14 @@ fn json_that_goes_on_after_a_free_call_has_no_further_call() {
 }
 
 #[test]
+fn beside_json_mode_a_free_call_may_be_spaced_in_any_way() {
+    let asked = Asked::new(&bare(), 0, false, json!({"response_format": {"type": "json_object"}}));
+    let mut blocks = Reply::new(&asked.request, AnswerId([0; 32]), 0, Section::Answer).blocks;
+    blocks.push(&call(&bare(), "drop_in", VALID).replace(' ', ""), Some(true));
+    assert_eq!(Vec::from_iter(blocks.all.iter().map(|it| it.tool())), [Some("drop_in")]);
+}
+
+#[test]
 fn any_number_of_tools_that_are_not_strict_fit_beside_json_mode() {
     let tool = |no| json!({"type": "function", "function": {"name": format!("{no}_tool_{no}")}});
     let tools = Vec::from_iter((0..100).map(tool));
