@@ -10,4 +10,4 @@
 
 **Test.** `a_request_that_reuses_an_idempotency_key_buys_none_of_its_choices`.
 
-**Still open.** Taking the claimed choices first made a keyed retry on a short balance wait two minutes for its refusal. That was mended. By reading, a request with `audit` still waits so. It has no test.
+The race and the wait were [fixed later](bug-B79-choices-paid-in-part.md).

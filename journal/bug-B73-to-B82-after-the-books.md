@@ -13,8 +13,4 @@
 | B80 | After a restore, undone answers that cost 300 reserved 6,170 | Each went back to its order's most | Each reserves its price. A server that claims it again at a greater length can pass the limit | `an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone` |
 | B82 | After a missing quote, a path's slash suspended sound keys | Any slash began a comment | Only `//`, `/*`, or a mark after white space or a comma does | `a_mistake_in_the_file_keeps_no_deleted_key_working_and_costs_no_other` |
 
-## Still open, for gateways that share their books
-
-**B79.** Two requests with several choices, at two gateways, can each order a part of what a limit covers, and both get a 429. The limit holds. A request's reservation is in its own process until each choice is recorded. Recording all its choices in one transaction should cure it, and has not been tried. It has no test yet.
-
-**B81.** A gateway that is paused while it holds the database's lock stops the others. A `--data` for each avoids that. `a_gateway_sells_though_a_peer_is_paused_in_a_write_to_their_log` is expected to fail.
+The fixes of B74, B77, B78 and B80 left cases out, and have been replaced: see [B74](bug-B74-only-books-in-a-cache.md), [B93](bug-B93-log-paired-by-inode.md), [B79](bug-B79-choices-paid-in-part.md) and [B80](bug-B80-undone-answer-claimed-again.md). [B81](bug-B81-paused-peer.md) has its own fix too.

@@ -11,13 +11,4 @@
 | B96 | `include: ["message.output_text.logprobs"]` got a 400, where it had been ignored | That is deliberate, but had no upgrade step | The changelog has one | |
 | B98 | A key behind a `#` that followed a quote went on buying | B82's fix took `#` for a comment only after white space or a comma | It is one after a string too | `a_mistake_in_the_file_keeps_no_deleted_key_working_and_costs_no_other` |
 
-## Still open
-
-No fix has been tried for these, and none has a test yet.
-
-**B93.** After a kill, an operator replaces the database alone with an identical copy. The next start sets its write-ahead log aside as `.replaced-wal`, with no warning, and the purchases in it are missing: a limit of 100 paid 198.
-B77's fix pairs the two files by inode and birth time. Pairing them by content should cure it.
-
-**B94.** A reused `Idempotency-Key` with two choices, another prompt and a limit that covers one choice gets a 402, "the balance is 0", where a 422 is due. Nothing is charged. The claimed choice has a share of nothing, so no order is made that would find the key spent.
-
-**B97.** After 3 of 12 clean stops, some purchases were only in the write-ahead log. Nothing is lost while the two files stay together. The cause is untraced.
+[B93 and B97](bug-B93-log-paired-by-inode.md), and [B94](bug-B79-choices-paid-in-part.md), were fixed later.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::num::NonZeroU64;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -35,10 +36,11 @@ pub fn check_format(folder: &Path) -> io::Result<()> {
     };
     match String::from_utf8_lossy(&found).trim() {
         FORMAT => Ok(()),
-        "" => {
+        // Every release writes a number, so anything else is damage.
+        mark if mark.parse::<NonZeroU64>().is_err() => {
             make_folder(folder)?;
             // On a disk that cannot be written, what is there can still be read.
-            _ = update(&path, |mut file| writeln!(file, "{FORMAT}"));
+            _ = update(&path, |mut file| file.set_len(0).and_then(|()| writeln!(file, "{FORMAT}")));
             Ok(())
         }
         other => {
@@ -91,6 +93,20 @@ pub fn flush_names(paths: &[PathBuf]) -> io::Result<()> {
     #[cfg(test)]
     power::FLUSHED.lock().extend_from_slice(paths);
     Ok(())
+}
+
+#[test]
+fn a_damaged_mark_of_the_format_is_written_again_and_a_later_one_is_refused() {
+    let cache = tempfile::tempdir().unwrap();
+    let mark = cache.path().join("gateway.format");
+    fs::write(&mark, [0; 3]).unwrap();
+    check_format(&cache.path().join("gateway")).unwrap();
+    assert_eq!(fs::read_to_string(&mark).unwrap(), "1\n");
+    fs::write(&mark, "2\n").unwrap();
+    assert_eq!(
+        check_format(&cache.path().join("gateway")).unwrap_err().kind(),
+        io::ErrorKind::InvalidData
+    );
 }
 
 #[cfg(test)]

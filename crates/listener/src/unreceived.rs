@@ -6,7 +6,7 @@
 //!
 //! A reset alone proves nothing: a peer may read everything and reset before it has acknowledged it.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, RawFd};
 use std::sync::LazyLock;
@@ -67,11 +67,20 @@ pub(crate) fn watch(socket: &impl AsFd, trailing_bytes: usize, on_loss: Callback
 /// How many of the bytes written the peer had not acknowledged by its close. None unless that has come.
 /// A reset is an error, and the socket does not tell it again.
 pub(crate) fn bytes_after_close(socket: &impl AsFd) -> io::Result<Option<usize>> {
-    match recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT) {
-        Ok((0, _)) => Ok(Some(unacknowledged_bytes(socket))),
-        Ok(_) | Err(Errno::WOULDBLOCK) => Ok(None),
-        Err(error) => Err(error.into()),
+    Ok(has_closed(socket)?.then(|| unacknowledged_bytes(socket)))
+}
+
+/// Whether the peer's close has come. This discards what it sent last, such as the goodbye of TLS, which would hide that.
+fn has_closed(socket: &impl AsFd) -> io::Result<bool> {
+    for (bytes, flags) in [(&mut [0; 1024][..], RecvFlags::empty()), (&mut [0], RecvFlags::PEEK)] {
+        match recv(socket, bytes, flags | RecvFlags::DONTWAIT) {
+            Ok((0, _)) => return Ok(true),
+            Ok(_) => {}
+            Err(Errno::WOULDBLOCK) => break,
+            Err(error) => return Err(error.into()),
+        }
     }
+    Ok(false)
 }
 
 /// Waits for the fates of the connections that have been dropped, and a moment for what is done about them.
@@ -98,11 +107,8 @@ impl Fate {
     fn is_lost(&mut self) -> Option<bool> {
         let has_ended = self.socket.peer_addr().is_err();
         // The end of the stream is told ahead of any reset that followed it.
-        match self.socket.peek(&mut [0]) {
-            Ok(0) => self.has_closed = true,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            _ => return Some(false),
-        }
+        let Ok(has_closed) = has_closed(&self.socket) else { return Some(false) };
+        self.has_closed |= has_closed;
         match unacknowledged_bytes(&self.socket) > self.framing_bytes {
             true => has_ended.then_some(self.has_closed),
             false => Some(false),
@@ -144,7 +150,7 @@ pub(crate) fn has_hung_up(_: RawFd) -> bool {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::io::Read;
+    use std::io::{Read, Write};
     use std::sync::Arc;
 
     use axum::{Extension, Router};
@@ -241,7 +247,10 @@ mod tests {
             let peer = peer.take().unwrap();
             rustix::net::sockopt::set_socket_linger(peer, Some(Duration::ZERO)).unwrap();
         };
+        // As the alert with which TLS says goodbye does, this hides the close from a read of one byte.
+        let write_and_close: Step = |peer| peer.take().unwrap().write_all(&[0; 24]).unwrap();
         for is_read_to_end in [false, true] {
+            assert!(is_lost(write_and_close, |_| {}, is_read_to_end).await);
             assert!(is_lost(close, |_| {}, is_read_to_end).await);
             assert!(!is_lost(delay_acknowledgements, read_and_close, is_read_to_end).await);
             assert!(!is_lost(half_close, read_and_close, is_read_to_end).await);

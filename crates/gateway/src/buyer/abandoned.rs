@@ -4,16 +4,19 @@
 //! take the second, or it pays twice. So before a buyer shortens such an order for a reader who has left, it
 //! notes how many tokens the credits were good for. The note is a file, which peer gateways read too.
 //! An answer that has ended at a stop string, or short of one, gets the same note.
+//!
+//! With any limit, the note also warns a retry that the answer may yet be claimed short.
 
 use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tollgate_protocol::AnswerId;
 
 use crate::disk;
@@ -22,6 +25,8 @@ use crate::disk;
 const KEPT_IN_MEMORY: usize = 16_384;
 /// Each day's notes have a folder, which is removed after so many more days. No purchase waits as long for a retry.
 const KEPT_DAYS: u64 = 2;
+/// The run goes on, at its user's cost, for as long as a note waits for the disk.
+const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Abandoned {
@@ -42,7 +47,8 @@ impl Abandoned {
             latest.push_front((id, limit));
         }
         let Some(folder) = self.folder.get().cloned() else { return };
-        if let Ok(Err(error)) = spawn_blocking(move || write(&folder, id, limit)).await {
+        let writing = spawn_blocking(move || write(&folder, id, limit));
+        if let Ok(Ok(Err(error))) = timeout(NOTE_TIMEOUT, writing).await {
             tracing::warn!(%error, "cannot note a hang-up; after a restart, its retry would get a short answer");
         }
     }

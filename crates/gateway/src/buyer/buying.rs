@@ -11,6 +11,7 @@ use tollgate_protocol::{
     Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal,
     Side, Signed, StopRule, Tariff, Task, Token,
 };
+use tollgate_wire::market::OnUnsent;
 
 use super::cost::Cost;
 use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening, deliver};
@@ -485,7 +486,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let cost = OptionFuture::from(cost).await.transpose()?;
         let ordered_at = Deadline::now(client.now());
         let order = self.order(listing);
-        self.record(listing, &order).await?;
+        let on_unsent = self.record(listing, &order).await?;
         self.last_expiry = order.expires_at;
         if self.hold.is_some() || !self.streamed.is_empty() {
             self.save(self.hold.is_some()).await;
@@ -494,7 +495,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let placed = self.place_order(order.clone());
         let seller = sellers.at(listing.server, &listing.endpoint);
         let mut sent_at = Some(Instant::now());
-        let mut deliveries = seller.sell(placed, self.purchase.input());
+        let mut deliveries = seller.sell_if_reached(placed, self.purchase.input(), on_unsent);
         let mut shortening = Shortening::new(early_end, &order.task);
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         let mut waiting = None;
@@ -611,8 +612,7 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     async fn note_if_abandoned(&mut self) {
-        let early_end = &self.purchase.early_end;
-        if early_end.fits_balance && early_end.is_abandoned() && !self.is_noted_as_abandoned {
+        if self.purchase.early_end.is_abandoned() && !self.is_noted_as_abandoned {
             self.buyer.abandoned.note(self.evidence.id, self.lowest_limit()).await;
             self.is_noted_as_abandoned = true;
         }
@@ -656,8 +656,8 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     /// This covers the shorter forms of `order` too, which cost less and expire with it.
-    async fn record(&self, listing: &Listing, order: &Order) -> Result<(), Failure> {
-        let Some(book) = &self.buyer.order_book else { return Ok(()) };
+    async fn record(&self, listing: &Listing, order: &Order) -> Result<OnUnsent, Failure> {
+        let Some(book) = &self.buyer.order_book else { return Ok(Box::new(|| {})) };
         let most = self.cost(listing).await?.of(self.lowest_limit());
         book.record(self.evidence.id, most, order.expires_at).await.map_err(Failure::Unrecorded)
     }

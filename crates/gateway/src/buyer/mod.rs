@@ -306,6 +306,11 @@ impl Buyer {
         self.client.agreed_spending(user, id).await.is_some()
     }
 
+    /// Whether an earlier try has let answer `id` end early.
+    pub(crate) async fn may_be_cut(&self, id: AnswerId) -> bool {
+        self.abandoned.cut_below(id).await > 0
+    }
+
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for
     /// it, so the caller should drive this to its end.
     pub async fn buy(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {

@@ -2,16 +2,18 @@
 
 use futures::future::BoxFuture;
 use tollgate_protocol::{AnswerId, Credits, LogTime};
+use tollgate_wire::market::OnUnsent;
 
 /// Where a buyer records its orders. A signed order can be claimed whatever becomes of its buyer, so the record comes first.
 pub trait OrderBook: Send + Sync {
     /// Durably records that answer `id` may cost up to `most`, if it is claimed before `expires_at`.
+    /// Gives a way to take that back.
     fn record(
         &self,
         id: AnswerId,
         most: Credits,
         expires_at: LogTime,
-    ) -> BoxFuture<'_, Result<(), Unrecorded>>;
+    ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>>;
 }
 
 /// Why an order was not recorded, and so was not signed.

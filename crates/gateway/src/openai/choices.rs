@@ -149,6 +149,7 @@ fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Response
         while let Some(Ok(event)) = events.next().await {
             let data = event.strip_prefix(b"data: ").unwrap_or_default();
             if data.starts_with(br#"{"type":"error""#) {
+                undelivered.0.iter().for_each(|dispatch| dispatch.run_on());
                 return Some((Body::from(event), None));
             } else if data.windows(NO_CHOICES.len()).any(|it| it == NO_CHOICES) {
                 let chunk: Value = serde_json::from_slice(data).unwrap_or_default();

@@ -51,6 +51,8 @@ pub struct Completion {
     tokens: Option<mpsc::UnboundedReceiver<Vec<Token>>>,
     /// A task of its own, so that the receipt is checked even if the client hangs up.
     purchase: JoinHandle<(AnswerId, Result<Bought, Failure>)>,
+    /// Its result, if that was awaited before the stream began.
+    settled: Option<Bought>,
     /// Tells that task that its client is still there.
     _waiting: Arc<()>,
     hang_up: HangUp,
@@ -154,6 +156,7 @@ impl Completion {
                 Arc::downgrade(&waiting),
                 (ticket.begin(), permit),
             )),
+            settled: None,
             _waiting: waiting,
             hides_output: request.hides_output,
             stops,
@@ -177,6 +180,13 @@ impl Completion {
             let (rest, ending) = self.end(bought);
             let body = self.reply.whole(&(text + &rest), &ending);
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
+        }
+        // An answer that turns out short can be passed over only if none of it has been sent.
+        let Ticket { is_retry, has_key, .. } = self.dispatch.ticket;
+        if is_retry && !has_key && self.model.buyer.may_be_cut(self.reply.heading.id).await {
+            self.settled = Some(self.bought().await?);
+            // It is delivered only with the stream's last event.
+            self.dispatch.withdraw();
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let first = self.step().await?;
@@ -214,7 +224,13 @@ impl Completion {
                 return Ok((events, false));
             }
         }
-        let bought = self.bought().await?;
+        let bought = match self.settled.take() {
+            Some(bought) => {
+                self.dispatch.conclude();
+                bought
+            }
+            None => self.bought().await?,
+        };
         let (rest, ending) = self.end(bought);
         Ok((self.reply.events(&rest, Some(&ending)), true))
     }

@@ -27,6 +27,7 @@ pub struct Dispatch {
     earlier_bytes: usize,
     gateway: Arc<Gateway>,
     is_last_word: AtomicBool,
+    must_run_on: AtomicBool,
     /// Set if its response has other purchases too, since a connection keeps only one callback.
     shared: OnceLock<Reopenings>,
 }
@@ -54,6 +55,7 @@ impl Dispatch {
             connection,
             gateway,
             is_last_word: AtomicBool::new(false),
+            must_run_on: AtomicBool::new(false),
             shared: OnceLock::new(),
         })
     }
@@ -71,6 +73,15 @@ impl Dispatch {
     /// The response will not be sent after all, so a retry must find the purchase.
     pub fn withdraw(&self) {
         self.is_last_word.store(false, Ordering::Relaxed);
+    }
+
+    /// The gateway ends the stream, and not its client, whose retry will want the whole answer.
+    pub fn run_on(&self) {
+        self.must_run_on.store(true, Ordering::Relaxed);
+    }
+
+    pub fn must_run_on(&self) -> bool {
+        self.must_run_on.load(Ordering::Relaxed)
     }
 
     /// Its response is also that of the others that are given these `reopenings`.

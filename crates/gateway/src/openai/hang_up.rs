@@ -32,7 +32,7 @@ impl HangUp {
 
     /// Tokens are being sent to the client.
     pub fn handle_delivery(&mut self, dispatch: &Arc<Dispatch>) {
-        if self.dispatch.is_none() && dispatch.ticket.is_keyless() {
+        if self.dispatch.is_none() && !dispatch.ticket.has_key {
             self.dispatch = Some(dispatch.clone());
         }
     }
@@ -43,6 +43,7 @@ impl Drop for HangUp {
     /// request keeps its purchase until that is known. A retry passes over an answer that was cut short.
     fn drop(&mut self) {
         if let (Some(dispatch), Ok(runtime)) = (self.dispatch.take(), Handle::try_current())
+            && !dispatch.must_run_on()
             && !dispatch.has_delivered_nothing()
             && self.is_abandoned.send(true).is_ok()
         {

@@ -323,14 +323,14 @@ async fn complete(
     if !arrival.is_counted() {
         arrival.inherit_keyless(&body, &records).await?;
     }
-    let payer = Payer::new(key.clone(), &headers, &prepared.request().model);
+    let payer = Payer::new(key.clone(), &headers, &prepared);
     if prepared.choices() > 1 {
         let first = (arrival, permit);
         return purchase_each(&gateway, &payer, first, (&headers, &body), tab, prepared).await;
     }
     let (request, input) = prepared.choice(0);
     drop(prepared);
-    let dispatch = find(&gateway, user, &mut arrival, tab).await?;
+    let dispatch = find(&gateway, &payer, &mut arrival, tab).await?;
     purchase(&gateway, payer.again(), arrival, dispatch, permit, request, input).await
 }
 

@@ -1,18 +1,21 @@
 //! Holding a purchase to its API key's limit, and logging it under that key.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, Token, encode};
+use tollgate_wire::market::OnUnsent;
 
 use super::budget::Hold;
 use super::error::ApiError;
 use super::headers::REQUEST_ID;
+use super::input::Prepared;
 use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
@@ -38,14 +41,20 @@ pub struct Payer {
 }
 
 impl Payer {
-    pub fn new(key: Arc<ApiKey>, headers: &HeaderMap, model: &str) -> Self {
+    pub fn new(key: Arc<ApiKey>, headers: &HeaderMap, prepared: &Prepared) -> Self {
+        let request = prepared.request();
+        let shape =
+            encode(&(key.user.secret(), prepared.choices(), BTreeSet::from_iter(&request.stop)));
         let request_id =
             headers.get(REQUEST_ID).and_then(|id| id.to_str().ok()).unwrap_or_default();
         let origin = Origin {
             spender: spender(&key),
             request_id: request_id.to_owned(),
             created: unix_s(),
-            model: model.to_owned(),
+            model: request.model.clone(),
+            shape: blake3::derive_key("tollgate 1 shape of a request", &shape)
+                .first_chunk()
+                .copied(),
         };
         Self { key, origin, reservation: None, hold: None, share: None }
     }
@@ -77,6 +86,13 @@ impl Payer {
     pub fn cache_salt(&self, asked: Option<[u8; 32]>) -> [u8; 32] {
         let material = encode(&(self.user().secret(), &self.key.name, asked));
         blake3::derive_key("tollgate 1 cache salt", &material)
+    }
+
+    /// Fails if the purchase with this `nonce` is for a request that differs in what no id covers.
+    pub async fn check_reuse(&self, gateway: &Gateway, nonce: Nonce) -> Result<(), ApiError> {
+        let id = AnswerId::of_purchase(gateway.client.cluster(), self.user().key(), nonce);
+        let other = gateway.purchase_log.bought_otherwise(id, self.origin.clone()).await?;
+        other.map_or(Ok(()), |by| Err(ApiError::of_purchase(by, &Failure::Spent { by })))
     }
 
     /// Lowers its share to `credits`.
@@ -170,8 +186,11 @@ impl OrderBook for LoggedPurchase {
         id: AnswerId,
         most: Credits,
         expires_at: LogTime,
-    ) -> BoxFuture<'_, Result<(), Unrecorded>> {
-        self.record_order(Order { id, nonce: self.nonce, most, expires_at }).boxed()
+    ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>> {
+        let order = Order { id, nonce: self.nonce, most, expires_at, tag: tollgate_wire::random() };
+        let gateway = self.gateway.clone();
+        let withdraw: OnUnsent = Box::new(move || gateway.purchase_log.withdraw(order));
+        self.record_order(order).map_ok(|()| withdraw).boxed()
     }
 }
 

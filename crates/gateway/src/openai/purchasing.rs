@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use tollgate_listener::Usage;
-use tollgate_protocol::{Credits, Identity};
+use tollgate_protocol::Credits;
 
 use super::choices::{self, Responses};
 use super::completion::{self, Completion};
@@ -64,7 +64,7 @@ pub async fn purchase_each(
     }
     let places = identities.iter().map(|_| gateway.admit(user.key()));
     let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
-    let finding = arrivals.iter_mut().map(|it| find(gateway, user, it, connection.clone()));
+    let finding = arrivals.iter_mut().map(|it| find(gateway, payer, it, connection.clone()));
     let dispatches = try_join_all(finding).await?;
     let parts = arrivals.into_iter().zip(dispatches).zip(places).enumerate();
     let mut all = Vec::from_iter(parts.map(|(index, ((arrival, dispatch), place))| Choice {
@@ -148,15 +148,20 @@ async fn buy_all(
 /// Finds the purchase that a request belongs to, which may be a new one.
 pub async fn find(
     gateway: &Arc<Gateway>,
-    user: &Identity,
+    payer: &Payer,
     arrival: &mut Arrival<'_>,
     connection: Option<Usage>,
 ) -> Result<Arc<Dispatch>, ApiError> {
+    let user = payer.user();
     arrival.inherit_keyed(&RecordsOf(gateway, user.key())).await?;
     let turn = arrival.wait_turn(connection.as_ref()).await?;
     arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
+    let ticket = arrival.take().await?;
+    if ticket.has_key {
+        payer.check_reuse(gateway, ticket.nonce).await?;
+    }
     // Only the request's future and its response hold the ticket, so it is free for a retry once the connection is dropped.
-    Ok(Dispatch::new(gateway.clone(), arrival.take().await?, turn, connection))
+    Ok(Dispatch::new(gateway.clone(), ticket, turn, connection))
 }
 
 /// Makes or resumes the purchase.

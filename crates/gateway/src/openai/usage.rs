@@ -96,7 +96,7 @@ pub async fn export(
 fn add_row(mut text: String, Answer { claim, origin }: &Answer) -> String {
     let Claim { id, server, prompt_tokens, completion_tokens, price, refunded, overturned, .. } =
         claim;
-    let Origin { spender, request_id, created, model } = origin;
+    let Origin { spender, request_id, created, model, .. } = origin;
     let created = jiff::Timestamp::from_second(*created).unwrap_or_default();
     let [key_name, request_id, model] =
         [&spender.key_name, request_id, model].map(|text| cell(text));

@@ -10,11 +10,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior};
 use tollgate_protocol::ClusterId;
 
+use super::pairing::State;
+use super::progress::Progress;
 use super::{damage, pairing, rows};
 use crate::disk;
 
@@ -22,6 +24,8 @@ use crate::disk;
 const PAUSED_AFTER: Duration = Duration::from_secs(2);
 /// How many such spans a write waits while other gateways commit.
 const WAITS: u32 = 10;
+/// The extension of the note of its [`Progress`].
+const PROGRESS: &str = "progress";
 
 /// Where a gateway's log is. Any number of gateways on one host may share it.
 #[derive(Clone)]
@@ -38,6 +42,8 @@ pub struct OpenFile {
     inodes: [Option<u64>; 2],
     /// The time of the file's last change that is known not to have been a copy over it.
     checked_change: Option<(i64, i64)>,
+    /// Of the file itself, since that change.
+    state: Option<State>,
 }
 
 /// The file is no longer the one that the next gateway would find, so it must be opened again.
@@ -72,6 +78,7 @@ impl Location {
         if pairing::is_foreign(&self.beside("sqlite-wal"), &self.path())? {
             self.set_log_aside()?;
         }
+        let noted = Progress::read(&self.beside(PROGRESS));
         let [inode, _] = self.inodes()?;
         let db = damage::open(&self.path(), rows::FORMAT)?;
         db.execute_batch(
@@ -80,8 +87,16 @@ impl Location {
         let inodes = [inode, self.inodes()?[1]];
         drop(lock);
         damage::check(&db, rows::adds_up)?;
+        let state = pairing::state_of(&self.path());
+        let progress = Progress::of(&db, state)?;
+        ensure!(
+            noted.is_none_or(|noted| !progress.is_behind(noted)),
+            "its last purchases are missing, since its -wal file is damaged or gone. Put that file back, or a \
+             backup in the place of both. To go on without those purchases, remove {}",
+            self.beside(PROGRESS).display()
+        );
         db.busy_timeout(PAUSED_AFTER)?;
-        Ok(OpenFile { db, location: self.clone(), inodes, checked_change: None })
+        Ok(OpenFile { db, location: self.clone(), inodes, checked_change: None, state })
     }
 
     /// Whoever changes which files have the log's names holds this.
@@ -131,6 +146,7 @@ impl Location {
     /// Puts `draft` where there is no file.
     fn install(&self, draft: Draft) -> io::Result<()> {
         self.set_log_aside()?;
+        self.remove(&[PROGRESS])?;
         fs::rename(&draft.0, self.path())?;
         disk::flush_names(&[self.path()])
     }
@@ -185,6 +201,9 @@ impl OpenFile {
         let is_in_place = self.location.inodes()? == self.inodes
             && (change == self.checked_change
                 || !pairing::is_foreign(&self.location.beside("sqlite-wal"), &path)?);
+        if change != self.checked_change {
+            self.state = pairing::state_of(&path);
+        }
         self.checked_change = change.filter(|_| is_in_place);
         Ok(is_in_place)
     }
@@ -204,6 +223,10 @@ impl OpenFile {
         }
         db.commit()?;
         self.ensure_current()?;
+        if has_written {
+            // The commit stands, with or without room for the note.
+            _ = Progress::of(&self.db, self.state)?.write(&self.location.beside(PROGRESS));
+        }
         Ok((result, has_written))
     }
 

@@ -15,6 +15,7 @@ mod import;
 mod limits;
 mod notices;
 mod pairing;
+mod progress;
 mod rows;
 mod spare;
 mod store;
@@ -157,6 +158,21 @@ impl PurchaseLog {
             rows::reserve(db, &order).map(Ok)
         };
         self.shared.db.write(record).await
+    }
+
+    /// Takes back the record of an order that has never left the gateway.
+    pub fn withdraw(&self, order: Order) {
+        drop(self.shared.db.write(move |db| rows::withdraw(db, &order)));
+        self.shared.holds.released.notify_waiters();
+    }
+
+    /// See [`rows::bought_otherwise`].
+    pub async fn bought_otherwise(
+        &self,
+        id: AnswerId,
+        origin: Origin,
+    ) -> Result<Option<AnswerId>, Unavailable> {
+        self.shared.db.read(move |db| rows::bought_otherwise(db, id, &origin)).await
     }
 
     /// The judge has signed a receipt for a recorded order. If this write is lost, the next look at the order makes up for it.

@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::Connection;
 
 use super::rows;
@@ -21,8 +22,8 @@ const SCHEMA_VERSION_AT: usize = 40;
 const APPLICATION_ID_AT: usize = 68;
 
 /// One state of a database.
-#[derive(Clone, Copy, PartialEq)]
-struct State {
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct State {
     /// Its low half is random, and its high half is the low half of the stamp before.
     stamp: u32,
     /// A copy whose pages are laid out anew has another.
@@ -38,7 +39,7 @@ pub fn stamp(db: &Connection) -> rusqlite::Result<()> {
 
 /// Whether the log at `log` has commits that are not for the sound database at `path`.
 pub fn is_foreign(log: &Path, path: &Path) -> io::Result<bool> {
-    let look = || io::Result::Ok((state_of(path).ok().flatten(), states_in(log)?));
+    let look = || io::Result::Ok((state_of(path), states_in(log)?));
     let mut seen = look()?;
     loop {
         let (Some(file), logged @ [first, ..]) = (seen.0, &seen.1[..]) else { return Ok(false) };
@@ -63,15 +64,15 @@ pub fn uri(path: &Path, parameter: &str) -> String {
 }
 
 /// Of the file without its log. SQLite reads it, since to close the file here would free this process's locks on it.
-fn state_of(path: &Path) -> rusqlite::Result<Option<State>> {
-    let db = Connection::open(uri(path, "mode=ro&immutable=1"))?;
+pub fn state_of(path: &Path) -> Option<State> {
+    let db = Connection::open(uri(path, "mode=ro&immutable=1")).ok()?;
     // A checkpoint that was cut short leaves a file that is shorter than its header says.
-    db.pragma_update(None, "writable_schema", true)?;
+    db.pragma_update(None, "writable_schema", true).ok()?;
     let state = State {
-        stamp: header_field(&db, "application_id")?,
-        schema_version: header_field(&db, "schema_version")?,
+        stamp: header_field(&db, "application_id").ok()?,
+        schema_version: header_field(&db, "schema_version").ok()?,
     };
-    Ok((i64::from(header_field(&db, "user_version")?) == rows::FORMAT).then_some(state))
+    (i64::from(header_field(&db, "user_version").ok()?) == rows::FORMAT).then_some(state)
 }
 
 fn header_field(db: &Connection, name: &str) -> rusqlite::Result<u32> {

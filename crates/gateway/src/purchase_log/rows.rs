@@ -29,6 +29,10 @@ pub struct Origin {
     /// Seconds since 1970.
     pub created: i64,
     pub model: String,
+    /// A secret hash of its number of choices and its stop strings. A row has none if requests of two shapes have
+    /// ordered it, or an earlier release has.
+    #[serde(skip)]
+    pub shape: Option<[u8; 8]>,
 }
 
 /// An order that is about to be signed.
@@ -40,6 +44,8 @@ pub struct Order {
     /// The most that it can cost.
     pub most: Credits,
     pub expires_at: LogTime,
+    /// Tells it from the other orders for its answer.
+    pub tag: [u8; 8],
 }
 
 /// What the judge has of an answer.
@@ -71,24 +77,37 @@ pub struct Answer {
 
 /// Adds a row that reserves nothing, unless there is one. Either way the judge is asked about it by `look_at_s`.
 pub fn add(db: &Connection, id: AnswerId, origin: &Origin, look_at_s: i64) -> Result<()> {
-    let Origin { spender: Spender { user, key_name }, request_id, created, model } = origin;
+    let Origin { spender: Spender { user, key_name }, request_id, created, model, shape } = origin;
     let mut insert = db.prepare_cached(
-        "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, look_at_s)
-         VALUES (?, ?, ?, ?, ?, ?, ?7)
-         ON CONFLICT (id) DO UPDATE SET look_at_s = min(ifnull(look_at_s, ?7), ?7)",
+        "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, look_at_s, shape)
+         VALUES (?, ?, ?, ?, ?, ?, ?7, ?8)
+         ON CONFLICT (id) DO UPDATE SET look_at_s = min(ifnull(look_at_s, ?7), ?7),
+             shape = iif(is_withdrawn OR shape = ?8, ?8, NULL), is_withdrawn = 0",
     )?;
-    insert.execute(params![id.0, user.0, key_name, request_id, created, model, look_at_s]).map(drop)
+    insert
+        .execute(params![id.0, user.0, key_name, request_id, created, model, look_at_s, shape])
+        .map(drop)
 }
 
 /// Has a row cover `order` as well as its earlier ones, which stand until they expire.
 pub fn reserve(db: &Connection, order: &Order) -> Result<()> {
     let mut update = db.prepare_cached(
         "UPDATE purchases SET nonce = ?, reserved = max(reserved, ?2),
-             has_one_price = has_one_price AND reserved IN (0, ?2), expires_at = max(ifnull(expires_at, 0), ?)
+             has_one_price = has_one_price AND reserved IN (0, ?2), expires_at = max(ifnull(expires_at, 0), ?),
+             only_order = iif(nonce IS NULL AND reserved = 0, ?, NULL)
          WHERE id = ?",
     )?;
-    let Order { id, nonce, most, expires_at } = order;
-    update.execute(params![nonce, signed(most.0), signed(expires_at.0), id.0]).map(drop)
+    let Order { id, nonce, most, expires_at, tag } = order;
+    update.execute(params![nonce, signed(most.0), signed(expires_at.0), tag, id.0]).map(drop)
+}
+
+/// Frees what `order` has reserved, unless its row covers another too.
+pub fn withdraw(db: &Connection, order: &Order) -> Result<()> {
+    let mut update = db.prepare_cached(
+        "UPDATE purchases SET nonce = NULL, reserved = 0, is_withdrawn = 1
+         WHERE id = ? AND only_order = ? AND serial IS NULL",
+    )?;
+    update.execute(params![order.id.0, order.tag]).map(drop)
 }
 
 /// The most that each of a spender's purchases can still cost, or has set aside.
@@ -131,8 +150,23 @@ pub fn owner(db: &Connection, user: PartyKey, id: AnswerId) -> Result<Option<Str
 
 /// Whether another answer has been ordered for the purchase that `id` is for.
 pub fn has_rival(db: &Connection, user: PartyKey, id: AnswerId) -> Result<bool> {
-    let select = "SELECT 1 FROM purchases WHERE id BETWEEN ? AND ? AND +user = ? AND id != ?";
+    let select = "SELECT 1 FROM purchases WHERE id BETWEEN ? AND ? AND +user = ? AND id != ? AND NOT is_withdrawn";
     db.prepare_cached(select)?.exists(params![id.purchase(), last_of_purchase(id), user.0, id.0])
+}
+
+/// An answer that has been bought for the purchase that `id` is for, by a request of another shape than this one.
+pub fn bought_otherwise(
+    db: &Connection,
+    id: AnswerId,
+    origin: &Origin,
+) -> Result<Option<AnswerId>> {
+    let mut select = db.prepare_cached(
+        "SELECT id FROM purchases WHERE id BETWEEN ? AND ? AND +user = ? AND key_name = ? AND shape != ?
+             AND serial IS NOT NULL",
+    )?;
+    let Spender { user, key_name } = &origin.spender;
+    let values = params![id.purchase(), last_of_purchase(id), user.0, key_name, origin.shape];
+    select.query_row(values, |row| row.get(0).map(AnswerId)).optional()
 }
 
 fn last_of_purchase(id: AnswerId) -> Vec<u8> {
@@ -158,8 +192,9 @@ pub fn set_claim(db: &Connection, claim: &Claim) -> Result<Option<Origin>> {
     let mut update = db.prepare_cached(
         "UPDATE purchases SET number = ?, server = ?, prompt_tokens = ?, completion_tokens = ?, price = ?5,
              reserved = max(reserved, ?5), cost = ?6, refunded = ?7, overturned = ?8, look_at_s = NULL,
+             is_withdrawn = 0,
              serial = ifnull(serial, (SELECT ifnull(max(serial), 0) + 1 FROM purchases))
-         WHERE id = ?9 RETURNING user, key_name, request_id, created_s, model",
+         WHERE id = ?9 RETURNING user, key_name, request_id, created_s, model, shape",
     )?;
     let values = params![
         signed(claim.number.0),
@@ -331,6 +366,7 @@ fn read_origin(row: &Row) -> Result<Origin> {
         request_id: row.get("request_id")?,
         created: row.get("created_s")?,
         model: row.get("model")?,
+        shape: row.get("shape")?,
     })
 }
 

@@ -7,12 +7,16 @@ CREATE TABLE purchases (
     request_id TEXT NOT NULL,
     created_s INTEGER NOT NULL,
     model TEXT NOT NULL,
+    shape BLOB,
     -- The first nonce of the purchase. At most one of the open orders that share it can be claimed.
     nonce BLOB,
     -- The most that a claim can cost.
     reserved INTEGER NOT NULL DEFAULT 0,
     -- Whether that is the same for all its orders.
     has_one_price INTEGER NOT NULL DEFAULT 1,
+    -- The tag of its order, if it has had just one, and whether that has turned out never to have been sent.
+    only_order BLOB,
+    is_withdrawn INTEGER NOT NULL DEFAULT 0,
     -- The price of a claim that was seen to end in a stop token.
     whole_price INTEGER,
     -- The log time from which no claim is accepted, if that is known.

@@ -58,10 +58,21 @@ fn listed(db: &Connection) -> Vec<Answer> {
 }
 
 fn order(db: &Connection, byte: u8) {
-    let origin = Origin { spender: ann(), request_id: "r".into(), created: 5, model: "m".into() };
+    let origin = Origin {
+        spender: ann(),
+        request_id: "r".into(),
+        created: 5,
+        model: "m".into(),
+        shape: None,
+    };
     rows::add(db, id(byte), &origin, 0).unwrap();
-    let order =
-        Order { id: id(byte), nonce: [byte; 16], most: Credits(30), expires_at: LogTime(9) };
+    let order = Order {
+        id: id(byte),
+        nonce: [byte; 16],
+        most: Credits(30),
+        expires_at: LogTime(9),
+        tag: [0; 8],
+    };
     rows::reserve(db, &order).unwrap();
 }
 
@@ -188,7 +199,7 @@ fn an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more() {
         let most = Credits(other_order);
         rows::reserve(
             &db,
-            &Order { id: id(byte), nonce: [byte; 16], most, expires_at: LogTime(9) },
+            &Order { id: id(byte), nonce: [byte; 16], most, expires_at: LogTime(9), tag: [1; 8] },
         )
         .unwrap();
         rows::set_claim(&db, &Claim { refunded, ..claim(byte) }).unwrap();
@@ -297,6 +308,43 @@ fn a_copy_of_a_killed_gateways_file_keeps_its_write_ahead_log() {
         fs::rename(copy, location.path()).unwrap();
         assert_eq!(location.count(), 3);
     }
+}
+
+#[test]
+fn a_write_ahead_log_that_has_lost_purchases_is_not_passed_over() {
+    let (_folder, location) = location();
+    let mut store = location.store();
+    (1..=4).for_each(|byte| sell(&mut store, byte));
+    drop(store);
+    let path = location.path().with_extension("sqlite-wal");
+    let sound = fs::read(&path).unwrap();
+    let mut flipped = sound.clone();
+    flipped[sound.len() - 1] ^= 1;
+    for damaged in [&flipped, &sound[..sound.len() / 2], &[], &vec![0; sound.len()]] {
+        fs::write(&path, damaged).unwrap();
+        let refusal = location.open().err().unwrap().to_string();
+        assert!(refusal.contains("purchases are missing"), "{refusal}");
+    }
+    fs::write(&path, sound).unwrap();
+    assert_eq!(location.count(), 4);
+}
+
+#[test]
+fn an_unsent_order_frees_its_reservation_only_if_no_other_stands() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap();
+    let tagged =
+        |tag| Order { id: id(1), nonce: [1; 16], most: Credits(30), expires_at: LogTime(9), tag };
+    let free = || Room::read(&db, &ann(), Credits(100), &[]).unwrap().free.0;
+    for _ in 0..2 {
+        order(&db, 1);
+        rows::withdraw(&db, &tagged([0; 8])).unwrap();
+        assert_eq!(free(), 100);
+    }
+    order(&db, 1);
+    rows::reserve(&db, &tagged([1; 8])).unwrap();
+    [[0; 8], [1; 8]].into_iter().for_each(|tag| rows::withdraw(&db, &tagged(tag)).unwrap());
+    assert_eq!(free(), 70);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tollgate_gateway::openai::Gateway;
 use tollgate_protocol::{AnswerNo, Delivery, Identity, Transaction};
+use tollgate_wire::market::{Connections, Reach, Sellers};
 
 use crate::hostile::post;
 use crate::resent::TransactOnce;
@@ -163,6 +164,25 @@ async fn an_order_that_may_yet_be_claimed_holds_its_part_of_a_limit_at_the_next_
     assert_eq!(second.await, 402);
     assert_eq!(ask("first", "server").await, 200);
     assert_eq!(square.funds(&user).await.balance.0, PLENTY.0 - 64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_found_no_connection_reserves_nothing() {
+    let square = Square::open().await;
+    let server = square.plain_server("server").await;
+    // It is bound, and does not listen.
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let endpoint = format!("http://{}", closed.local_addr().unwrap());
+    square
+        .endpoints
+        .set("server", Connections::new(Reach::anywhere()).at(server.server, &endpoint));
+    let gateway = start(&square, &square.party(PLENTY).await).await;
+    let request = json!({"provider": {"only": ["server"]}});
+    assert_eq!(post(gateway.clone().router(), "limited", None, request).await.0, 503);
+    assert_eq!(spent(&gateway).await, 0);
+    let db = Connection::open(file(&square)).unwrap();
+    assert_eq!(db.query_row("SELECT reserved FROM purchases", [], |row| row.get(0)), Ok(0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

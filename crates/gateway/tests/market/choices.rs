@@ -6,6 +6,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
+use tollgate_gateway::Folders;
 use tollgate_protocol::{BusyCause, Credits, Decline, Delivery};
 
 use crate::hostile::post;
@@ -96,14 +97,58 @@ async fn an_audited_retry_does_not_wait_for_what_its_own_choices_have_set_aside(
     let square = Square::open().await;
     square.plain_server("server").await;
     square.auditor().await;
-    let request = |n| json!({"n": n, "audit": true});
+    let fussy = square.rogue("fussy", async |deal| {
+        if deal.order.body.task.sampling.seed == 7 {
+            deal.claim(&deal.truth).await.unwrap();
+        }
+        vec![]
+    });
+    fussy.await;
+    let request = |n| json!({"n": n, "audit": true, "provider": {"only": ["server"]}});
     let rich = start(&square, &square.party(PLENTY).await).await;
     assert_eq!(post(rich.clone().router(), "free", None, request(1)).await.0, 504);
     let spent = async || get(&rich, "free", "/v1/usage").await["spent"].as_u64().unwrap();
     eventually("it is logged", async || spent().await > 0).await;
 
     let api = crate::api::gateway(&square, &square.party(Credits(2 * spent().await)).await).await;
-    assert_eq!(post(api.clone(), "sk-test", Some("key"), request(1)).await.0, 504);
+    let first = json!({"n": 2, "audit": true, "provider": {"only": ["fussy"]}});
+    assert_eq!(post(api.clone(), "sk-test", Some("key"), first).await.0, 504);
     let retry = timeout(Duration::from_secs(100), post(api, "sk-test", Some("key"), request(2)));
     assert_eq!(retry.await.expect("it has waited for itself").0, 504);
+}
+
+async fn reuse_key_with(change: serde_json::Value, has_other_books: bool) -> u16 {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    assert_eq!(
+        post(start(&square, &user).await.router(), "free", Some("key"), json!({})).await.0,
+        200
+    );
+    let next = start(&square, &user).await;
+    if has_other_books {
+        next.log_purchases_in(Folders {
+            data: square.dir.path().join("other"),
+            ..Folders::default()
+        })
+        .await;
+    } else {
+        eventually("it is logged", async || {
+            get(&next, "free", "/v1/usage").await["spent"] == PRICE.0
+        })
+        .await;
+    }
+    post(next.router(), "free", Some("key"), change).await.0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_reused_with_more_choices_or_other_stop_strings_is_refused() {
+    assert_eq!(reuse_key_with(json!({"n": 2}), false).await, 422);
+    assert_eq!(reuse_key_with(json!({"stop": "never"}), false).await, 422);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it has bought another choice")]
+async fn a_gateway_with_other_books_refuses_a_key_that_is_reused_with_more_choices() {
+    assert_ne!(reuse_key_with(json!({"n": 2}), true).await, 200, "it has bought another choice");
 }

@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use serde_json::{Value, json};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
 use tollgate_gateway::buyer::{
     Bought, EarlyEnd, Failure, Listing, Purchase, Route, Service, StopScanner, StopStrings,
 };
@@ -226,6 +227,85 @@ async fn a_choice_of_a_stream_that_never_began_is_finished_for_its_retry() {
     let last = parts.iter().find(|it| it["receipt"].is_object() && it["id"] == id.to_string());
     assert_eq!(last.unwrap()["receipt"]["tokens"], json!(run.truth));
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(2));
+}
+
+/// Sends a request for a stream, as an SDK does if it has a `retry_count`.
+fn send_stream(gateway: &Router, n: u32, retry_count: Option<u32>) -> JoinHandle<BodyDataStream> {
+    let body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "seed": 7,
+        "stream": true, "n": n, "logit_bias": {"97": 100}});
+    let request = Request::post("/v1/completions").header("authorization", "Bearer sk-test");
+    let request = retry_count
+        .into_iter()
+        .fold(request, |it, count| it.header("x-stainless-retry-count", count));
+    let response = gateway.clone().oneshot(request.body(Body::from(body.to_string())).unwrap());
+    tokio::spawn(async { response.await.unwrap().into_body().into_data_stream() })
+}
+
+async fn run_of_three<'a>(square: &'a Square, runs: &mut Runs) -> Stepped<'a> {
+    let mut run = Stepped::new(square, runs.next().await);
+    run.made = 3;
+    run.send(0);
+    run
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_of_a_try_that_ordered_nothing_ends_its_run_when_it_is_closed() {
+    let square = Square::open().await;
+    let mut runs = None;
+    square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let user = square.party(Credits(1)).await;
+    let gateway = gateway(&square, &user).await;
+    let refusal = send_stream(&gateway, 1, Some(0)).await.unwrap().next().await.unwrap().unwrap();
+    assert!(String::from_utf8_lossy(&refusal).contains("insufficient_quota"));
+    square.client.party(square.judge.operator().clone()).issue(user.key(), PLENTY).await.unwrap();
+
+    let retry = send_stream(&gateway, 1, Some(1));
+    let mut run = run_of_three(&square, runs.as_mut().unwrap()).await;
+    retry.await.unwrap().next().await.unwrap().unwrap();
+    run.made = 5;
+    run.end_when_permitted(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_choice_that_fails_in_mid_stream_cuts_no_other_short() {
+    let (square, _, gateway, mut runs) = market().await;
+    let response = send_stream(&gateway, 2, None);
+    let mut run = run_of_three(&square, &mut runs).await;
+    let failing = run_of_three(&square, &mut runs).await;
+    let mut events = response.await.unwrap();
+    let mut choices = std::collections::BTreeSet::new();
+    while choices.len() < 2 {
+        let event = events.next().await.unwrap().unwrap();
+        let chunk: Option<Value> =
+            event.strip_prefix(b"data: ").and_then(|it| serde_json::from_slice(it).ok());
+        choices.extend(chunk.and_then(|it| it["choices"][0]["index"].as_u64()));
+    }
+    drop(failing);
+    let mut rest = std::pin::pin!(events.count());
+    while tokio::select! { _ = &mut rest => false, _ = runs.next() => true } {}
+    square.client.overview().await;
+    run.made = 5;
+    assert_eq!(run.next(), Next::Run, "the order was shortened");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_comes_before_a_closed_stream_is_claimed_gets_a_new_answer() {
+    let (square, user, _, mut runs) = market().await;
+    let [gateway, _] = peers(&square, &user).await;
+    let first = send_stream(&gateway.clone().router(), 1, None);
+    let mut run = run_of_three(&square, &mut runs).await;
+    first.await.unwrap().next().await.unwrap().unwrap();
+    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
+
+    let mut again = send_stream(&gateway.clone().router(), 1, None);
+    let early = tokio::time::timeout(Duration::from_secs(2), &mut again).await;
+    assert!(early.is_err(), "it has been sent the start of the closed stream");
+    run.made = 5;
+    run.end_when_permitted(3).await;
+    let job = runs.next().await;
+    runs.release(job);
+    let last = again.await.unwrap().fold(None, async |_, event| event.ok()).await;
+    assert_eq!(last.unwrap(), "data: [DONE]\n\n");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tollgate_gateway::buyer::{Failure, Listing, OrderBook, Unrecorded};
 use tollgate_protocol::{AnswerId, Credits, LogTime, Tariff};
+use tollgate_wire::market::OnUnsent;
 
 use crate::square::{PLENTY, PRICE, Square, TARIFF, purchase};
 
@@ -17,8 +18,13 @@ impl OrderBook for Limit {
         _: AnswerId,
         most: Credits,
         _: LogTime,
-    ) -> BoxFuture<'_, Result<(), Unrecorded>> {
-        ready(if most <= self.0 { Ok(()) } else { Err(Unrecorded::OverLimit) }).boxed()
+    ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>> {
+        ready(if most <= self.0 {
+            Ok(Box::new(|| {}) as OnUnsent)
+        } else {
+            Err(Unrecorded::OverLimit)
+        })
+        .boxed()
     }
 }
 

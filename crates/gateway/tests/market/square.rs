@@ -46,6 +46,12 @@ pub struct Square {
 #[derive(Default)]
 pub struct Endpoints(Mutex<BTreeMap<String, Arc<dyn Seller>>>);
 
+impl Endpoints {
+    pub fn set(&self, endpoint: &str, seller: Arc<dyn Seller>) {
+        self.0.lock().unwrap().insert(endpoint.to_owned(), seller);
+    }
+}
+
 impl Sellers for Endpoints {
     fn at(&self, _: PartyKey, endpoint: &str) -> Arc<dyn Seller> {
         self.0.lock().unwrap()[endpoint].clone()
@@ -157,7 +163,7 @@ impl Square {
         server: &Identity,
         seller: impl Seller + 'static,
     ) -> Listing {
-        self.endpoints.0.lock().unwrap().insert(endpoint.to_owned(), Arc::new(seller));
+        self.endpoints.set(endpoint, Arc::new(seller));
         Listing { server: server.key(), endpoint: endpoint.to_owned(), tariff: TARIFF }
     }
 

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::{Extension, Router};
-use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -37,19 +38,21 @@ fn both_ends() -> (TlsAcceptor, TlsConnector) {
 }
 
 /// The peer reads the first piece of a response, and closes just as the `rest` is sent.
-async fn is_lost(rest: &'static str) -> bool {
+async fn is_lost(rest: &'static str, says_goodbye: bool) -> bool {
     let (listener, address) = listen().await;
     let (acceptor, connector) = both_ends();
     let (pieces, body) = mpsc::unbounded();
     let (report, loss) = oneshot::channel();
     let once = Arc::new(Mutex::new(Some((body, report))));
-    let peer = Arc::new(Mutex::new(None));
+    let peer = Arc::new(Mutex::new(None::<TlsStream<TcpStream>>));
     let closing = peer.clone();
     let respond = async move |Extension(tab): Extension<Usage>| {
         let (body, report) = once.lock().take().unwrap();
         tab.if_unreceived(|| _ = report.send(()));
         Body::from_stream(body.map(move |piece| {
-            closing.lock().take();
+            if let Some(mut peer) = closing.lock().take().filter(|_| says_goodbye) {
+                peer.shutdown().now_or_never().unwrap().unwrap();
+            }
             std::io::Result::Ok(piece)
         }))
     };
@@ -71,10 +74,14 @@ async fn is_lost(rest: &'static str) -> bool {
 
 #[tokio::test]
 async fn a_peer_that_misses_only_the_framing_and_the_goodbye_has_received_its_response() {
-    assert!(!is_lost("").await);
+    for says_goodbye in [false, true] {
+        assert!(!is_lost("", says_goodbye).await);
+    }
 }
 
 #[tokio::test]
 async fn a_peer_that_misses_the_last_event_has_not_received_its_response() {
-    assert!(is_lost("data: [DONE]\n\n").await);
+    for says_goodbye in [false, true] {
+        assert!(is_lost("data: [DONE]\n\n", says_goodbye).await);
+    }
 }

@@ -1,14 +1,15 @@
 //! The buyer's end of the service. An endpoint is a stranger's text, and is dialled with suspicion.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -18,11 +19,11 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsConnector, rustls};
 use tollgate_protocol::{Delivery, EndPermit, PartyKey, PlacedOrder, Signed, Token, encode};
 use tonic::transport::{Channel, Endpoint, Uri};
-use tonic::{Response, Streaming};
+use tonic::{ConnectError, Response, Status, Streaming};
 
 use super::tls::connector;
 use super::unproven::Unproven;
-use super::{Reach, Seller, Sellers};
+use super::{OnUnsent, Reach, Seller, Sellers};
 use crate::convert::Convert;
 use crate::proto::seller_client::SellerClient;
 use crate::proto::{self, SellRequest, ShortenRequest};
@@ -166,11 +167,12 @@ impl Remote {
         // The connector ignores this address. With `https` in it, tonic would add TLS of its own.
         let endpoint = Endpoint::from_static("http://server").origin(uri.clone());
         let connect = move |_| {
-            dialler.clone().dial_tls(server, uri.clone(), tls.clone()).map_ok(TokioIo::new)
+            // A round trip for TCP, and one for TLS.
+            let dialling =
+                timeout(2 * TIMEOUT, dialler.clone().dial_tls(server, uri.clone(), tls.clone()));
+            dialling.map(|stream| stream?.map(TokioIo::new))
         };
         let channel = endpoint
-            // A round trip for TCP, and one for TLS.
-            .connect_timeout(2 * TIMEOUT)
             .http2_keep_alive_interval(TIMEOUT)
             .keep_alive_timeout(TIMEOUT)
             .connect_with_connector_lazy(tower::service_fn(connect));
@@ -180,7 +182,16 @@ impl Remote {
 
 impl Seller for Remote {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        let client = self.0.clone();
+        self.sell_if_reached(order, prompt, Box::new(|| {}))
+    }
+
+    fn sell_if_reached(
+        &self,
+        order: PlacedOrder,
+        prompt: Vec<Token>,
+        on_unsent: OnUnsent,
+    ) -> BoxStream<'static, Delivery> {
+        let mut client = self.0.clone();
         let PlacedOrder { is_fresh, is_streamed, cache_salt, .. } = order;
         let placing = order.signature.to_vec().into();
         let logprobs = (order.logprobs)
@@ -198,8 +209,11 @@ impl Seller for Remote {
             cache_salt: cache_salt.into_iter().flatten().collect(),
         };
         let call = async move {
-            let response = client?.sell(request).await;
-            response.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()
+            let response = OptionFuture::from(client.as_mut().map(|it| it.sell(request))).await;
+            if response.as_ref().is_none_or(|it| it.as_ref().is_err_and(is_unconnected)) {
+                on_unsent();
+            }
+            response?.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()
         };
         let deliveries = |response: Option<Response<_>>| {
             stream::unfold(response.map(Response::into_inner), next)
@@ -213,6 +227,12 @@ impl Seller for Remote {
         let call = async move { timeout(TIMEOUT, client?.shorten(request)).await.ok()?.ok() };
         call.map(|reply| reply.is_some()).boxed()
     }
+}
+
+/// A status that a server sends has no source, so no server can feign this.
+fn is_unconnected(status: &Status) -> bool {
+    std::iter::successors(status.source(), |&error| error.source())
+        .any(|error| error.is::<ConnectError>())
 }
 
 type Messages = Option<Streaming<proto::Delivery>>;

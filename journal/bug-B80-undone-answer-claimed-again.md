@@ -1,0 +1,13 @@
+# B80: an answer that a restore has undone could be claimed past its key's limit (partly open)
+
+**Found** by reading, after [the first fix](bug-B73-to-B82-after-the-books.md) had each undone answer reserve only its old price.
+
+**Cause.** An order outlasts a restore. One that had ended early can be claimed again at its whole length, and so can an order at a dearer server.
+
+**Fix.** An undone answer reserves its order's most again. The exception is one that ended in a stop token, was not refunded, and had one price in all its orders: a right claim of it has the same length.
+Without that exception, 30 answers that cost 300 reserved 6,170, and shut their key out.
+
+**Still open.** Each order fitted what was left once the earlier ones had been claimed short. So if a restore undoes several, and dishonest servers claim them all longer, their sum can pass the limit whatever is reserved.
+No gateway can prevent that. The judge would have to refuse orders from before its epoch, and an order names none. That was not tried.
+
+**Tests.** `an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone`, which has its first assertion back, and `an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more`.
