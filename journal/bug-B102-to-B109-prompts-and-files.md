@@ -23,4 +23,4 @@ Those three have no test of the project's own. The first was checked with the fi
 
 ## Open
 
-**A strict tool bans tokens of over 31 bytes from free text.** A model stores no spelling for them, so no automaton can allow them. SmolLM2 has 54, such as deep indents. To store them would change every model's root, and no fix was built.
+**A strict tool bans tokens of over 31 bytes from free text.** A model stores no spelling for them, so no automaton can allow them. SmolLM2 has 54, such as deep indents. To store them would change every model's root, and no fix was built. `free_text_beside_a_strict_tool_may_have_a_token_of_any_length` is expected to fail.

@@ -15,6 +15,6 @@
 
 **Cost.** A chat whose text has such a character is rendered twice.
 
-**What is left.** The check would miss a template that itself wraps both ends of a control token around a setting, or around a part that it cuts out of a message.
+**What is left.** The check would miss a template that itself wraps both ends of a control token around a setting, or around a part that it cuts out of a message. `no_part_that_a_template_cuts_out_of_a_message_becomes_the_inside_of_a_control_token` is expected to fail.
 
 **Tests.** `no_message_becomes_a_control_token_whatever_the_template_does_to_it` has ten kinds of template, and failed before. `real_templates_are_refused_for_forgery_only_where_they_would_make_a_control_token` shows that llama.cpp's collection of templates still takes ordinary chats with tags in them.

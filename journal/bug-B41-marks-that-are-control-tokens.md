@@ -12,6 +12,6 @@
 
 **Cost.** The prompt of such a chat changed; see [B43](bug-B43-prompts-unlike-the-templates.md). A retry across the upgrade gets its old answer, but a call in that is in the fallback's format, and comes back as text.
 
-**What is left.** No automaton lets a model write a control token. So with a forced or strict tool such a model keeps the fallback, and cannot reason. Changing that would change the model's root.
+**What is left.** No automaton lets a model write a control token. So with a forced or strict tool such a model keeps the fallback, and cannot reason. Changing that would change the model's root. `free_text_beside_a_strict_tool_may_have_a_control_token` is expected to fail.
 
 **Tests.** `reasoning_is_found_between_control_tokens` and `a_call_is_found_after_a_control_token`. Both failed before.

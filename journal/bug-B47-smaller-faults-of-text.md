@@ -2,6 +2,8 @@
 
 **Found by** independent tests of the gateway and of models. Each was seen once.
 
+Those of settings and tokenizers are [in another entry](bug-B47-smaller-faults-of-settings.md).
+
 ## Fixed
 
 Each test failed before, but for that of the header, which was written with its fix.

@@ -56,7 +56,8 @@ impl Error {
 }
 
 /// When compiling one constraint must give up. It counts this thread's processor time, because the
-/// refusal is final and must not be caused by a pause or a busy machine.
+/// refusal is final and must not be caused by a pause or a busy machine. It passes at once if
+/// nobody waits for the result.
 #[derive(Clone, Copy)]
 pub struct Deadline(Duration);
 
@@ -66,7 +67,8 @@ impl Deadline {
     }
 
     pub fn check(self) -> Result<(), Error> {
-        if processor_time() > self.0 { Err(Error::TooLarge) } else { Ok(()) }
+        let is_over = processor_time() > self.0 || tollgate_cancel::is_cancelled();
+        if is_over { Err(Error::TooLarge) } else { Ok(()) }
     }
 }
 

@@ -13,7 +13,7 @@ use axum::Router;
 pub use bulkhead::{abort_on_panic, in_bulkhead};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-pub use logs::start_logging;
+pub use logs::{logs_json, say_error, say_warning, start_logging};
 pub use probes::Probes;
 pub use stderr::{flush_stderr, say};
 use tokio::signal::unix::{SignalKind, signal};

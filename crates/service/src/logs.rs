@@ -7,6 +7,8 @@ use anyhow::{Context, bail};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::MakeWriter;
 
+use crate::stderr::{Queued, say};
+
 const FILTER: &str = "TOLLGATE_LOG";
 // JSON lines suit a collector; there is no gain to measure. They are off by default, since text is
 // for people. Turn them on for a service, as deploy/tollgate@.service does. No journal entry covers
@@ -18,6 +20,30 @@ const FORMAT: &str = "TOLLGATE_LOG_FORMAT";
 /// not for a role.
 pub fn start_logging(default: &str) -> anyhow::Result<()> {
     start_logging_to(stderr, default)
+}
+
+/// Says what has ended this process, in the log's format, whether or not logging has begun.
+pub fn say_error(message: &str) {
+    say_unfiltered("error", message, || tracing::error!("{message}"));
+}
+
+/// The same for a warning.
+pub fn say_warning(message: &str) {
+    say_unfiltered("warning", message, || tracing::warn!("{message}"));
+}
+
+/// Whether each line of the log is to be a JSON object.
+pub fn logs_json() -> bool {
+    env::var(FORMAT).as_deref() == Ok("json")
+}
+
+fn say_unfiltered(level: &str, message: &str, log: impl FnOnce()) {
+    if logs_json() {
+        let logs = tracing_subscriber::fmt().with_writer(|| Queued).json().flatten_event(true);
+        tracing::subscriber::with_default(logs.finish(), log);
+    } else {
+        say(format!("{level}: {message}").replace(char::is_control, " "));
+    }
 }
 
 pub(crate) fn start_logging_to(

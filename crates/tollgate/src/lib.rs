@@ -131,7 +131,7 @@ impl<R: Rigs> Cli<R> {
     fn read() -> anyhow::Result<Self> {
         let command = Self::with_settings();
         let argv = settings::complete(&command, std::env::args_os().collect())?;
-        Ok(Self::from_arg_matches(&command.get_matches_from(argv))?)
+        Ok(Self::from_arg_matches(&settings::parse(command, argv))?)
     }
 }
 

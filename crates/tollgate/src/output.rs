@@ -43,7 +43,7 @@ impl Output {
 
 /// Prints an error and its causes on stderr, as one line even if a cause quotes hostile input.
 pub fn print_error(error: &anyhow::Error) {
-    tollgate_service::say(format!("error: {error:#}").replace(char::is_control, " "));
+    tollgate_service::say_error(&format!("{error:#}"));
 }
 
 /// Text from strangers, with nothing left in it that could drive a terminal.

@@ -7,8 +7,9 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use clap::builder::BoolishValueParser;
 use clap::parser::ValueSource;
-use clap::{Arg, ArgMatches, Command};
+use clap::{Arg, ArgAction, ArgMatches, Command};
 use toml::Value;
 
 /// The commands that run as services.
@@ -23,13 +24,51 @@ pub fn extend(command: Command) -> Command {
     );
     ROLES.into_iter().fold(command, |command, role| {
         let with_variable = |arg: Arg| {
-            let name = format!("TOLLGATE_{role}_{}", arg.get_id()).to_uppercase();
+            let name = variable(role, arg.get_id().as_str());
+            let is_switch = matches!(arg.get_action(), ArgAction::SetTrue);
+            let arg = if is_switch { arg.value_parser(BoolishValueParser::new()) } else { arg };
             // A flag may have a variable for all commands. The role's own comes first.
             let is_shared_set = arg.get_env().and_then(std::env::var_os).is_some();
             if is_shared_set && std::env::var_os(&name).is_none() { arg } else { arg.env(name) }
         };
         command.mut_subcommand(role, |role| role.arg(config.clone()).mut_args(with_variable))
     })
+}
+
+fn variable(role: &str, setting: &str) -> String {
+    format!("TOLLGATE_{role}_{setting}").to_uppercase()
+}
+
+/// Exits, with usage, if the flags are wrong.
+pub fn parse(mut command: Command, argv: Vec<OsString>) -> ArgMatches {
+    let matches = command.try_get_matches_from_mut(argv).unwrap_or_else(|error| {
+        if !error.use_stderr() || !tollgate_service::logs_json() {
+            error.exit();
+        }
+        tollgate_service::say_error(error.to_string().trim_start_matches("error: "));
+        tollgate_service::flush_stderr();
+        std::process::exit(error.exit_code())
+    });
+    let role = matches.subcommand_name().filter(|name| ROLES.contains(name));
+    if let Some(role) = role.and_then(|name| command.find_subcommand(name)) {
+        name_unknown_variables(role);
+    }
+    matches
+}
+
+/// They are no error, since Kubernetes sets some such for a service with a name like `tollgate-server`.
+fn name_unknown_variables(role: &Command) {
+    let name = role.get_name();
+    let is_known =
+        |set: &str| role.get_arguments().any(|arg| set == variable(name, arg.get_id().as_str()));
+    for (set, _) in std::env::vars_os() {
+        let set = set.to_string_lossy();
+        if set.starts_with(&variable(name, "")) && !is_known(&set) {
+            tollgate_service::say_warning(&format!(
+                "{set} is not a setting, and is ignored; see `tollgate {name} --help`"
+            ));
+        }
+    }
 }
 
 /// `argv`, and a flag for each setting in the role's file that nothing overrides.
@@ -98,13 +137,17 @@ mod tests {
 
     #[test]
     fn a_flag_overrides_the_file_and_the_file_a_default() {
-        let price = |flags| {
-            *parse("server", &example("server"), flags)
-                .unwrap()
-                .get_one::<u64>("output_price")
-                .unwrap()
+        let listen = |flags| {
+            let matches = parse("server", &example("server"), flags).unwrap();
+            matches.get_raw("listen").unwrap().next().unwrap().to_owned()
         };
-        assert_eq!((price(&[]), price(&["--output-price", "9"])), (5, 9));
+        assert_eq!([listen(&[]), listen(&["--listen", "[::]:9"])], ["0.0.0.0:8420", "[::]:9"]);
+    }
+
+    #[test]
+    fn the_example_of_a_server_asks_the_default_prices() {
+        let matches = parse("server", &example("server"), &[]).unwrap();
+        assert!(!matches.contains_id("prompt_price") && !matches.contains_id("output_price"));
     }
 
     #[test]

@@ -55,6 +55,7 @@ impl Range<'_> {
         has_exponent: bool,
         next: State,
     ) -> Result<State, Error> {
+        nfa.is_revised |= self.lower.iter().chain(&self.upper).any(|it| it.may_be_rounded());
         let (low, high) = self.scaled(places).into_inner();
         let sides = [
             ("", 1.0, low.max(0)..=high, &self.lower, &self.upper),
@@ -78,12 +79,20 @@ impl Range<'_> {
 }
 
 impl Bound<'_> {
+    /// Whether it may stand for an integer beyond 64 bits, which has been read as the nearest float, and an output
+    /// could fall between the two.
+    fn may_be_rounded(self) -> bool {
+        let sizes = i64::MAX as f64..=10_f64.powi(WHOLE_DIGITS as i32);
+        self.value.is_f64() && sizes.contains(&float(self.value).abs())
+    }
+
     /// The least scaled number that passes this bound times `sign`, as a lower bound. It also passes once
     /// a validator has read it as a float.
     fn least(self, sign: i8, places: u32) -> i128 {
         let scale = 10_i128.pow(places);
         let value = f64::from(sign) * float(self.value);
-        let is_inexact = !self.value.is_f64() && value.abs() >= EXACT_FLOATS;
+        let is_inexact =
+            !self.value.is_f64() && value.abs() >= EXACT_FLOATS || self.may_be_rounded();
         if let (Some(whole), 0) = (self.value.as_i128(), places) {
             return i128::from(sign) * whole + i128::from(self.is_exclusive);
         }

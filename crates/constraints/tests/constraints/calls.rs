@@ -2,6 +2,10 @@
 
 use serde_json::json;
 use tollgate_constraints::{Calls, Constraint, Otherwise};
+use tollgate_model::Revision;
+use tollgate_model::spec::automaton::START;
+use tollgate_model::spec::spellings::{Spellings, tabulate};
+use tollgate_model::spec::steering::{BANNED, Context, Steering};
 
 use crate::{answer, compile, matches};
 
@@ -50,6 +54,30 @@ fn an_output_that_may_be_something_else_is_still_held_once_it_begins_a_call() {
 }
 
 #[test]
+fn an_unknown_tool_can_be_named_only_where_text_is_free() {
+    let unknown = r#"<<call h with {"x":1}>"#;
+    let after_known = r#"<<call f with {"x":1} and h with {"x":1}>"#;
+    for (otherwise, is_taken) in [
+        (Otherwise::Nothing, false),
+        (Otherwise::Schema(json!({"type": "null"})), false),
+        (Otherwise::Text { is_reasoning: false }, true),
+    ] {
+        let words = compile(Constraint::Calls(Calls { otherwise, ..calls() })).unwrap();
+        for text in [unknown, after_known, &format!("so <{unknown}")] {
+            assert_eq!(matches(&words, text.as_bytes()), is_taken, "{text}");
+        }
+        let then_wrong = format!(r#"{unknown} <<call f with {{"y":1}}>"#);
+        assert!(!matches(&words, then_wrong.as_bytes()));
+    }
+}
+
+#[test]
+fn compiling_gives_up_once_nobody_waits() {
+    let wanted = tollgate_cancel::Waiter::default().wanted();
+    assert!(wanted.run(|| compile(Constraint::Calls(calls()))).is_err());
+}
+
+#[test]
 fn a_tool_whose_schema_cannot_be_enforced_is_named() {
     for schema in [json!({"type": "string"}), json!({"properties": {"a": {"contains": {}}}})] {
         let calls = Calls { tools: vec![("odd".to_owned(), Some(schema))], ..calls() };
@@ -66,4 +94,29 @@ fn a_tool_that_a_model_need_not_call_changes_none_of_its_answers() {
     let free = answers(&[]);
     assert!(free.iter().flatten().count() > 5);
     assert_eq!(answers(&words), free);
+}
+
+/// Whether free text beside strict tools may begin with a token that has this `spelling`.
+fn allows_token(spelling: &[u8]) -> bool {
+    let or_text = Calls { otherwise: Otherwise::Text { is_reasoning: false }, ..calls() };
+    let words = compile(Constraint::Calls(or_text)).unwrap();
+    let (by_token, trie) = tabulate(&[spelling.into(), b"a"[..].into()], 288);
+    let spellings = Spellings { by_token: &by_token, trie: &trie };
+    let context = Context { spellings, prompt: &[1], output: &[], stop: &[], state: START };
+    let mut logits = [0; 288];
+    Steering::new(&words, Revision::LATEST).unwrap().steer(&context, &mut logits);
+    logits[0] != BANNED
+}
+
+#[test]
+#[should_panic(expected = "a long token is banned")]
+fn free_text_beside_a_strict_tool_may_have_a_token_of_any_length() {
+    assert!(allows_token(&[b'-'; 31]));
+    assert!(allows_token(&[b'-'; 32]), "a long token is banned");
+}
+
+#[test]
+#[should_panic(expected = "a control token is banned")]
+fn free_text_beside_a_strict_tool_may_have_a_control_token() {
+    assert!(allows_token(b""), "a control token is banned");
 }

@@ -42,6 +42,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
+use tollgate_cancel::Waiter;
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
 use tollgate_protocol::{Identity, PartyKey};
@@ -224,6 +225,11 @@ impl Gateway {
         self.models.iter().map(|model| model.directory.answering()).sum()
     }
 
+    /// How many of its models have no such server.
+    pub fn unserved_models(&self) -> usize {
+        self.models.iter().filter(|model| model.directory.answering() == 0).count()
+    }
+
     /// How many seats its models' audits have.
     pub fn auditors(&self) -> u32 {
         self.models.iter().map(|model| model.directory.auditors()).sum()
@@ -260,10 +266,12 @@ impl Gateway {
     ) -> Result<T, ApiError> {
         let gateway = self.clone();
         let place = self.reading.take(owner).await;
+        let waiter = Waiter::default();
+        let wanted = waiter.wanted();
         let read = tokio::task::spawn_blocking(move || {
-            // The work goes on if the client hangs up, so it keeps its place.
+            // The work outlasts a client that hangs up by a moment, so it keeps its place.
             let _place = place;
-            work(&gateway)
+            wanted.run(|| work(&gateway))
         });
         read.await.map_err(|_| ApiError::stopping())?
     }

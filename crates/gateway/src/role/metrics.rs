@@ -21,6 +21,7 @@ pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, clien
         probes.gauge(name, help, move || read(&gateway));
     };
     gauge("servers", "Servers that offer one of the models and answer", |it| it.servers() as f64);
+    gauge("unserved_models", "Models of which no server answers", |it| it.unserved_models() as f64);
     gauge("auditors", "Seats for the models' audits", |it| it.auditors().into());
     gauge("requests", "Requests under way", |it| it.requests() as f64);
     probes.gauge(

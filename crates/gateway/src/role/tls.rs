@@ -68,9 +68,26 @@ impl Files {
             // The parser's own message could quote the key.
             let key = PrivateKeyDer::from_pem_slice(read_text(&self.key)?.as_bytes()).ok();
             let key = key.context("it holds no unencrypted private key in PEM")?;
-            CertifiedKey::from_der(chain, key, &tls_provider())
-                .context("it is not the certificate's")
+            let provider = tls_provider();
+            (provider.key_provider.load_private_key(key.clone_key())).context(
+                "it must be an RSA key of 2048 to 4096 bits, or P-256, P-384 or Ed25519",
+            )?;
+            CertifiedKey::from_der(chain, key, &provider).context("it is not the certificate's")
         };
         key().with_context(|| format!("cannot use --tls-key {}", self.key.display()))
     }
+}
+
+#[test]
+fn a_key_of_an_unsupported_kind_is_not_said_to_be_another_certificates() {
+    let [chain, key] = ["CERTIFICATE", "EC PRIVATE KEY"].map(|label| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        // The key 1 on the curve P-521.
+        let body = "MA8CAQEEAQGgBwYFK4EEACM=";
+        let pem = format!("-----BEGIN {label}-----\n{body}\n-----END {label}-----\n");
+        std::fs::write(&file, pem).unwrap();
+        file
+    });
+    let error = Files { chain: chain.path().into(), key: key.path().into() }.read().unwrap_err();
+    assert!(format!("{error:#}").contains("P-256, P-384"), "{error:#}");
 }

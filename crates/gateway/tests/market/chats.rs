@@ -55,11 +55,15 @@ async fn message(specimen: Specimen, output: &'static [Token], mut extra: Value)
 }
 
 async fn prompt_of(chat: Value) -> String {
+    round_trip(chat).await.replace(' ', "")
+}
+
+async fn round_trip(chat: Value) -> String {
     let square = Square::open().await;
     let api = claiming(&square, marked(), &[END]).await;
     let tokens = &post(&api, "/tokenize", None, chat).await["tokens"];
     let text = post(&api, "/detokenize", None, json!({"tokens": tokens})).await;
-    text["prompt"].as_str().unwrap().replace(' ', "")
+    text["prompt"].as_str().unwrap().to_owned()
 }
 
 fn prefilled() -> Value {
@@ -110,6 +114,12 @@ async fn a_call_is_found_after_a_control_token() {
 #[tokio::test(flavor = "multi_thread")]
 async fn detokenize_spells_control_tokens_out() {
     assert_eq!(prompt_of(json!({"prompt": "<s>hi</s>"})).await, "<s>hi</s>");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn detokenize_leaves_out_the_spaces_that_tokenize_adds() {
+    let text = "<s>hi hi</s> hi</s>h";
+    assert_eq!(round_trip(json!({"prompt": text})).await, text);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,6 +19,7 @@ const NAME: &str = "template";
 pub(super) struct ChatTemplate {
     jinja: Environment<'static>,
     mentions_tools: bool,
+    pub tells_date: bool,
 }
 
 /// A template's own objection to a conversation. Any other failure is a fault of the template.
@@ -39,6 +40,9 @@ impl ChatTemplate {
         jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         jinja.set_fuel(Some(FUEL));
         jinja.add_filter("tojson", json::to_json);
+        jinja.add_test("number", json::is_number);
+        jinja.add_test("integer", json::is_integer);
+        jinja.add_test("float", |it: &Value| json::is_number(it) && !json::is_integer(it));
         // Python cannot iterate over `None`, and templates use that to ask whether there are tools.
         jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
         jinja.add_function("raise_exception", |why: String| {
@@ -47,7 +51,7 @@ impl ChatTemplate {
         jinja.add_global("bos_token", start_text.to_owned());
         jinja.add_global("eos_token", end_text.to_owned());
         jinja.add_template_owned(NAME, without_generation_tags(source))?;
-        Ok(Self { jinja, mentions_tools: source.contains("tools") })
+        Ok(Self { jinja, mentions_tools: source.contains("tools"), tells_date: tells_date(source) })
     }
 
     pub fn render(&self, conversation: &Conversation) -> Result<String, TextError> {
@@ -63,6 +67,10 @@ impl ChatTemplate {
             .map_err(|error| blame(&error))?;
         Ok(String::from_utf8_lossy(&prompt.0).into_owned())
     }
+}
+
+pub(super) fn tells_date(source: &str) -> bool {
+    source.contains("strftime_now")
 }
 
 /// `{% generation %}` marks the assistant's words for training. In a prompt it is only a scope.

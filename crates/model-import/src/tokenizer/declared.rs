@@ -45,6 +45,19 @@ pub(super) fn misread_token<'a>(read: &Description, declared: &'a Json) -> Optio
     })
 }
 
+/// The name of a token in `declared` that a template reads, and that only `transformers` would give it.
+///
+/// A tokenizer's digest does not cover these, so two gateways could differ in them unnoticed.
+pub(super) fn withheld_token(read: &Description, declared: &Json) -> Option<&'static str> {
+    let is_read = |name: &str| {
+        let reads =
+            |source: &String| source.contains(name) && !source.contains(&format!("set {name}"));
+        read.template.iter().chain(&read.tool_template).any(reads)
+    };
+    let names = ["pad_token", "unk_token", "sep_token", "cls_token", "mask_token"];
+    names.into_iter().find(|&name| text_of(&declared[name]).is_some() && is_read(name))
+}
+
 fn text_of(token: &Json) -> Option<&str> {
     token.as_str().or(token["content"].as_str())
 }

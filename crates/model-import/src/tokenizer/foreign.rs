@@ -3,11 +3,14 @@
 //! Fuel counts a template's steps, but one step can recurse without end, compare 2^60 values, or ask for
 //! any memory. So can compiling it. Only the kernel can stop all of those, and only by ending a process.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{Command, ExitCode, Stdio};
+use std::process::{Child, Command, ExitCode, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -22,6 +25,7 @@ const MOST_MIB: u64 = 512;
 const LEAST_SECONDS: u64 = 2;
 /// Twice what the slowest real template needs.
 const BYTES_A_SECOND: u64 = 80_000;
+const CANCEL_POLL: Duration = Duration::from_millis(20);
 
 static IS_ISOLATED: AtomicBool = AtomicBool::new(false);
 
@@ -77,7 +81,7 @@ impl ForeignTemplate {
             renderer.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         // It reads all of this before it writes. If it dies first, its reply shows that.
         _ = child.stdin.take().map(|mut input| input.write_all(&request));
-        let output = child.wait_with_output()?;
+        let output = output_unless_cancelled(child)?;
         // A terminal or a service manager that stops a role signals its children too. A kill comes
         // from outside as well, since the limit on time sends another signal first.
         let stops = [Signal::TERM, Signal::INT, Signal::HUP, Signal::KILL];
@@ -87,6 +91,25 @@ impl ForeignTemplate {
         let greedy = || TextError::TemplateFailed("it took too much time, stack or memory".into());
         Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| Err(greedy())))
     }
+}
+
+/// Kills the `child` once nobody waits for the chat.
+fn output_unless_cancelled(mut child: Child) -> io::Result<Output> {
+    let mut pipe = child.stdout.take().expect("it is piped");
+    let (sender, receiver) = mpsc::channel();
+    let reader = thread::Builder::new().spawn(move || {
+        let mut stdout = Vec::new();
+        _ = sender.send(pipe.read_to_end(&mut stdout).map(|_| stdout));
+    });
+    let stdout = loop {
+        match receiver.recv_timeout(CANCEL_POLL) {
+            Err(RecvTimeoutError::Timeout) if tollgate_cancel::is_cancelled() => _ = child.kill(),
+            Err(RecvTimeoutError::Timeout) => {}
+            read => break read.map_err(io::Error::other).flatten(),
+        }
+    };
+    let status = child.wait()?;
+    Ok(Output { status, stdout: reader.and(stdout)?, stderr: Vec::new() })
 }
 
 fn not_run(error: io::Error) -> TextError {
@@ -118,6 +141,16 @@ fn limit(resource: Resource, most: u64) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_template_that_nobody_waits_for_is_stopped() {
+        let (source, start_text, end_text) = Default::default();
+        let template = ForeignTemplate { source, start_text, end_text };
+        let wanted = tollgate_cancel::Waiter::default().wanted();
+        let chat = Conversation::new(vec![]);
+        let rendered = wanted.run(|| template.render_apart(Command::new("sleep").arg("30"), &chat));
+        assert_eq!(rendered.unwrap_err().to_string(), "its process was stopped");
+    }
 
     #[test]
     fn a_template_is_not_blamed_for_a_process_that_does_not_start_or_is_stopped() {

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use tollgate_vm::Token;
 
-use super::declared::misread_token;
+use super::declared::{misread_token, withheld_token};
 use super::scheme::{Algorithm, PRE_TOKENIZERS, Scheme, SpacePrefix, unsupported};
 use super::trained::Description;
 use super::vocabulary::{Kind, TURN_ENDS, Vocabulary, damaged};
@@ -111,6 +111,12 @@ pub(crate) fn check_declared_tokens(files: &dyn Files, config: &Config) -> Resul
             return Err(files.refuse(Refusal::Unsupported {
                 what: format!("the token {text:.64}, as only {file} declares it,"),
                 advice: "declare it alike in tokenizer.json, as saving the tokenizer with transformers does",
+            }));
+        }
+        if let Some(name) = withheld_token(&description, &declared) {
+            return Err(files.refuse(Refusal::Unsupported {
+                what: format!("a chat template that reads {name}"),
+                advice: "write that token's text in the template instead",
             }));
         }
     }

@@ -125,6 +125,13 @@ impl Template {
         Self::Trusted(ChatTemplate::new(source, "", "").map(Box::new))
     }
 
+    fn tells_date(&self) -> bool {
+        match self {
+            Self::Trusted(template) => template.as_ref().is_ok_and(|it| it.tells_date),
+            Self::Foreign(template) => chat::tells_date(&template.source),
+        }
+    }
+
     fn render(&self, chat: &Conversation) -> Result<String, TextError> {
         match self {
             Self::Trusted(Ok(template)) => template.render(chat),
@@ -183,6 +190,11 @@ impl Tokenizer {
     /// The same for an answer in a chat.
     pub fn chat_stop_tokens(&self) -> Vec<Token> {
         [&self.stop[..], &self.turn_ends].concat()
+    }
+
+    /// Whether a chat's prompt may depend on its [date](Conversation::date).
+    pub fn tells_date(&self) -> bool {
+        self.tool_template.iter().chain([&self.template]).any(Template::tells_date)
     }
 
     /// For a file that is known by its hash, whose template needs no process of its own.
@@ -246,6 +258,9 @@ impl Tokenizer {
     }
 
     fn render(&self, chat: &Conversation) -> Result<String, TextError> {
+        if tollgate_cancel::is_cancelled() {
+            return Err(TextError::TemplateNotRun("nobody waits for it".into()));
+        }
         let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
         for_tools.unwrap_or(&self.template).render(chat)
     }
@@ -282,8 +297,22 @@ impl Tokenizer {
 
     /// The text that `tokens` were made from, with their control tokens spelt out.
     pub fn spell_out(&self, tokens: &[Token]) -> Result<String, TextError> {
-        let pieces = tokens.iter().map(|&token| self.spelling(token));
-        Ok(String::from_utf8_lossy(&pieces.collect::<Result<Vec<_>, _>>()?.concat()).into_owned())
+        let is_literal = |&token: &Token| self.literal(token).is_some();
+        let mut text = String::new();
+        let mut is_at_start = true;
+        for run in tokens.chunk_by(|a, b| !is_literal(a) && !is_literal(b)) {
+            let pieces = run.iter().map(|&token| self.spelling(token));
+            let bytes = pieces.collect::<Result<Vec<_>, _>>()?.concat();
+            let stretch = String::from_utf8_lossy(&bytes);
+            text += match &self.encoder {
+                Encoder::Trained(encoder) if !is_literal(&run[0]) => {
+                    encoder.without_added_space(&stretch, is_at_start)
+                }
+                _ => &stretch,
+            };
+            is_at_start &= self.start == Some(run[0]);
+        }
+        Ok(text)
     }
 
     /// The bytes that `token` stands for, or the name of a control token.

@@ -158,6 +158,13 @@ impl TrainedEncoder {
         Some(&self.literal_texts[self.literal_tokens.binary_search(&token).ok()?])
     }
 
+    /// A decoded `stretch` between literal tokens, less any space that encoding puts before it.
+    pub fn without_added_space<'a>(&self, stretch: &'a str, is_at_start: bool) -> &'a str {
+        let Rules::SentencePiece(rules) = &self.rules else { return stretch };
+        let rest = stretch.strip_prefix(' ').filter(|rest| !rest.is_empty());
+        rest.filter(|rest| rules.prefix.applies_to(rest, is_at_start)).unwrap_or(stretch)
+    }
+
     /// Each token that `text` spells out, with the place where that begins.
     pub fn literals_in(&self, text: &str) -> impl Iterator<Item = (usize, Token)> {
         self.literals.find_iter(text).map(|it| (it.start(), self.literal_tokens[it.pattern()]))

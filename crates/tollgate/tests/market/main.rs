@@ -44,6 +44,7 @@ mod soundness;
 mod standbys;
 mod up;
 mod upgrades;
+mod variables;
 
 use std::fs::File;
 use std::io::Write;

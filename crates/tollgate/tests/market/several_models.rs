@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use tollgate_devnet::{Node, Ports};
 
 use crate::local::{Local, eventually};
+use crate::monitoring::level;
 
 /// Starts a server of `micro` beside the market's server of `tiny`, with a key of its own.
 fn serve_micro(local: &mut Local) {
@@ -31,6 +32,18 @@ fn serve_micro(local: &mut Local) {
     };
     local.roster.nodes.push(node);
     local.restart("second", &[]);
+}
+
+#[test]
+fn a_model_with_no_server_shows_in_the_metrics_of_a_gateway_that_is_ready() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    assert!(local.run("operator register --model micro").status.success());
+    local.kill("gateway");
+    local.restart("gateway", &["--model", "micro"]);
+    eventually("one is counted", || {
+        (level(&local, "gateway", "unserved_models") == 1.0).then_some(())
+    });
 }
 
 #[test]

@@ -213,6 +213,15 @@ fn assert_json_and_calls_are_told_apart(more_tools: usize) {
 }
 
 #[test]
+#[should_panic(expected = "the quoted call is held")]
+fn among_many_strict_tools_a_call_may_be_quoted_in_free_arguments() {
+    let quoting = format!(r#"{{"quoted": {}}}"#, call(&bare(), "drop", "{}"));
+    let text = call(&bare(), "drop_in", &quoting);
+    assert!(Asked::plainly(&bare()).allows(&text));
+    assert!(Asked::new(&bare(), 40, false, json!({})).allows(&text), "the quoted call is held");
+}
+
+#[test]
 fn reasoning_may_speak_of_a_call() {
     let format = CallFormat::fallback();
     let text =
@@ -228,11 +237,11 @@ fn thinking_has_a_signature_that_no_client_takes_for_none() {
     assert!(!start["content_block"]["signature"].as_str().unwrap().is_empty());
 }
 
-#[test]
-fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
-    fn zeros<T: borsh::BorshDeserialize>() -> T {
-        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
-    }
+fn zeros<T: borsh::BorshDeserialize>() -> T {
+    T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+}
+
+fn ending(is_complete: bool) -> Ending {
     let bought = crate::buyer::Bought {
         server: zeros(),
         output: vec![],
@@ -242,17 +251,128 @@ fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
         signed: None,
         audit: None,
     };
-    let ending = Ending {
-        is_complete: true,
-        stop_string: None,
-        provider: "a".into(),
-        logprobs: None,
-        bought,
-    };
+    Ending { is_complete, stop_string: None, provider: "a".into(), logprobs: None, bought }
+}
+
+/// Adds a `delta` as clients do: texts grow, and an item of a list goes to its `index`.
+fn accumulate(sum: &mut Value, delta: &Value) {
+    match (sum, delta) {
+        (_, Value::Null) => {}
+        (Value::String(sum), Value::String(more)) => *sum += more,
+        (sum, Value::Object(members)) => {
+            let told =
+                members.iter().filter(|(key, it)| *key != "index" && !it.is_null() && *it != "");
+            told.for_each(|(key, more)| accumulate(&mut sum[key], more));
+        }
+        (sum, Value::Array(items)) => {
+            for (place, item) in items.iter().enumerate() {
+                let place = item.get("index").map_or(place.to_string(), Value::to_string);
+                accumulate(&mut sum[place], item);
+            }
+        }
+        (sum, _) => *sum = delta.clone(),
+    }
+}
+
+/// What one `part` of a response, which may be all of it, tells a client of the answer.
+fn delta_of(endpoint: Endpoint, part: &Value) -> Value {
+    match endpoint {
+        Endpoint::Chat | Endpoint::Text => {
+            let choice = &part["choices"][0];
+            let message = choice.get("message").or(choice.get("delta"));
+            json!({"message": message, "text": choice["text"], "reason": choice["finish_reason"]})
+        }
+        Endpoint::Messages => {
+            let end = part.get("delta").unwrap_or(part);
+            let block = |it: &Value| {
+                let input =
+                    it.get("input").filter(|_| part["type"] == "message").map(Value::to_string);
+                let body =
+                    ["text", "thinking", "partial_json"].iter().find_map(|key| it[key].as_str());
+                let body = input.as_deref().or(body).map(|body| body.replace(' ', ""));
+                json!({"id": it["id"], "name": it["name"], "signature": it["signature"], "body": body})
+            };
+            let blocks = match part["content"].as_array() {
+                Some(blocks) => blocks.iter().map(block).collect(),
+                None if part["index"].is_null() || part["type"] == "content_block_stop" => {
+                    Value::Null
+                }
+                None => {
+                    json!({part["index"].to_string(): block(part.get("content_block").unwrap_or(end))})
+                }
+            };
+            json!({"blocks": blocks, "reason": end["stop_reason"]})
+        }
+        Endpoint::Responses => {
+            let item = |it: &Value| {
+                let body = it.get("arguments").unwrap_or(&it["content"][0]["text"]);
+                json!({"id": it["id"], "type": it["type"], "name": it["name"], "body": body})
+            };
+            let place = part["output_index"].to_string();
+            let items = match part["output"].as_array() {
+                Some(items) => items.iter().map(item).collect(),
+                None if part["type"] == "response.output_item.added" => {
+                    json!({place: item(&part["item"])})
+                }
+                None => part.get("delta").map(|more| json!({place: {"body": more}})).into(),
+            };
+            let status = &part.get("response").unwrap_or(part)["status"];
+            json!({"items": items, "status": (status != "in_progress").then_some(status)})
+        }
+    }
+}
+
+/// What a client makes of `text` as a stream of random pieces, and as a whole response.
+fn streamed_and_whole(request: &Request, text: &str, rng: &mut StdRng) -> [Value; 2] {
+    let reply = || Reply::new(request, zeros(), 0, Section::first(request));
+    let ending = ending(rng.random());
+    let mut stream = reply();
+    let mut events = Vec::new();
+    let mut rest = text;
+    while rest.len() > rng.random_range(0..9) {
+        let piece;
+        (piece, rest) = rest.split_at(rest.floor_char_boundary(rng.random_range(0..30)));
+        events.extend(stream.events(piece, None));
+    }
+    events.extend(stream.events(rest, Some(&ending)));
+    let streamed = Vec::from_iter(events.into_iter().map(|it| it.data).filter(|it| it != "[DONE]"));
+    [streamed, vec![reply().whole(text, &ending)]].map(|parts| {
+        let mut sum = Value::Null;
+        for part in parts {
+            accumulate(&mut sum, &delta_of(request.endpoint, &part.parse().unwrap()));
+        }
+        sum
+    })
+}
+
+#[test]
+fn a_stream_adds_up_to_the_whole_response_on_every_route() {
+    let mut rng = StdRng::seed_from_u64(3);
+    for (format, is_parallel) in formats().iter().flat_map(|it| [(it, true), (it, false)]) {
+        let asked = Asked::new(format, 0, false, json!({"parallel_tool_calls": is_parallel}));
+        for endpoint in [Endpoint::Chat, Endpoint::Text, Endpoint::Responses, Endpoint::Messages] {
+            let tools = asked.request.tools.clone().filter(|_| endpoint != Endpoint::Text);
+            let request = Request { endpoint, tools, ..asked.request.clone() };
+            for _ in 0..200 {
+                let mut text = random_answer(format, &mut rng);
+                // A whole message of Anthropic's has no place for half of a call's arguments.
+                if endpoint != Endpoint::Messages && rng.random() {
+                    text.truncate(text.floor_char_boundary(rng.random_range(0..=text.len())));
+                }
+                let [streamed, whole] = streamed_and_whole(&request, &text, &mut rng);
+                assert_eq!(streamed, whole, "{endpoint:?}: {text:?}");
+                assert!(!text.contains('é') || !is_parallel || whole.to_string().contains('é'));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
     let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
     let inputs = [r#"{"input":null}"#, r#"{"iccid": 89885032120040048555}"#];
     let text = inputs.map(|input| call(&bare(), "drop_in", input)).concat();
-    let body = Reply::new(&request, zeros(), 0, Section::Start).whole(&text, &ending);
+    let body = Reply::new(&request, zeros(), 0, Section::Start).whole(&text, &ending(true));
     assert!(inputs.iter().all(|input| body.contains(&format!(r#""input":{input}"#))), "{body}");
     assert_eq!(body.parse::<Value>().unwrap()["content"][1]["type"], "tool_use");
 }
