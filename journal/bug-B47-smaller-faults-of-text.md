@@ -19,11 +19,17 @@ Each test failed before, but for that of the header, which was written with its 
 
 The first two versions of the last test passed without the fix, on the usual specimen's regular weights. With random ones the divergence was 2.0, of 0.1 allowed.
 
-## Open
+A stop string [no longer matches inside reasoning](bug-B47-stop-string-in-reasoning.md). `tollgate ask` [now shows reasoning](bug-B102-to-B109-prompts-and-files.md).
 
-No fix was built for these.
+## A run went on past its one call
 
-| Fault | Why it stays | Test that is expected to fail |
-|---|---|---|
-| With `parallel_tool_calls: false` and no strict tool, the run goes on past its one call. The rest is billed and hidden | Only an automaton could end it. That would cost every such request steering, and its control tokens | `without_parallel_calls_a_run_ends_at_its_call_though_no_tool_is_strict` |
-| `tollgate ask` shows no text, and no reason, if the limit falls inside reasoning | Not reproduced | None. The tests' real markets have no model that reasons |
+With `parallel_tool_calls: false` and no strict tool, all that followed the call was billed and hidden, and a whole call could end in `length`.
+
+**Fix.** The buyer reads the output as the response does. At the first character past the call's close it sends a permit to end, as for a closed stream. A whole call ends in `tool_calls` wherever its run ends. A model that stops by itself after its call gets no permit.
+The first version also called a forced call finished though it broke its schema, which `a_forced_call_that_breaks_its_schema_is_not_said_to_be_finished` caught.
+
+**Rejected.** An automaton, which was first thought the only way: it would cost every such request steering, its control tokens, `stop` and prefills. A hidden stop string: a bare JSON call has no closing tag, and a tag can also close a call of an unknown tool, which is text.
+
+**Cost.** The tokens that are made while the permit travels are still billed, and a dishonest server can ignore it, as it can a hang-up. A one-layer model on a busy host was billed 512 and 634 tokens of 3,000.
+
+**Test.** `without_parallel_calls_a_run_ends_at_its_call_though_no_tool_is_strict`. It replaces one of that name which asked for an automaton.

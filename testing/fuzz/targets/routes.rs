@@ -64,14 +64,14 @@ fn respond(prepared: &Prepared, answer: &str) {
     let section = Section::first(&request);
     let reply = || Reply::new(&request, zeros(), input.prompt.len(), section);
     let ending = ending(!answer.len().is_multiple_of(4));
-    let whole = reply().whole(answer, &ending);
+    let whole = reply().whole(answer, ending.clone());
     serde_json::from_str::<serde::de::IgnoredAny>(&whole).unwrap();
 
     let mut stream = reply();
     let pieces = answer.split_inclusive(|letter| u32::from(letter).is_multiple_of(5));
     let mut events = Vec::from_iter(pieces.flat_map(|piece| stream.events(piece, None)));
-    events.extend(stream.events("", Some(&ending)));
-    assert_eq!(deltas(&events), deltas(&reply().events(answer, Some(&ending))));
+    events.extend(stream.events("", Some(ending.clone())));
+    assert_eq!(deltas(&events), deltas(&reply().events(answer, Some(ending))));
 }
 
 /// The text that a client gathers from each field that can grow.

@@ -178,8 +178,8 @@ impl<'a, R: Route> Buying<'a, R> {
         result
     }
 
-    /// A purchase that was made before an upgrade may have another id, and the same nonce. So it cannot
-    /// be paid twice, and a server names it. A retry that no server answers must look for it itself.
+    /// A purchase that was made before an upgrade or on another day may have another id, and the same nonce.
+    /// So it cannot be paid twice, and a server names it. A retry that no server answers must look for it itself.
     async fn or_unsalted(&mut self, failure: Failure, is_retry: bool) -> Result<Bought, Failure> {
         let may_be_untold = failure == Failure::Unserved || self.last_expiry == LogTime(0);
         let spent_on = match failure {
@@ -191,10 +191,10 @@ impl<'a, R: Route> Buying<'a, R> {
             _ => None,
         };
         let Some(id) = spent_on.filter(|&id| id != self.evidence.id) else { return Err(failure) };
-        let salt = self.patiently(self.buyer.earlier_salt(self.purchase, id)).await?;
-        let Some(salt) = salt else { return Err(Failure::Spent { by: id }) };
-        self.task.salt = salt;
-        self.purchase.servers.recall(id);
+        let task = self.patiently(self.buyer.earlier_task(self.purchase, id)).await?;
+        let Some(task) = task else { return Err(Failure::Spent { by: id }) };
+        self.purchase.servers.recall(id, task.prompt_len);
+        self.task = task;
         let unsalted = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };
         let salted = std::mem::replace(&mut self.evidence, unsalted);
         let found = self.ask_judge().await;

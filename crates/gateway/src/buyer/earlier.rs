@@ -1,7 +1,10 @@
-//! Knowing a retry of a purchase from before an upgrade, when its id can no longer be worked out.
+//! Knowing a retry of a purchase from before an upgrade or from another day, when its id can no longer be worked out.
 //!
 //! An id covers the model's root, the prompt and the steering. An upgrade may retire the model, and releases
-//! make different ones of one chat or schema. So the judge's transcript is held against the request instead.
+//! make different ones of one chat or schema. A prompt may also tell the date.
+//! So the judge's transcript is held against the request instead.
+
+use std::time::Duration;
 
 use tollgate_protocol::{AnswerId, AnswerRef, Salt, Task, Token, Transcript};
 use tollgate_vm::MAX_STOP_TOKENS;
@@ -9,20 +12,20 @@ use tollgate_vm::MAX_STOP_TOKENS;
 use super::{Buyer, Purchase, Route};
 
 impl Buyer {
-    /// The salt of the answer `id`, if an earlier release has bought it for the same request as `purchase`.
-    pub(super) async fn earlier_salt(
+    /// The task of the answer `id`, if an earlier try has bought it for the same request as `purchase`.
+    pub(super) async fn earlier_task(
         &self,
         purchase: &Purchase<impl Route>,
         id: AnswerId,
-    ) -> Option<Salt> {
+    ) -> Option<Task> {
         if id == self.unsalted_id(purchase) {
-            return Some(Salt::NONE);
+            return Some(Task { salt: Salt::NONE, ..purchase.task(self.client.cluster()) });
         }
         let view = self.client.agreed_answer(AnswerRef::Id(id)).await?;
         let earlier = self.client.bought_transcript(view.receipt.answer, &purchase.user).await?;
         let Task { prompt_len, steering_len, prompt_root, salt, .. } = earlier.task;
         // A chat that states no limit gets the rest of the context, which depends on its prompt.
-        let max_tokens = match purchase.servers.earlier_prompt() {
+        let max_tokens = match purchase.servers.other_prompts() {
             Some(_) if purchase.early_end.fits_balance => {
                 self.manifest.context.saturating_sub(prompt_len)
             }
@@ -58,23 +61,28 @@ impl Buyer {
         let is_same_order = id
             == AnswerId::of(self.client.cluster(), user, purchase.nonce, view.model, &asked)
             || salt == Salt::NONE && asked == earlier.task;
-        (is_same_model && is_same_order && self.has_same_input(purchase, &earlier)).then_some(salt)
+        if !(is_same_model && is_same_order && self.has_same_steering(purchase, &earlier)) {
+            return None;
+        }
+        let prompt = earlier.task.prompt_in(&earlier.prompt);
+        let age = Duration::from_millis(self.client.now().since(view.receipt.claimed_at));
+        (prompt == purchase.prompt || purchase.servers.other_prompts()?.include(prompt, age).await)
+            .then_some(asked)
     }
 
-    fn has_same_input(&self, purchase: &Purchase<impl Route>, earlier: &Transcript) -> bool {
+    fn has_same_steering(&self, purchase: &Purchase<impl Route>, earlier: &Transcript) -> bool {
         let Transcript { task, prompt: input, output, .. } = earlier;
-        let (prompt, steering) = input.split_at(task.prompt_in(input).len());
+        let steering = &input[task.prompt_in(input).len()..];
         let is_from_earlier_compiler = task.salt == Salt::NONE
             || tollgate_constraints::may_predate(steering, &purchase.steering);
         let tokenizer = self.tokenizer.as_ref().filter(|_| is_from_earlier_compiler);
-        prompt == purchase.servers.earlier_prompt().unwrap_or(&purchase.prompt)
-            && (steering == purchase.steering
-                || tokenizer.is_some_and(|tokenizer| {
-                    let pieces = output.iter().filter(|token| !task.stop.contains(token));
-                    let text = pieces.flat_map(|&token| tokenizer.piece(token).unwrap_or_default());
-                    let text = Vec::from_iter(text.copied());
-                    let has_ended = output.last().is_some_and(|last| task.stop.contains(last));
-                    tollgate_constraints::agree_on([steering, &purchase.steering], &text, has_ended)
-                }))
+        steering == purchase.steering
+            || tokenizer.is_some_and(|tokenizer| {
+                let pieces = output.iter().filter(|token| !task.stop.contains(token));
+                let text = pieces.flat_map(|&token| tokenizer.piece(token).unwrap_or_default());
+                let text = Vec::from_iter(text.copied());
+                let has_ended = output.last().is_some_and(|last| task.stop.contains(last));
+                tollgate_constraints::agree_on([steering, &purchase.steering], &text, has_ended)
+            })
     }
 }

@@ -1,6 +1,7 @@
-//! Ending a purchase before its length limit: at a stop string, when its reader has gone, or at its user's last credit.
+//! Ending a purchase before its length limit: at a stop string, when its reader has gone or has all that it asked for, or
+//! at its user's last credit.
 //!
-//! Stop strings are in the order, and the judge holds a claim to them. For the other two the buyer signs a permit when
+//! Stop strings are in the order, and the judge holds a claim to them. For the rest the buyer signs a permit when
 //! the need arises. Nobody can prove that a server has heard one, so a server that runs on only counts as having failed.
 
 use std::fmt::Debug;
@@ -47,11 +48,19 @@ pub trait StopStrings: Debug + Send + Sync {
     }
 }
 
+/// Output that its request has no use for, though no stop string marks where it begins.
+pub trait Surplus: Debug + Send + Sync {
+    /// A new scanner, which says whether there is any by now.
+    fn scanner(&self) -> StopScanner;
+}
+
 /// Why a purchase may end early. By default it never does.
 #[derive(Clone, Debug, Default)]
 pub struct EarlyEnd {
     /// Where its text ends.
     pub stop_strings: Option<Arc<dyn StopStrings>>,
+    /// What the server is asked to make no more of.
+    pub surplus: Option<Arc<dyn Surplus>>,
     /// Becomes true when nobody wants any more of the answer, now or in a retry. None if no try of this
     /// purchase can be abandoned.
     pub is_abandoned: Option<watch::Receiver<bool>>,
@@ -82,6 +91,7 @@ impl EarlyEnd {
     /// request with the same nonce: one that was abandoned, or had other stop strings.
     pub(super) fn wanted<'a>(&self, task: &Task, output: &'a [Token]) -> Option<&'a [Token]> {
         match Shortening::new(self, task).stop_in(output) {
+            None if self.has_surplus(output) => Some(output),
             Some(end) => Some(&output[..end]),
             None if is_whole(task, output) || self.is_abandoned() => Some(output),
             // A hang-up could have come at such a token by chance.
@@ -89,6 +99,10 @@ impl EarlyEnd {
                 (self.is_abandoned.is_none() && self.ended_earlier_run(output)).then_some(output)
             }
         }
+    }
+
+    fn has_surplus(&self, output: &[Token]) -> bool {
+        self.surplus.as_ref().is_some_and(|it| output.iter().copied().any(it.scanner()))
     }
 
     pub(super) fn ended_earlier_run(&self, tokens: &[Token]) -> bool {
@@ -101,14 +115,33 @@ fn is_whole(task: &Task, output: &[Token]) -> bool {
         || output.last().is_some_and(|it| task.stop.contains(it))
 }
 
+/// Finds where a scanner first fires, in an output that only grows.
+struct FirstFind {
+    scanner: Option<StopScanner>,
+    scanned: usize,
+    length: Option<usize>,
+}
+
+impl FirstFind {
+    fn new(scanner: Option<StopScanner>) -> Self {
+        Self { scanner, scanned: 0, length: None }
+    }
+
+    fn length_in(&mut self, output: &[Token]) -> Option<usize> {
+        if let (Some(scanner), None) = (&mut self.scanner, self.length) {
+            let from = std::mem::replace(&mut self.scanned, output.len());
+            self.length = output[from..].iter().position(|&it| scanner(it)).map(|at| from + at + 1);
+        }
+        self.length
+    }
+}
+
 /// Follows one server's output, and says when to send it a permit to end.
 pub(super) struct Shortening<'a> {
     early_end: &'a EarlyEnd,
     task: &'a Task,
-    scanner: Option<StopScanner>,
-    scanned: usize,
-    /// The length of the output at its first stop string.
-    stop: Option<usize>,
+    stop: FirstFind,
+    surplus: FirstFind,
     /// The lowest length that the server has been asked to end at.
     asked: u32,
     /// When the reader left, or the output passed the last credit.
@@ -119,13 +152,11 @@ pub(super) struct Shortening<'a> {
 
 impl<'a> Shortening<'a> {
     pub fn new(early_end: &'a EarlyEnd, task: &'a Task) -> Self {
-        let scanner = early_end.stop_strings.as_ref().map(|it| it.scanner());
         Self {
             early_end,
             task,
-            scanner,
-            scanned: 0,
-            stop: None,
+            stop: FirstFind::new(early_end.stop_strings.as_ref().map(|it| it.scanner())),
+            surplus: FirstFind::new(early_end.surplus.as_ref().map(|it| it.scanner())),
             asked: task.max_tokens,
             unwanted_since: None,
             wanted_len: 0,
@@ -134,11 +165,7 @@ impl<'a> Shortening<'a> {
 
     /// How many tokens of `output`, which only grows, reach to its first stop string.
     pub fn stop_in(&mut self, output: &[Token]) -> Option<usize> {
-        if let (Some(scanner), None) = (&mut self.scanner, self.stop) {
-            let from = std::mem::replace(&mut self.scanned, output.len());
-            self.stop = output[from..].iter().position(|&it| scanner(it)).map(|at| from + at + 1);
-        }
-        self.stop
+        self.stop.length_in(output)
     }
 
     /// The least length of a new permit, if the `output` so far calls for one. The user has had `streamed` tokens,
@@ -152,6 +179,7 @@ impl<'a> Shortening<'a> {
     ) -> Option<u32> {
         let stop = self.stop_in(output);
         let hang_up = self.early_end.is_abandoned().then_some(streamed.max(1));
+        let hang_up = hang_up.or(self.surplus.length_in(output).map(|first| first.max(streamed)));
         let last_credit = funded.map(|funded| funded as usize);
         let is_unwanted = hang_up.is_some() || last_credit.is_some_and(|it| output.len() > it);
         let is_overdue = is_unwanted && now >= *self.unwanted_since.get_or_insert(now) + NOTICE;

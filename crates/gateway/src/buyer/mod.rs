@@ -38,10 +38,12 @@ use tollgate_wire::market::Sellers;
 use self::abandoned::Abandoned;
 use self::audit::AuditFeed;
 use self::buying::Buying;
-pub use self::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings};
+pub use self::early_end::{
+    EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings, Surplus,
+};
 pub use self::order_book::{OrderBook, Unrecorded};
 use self::queue::Queue;
-pub use self::route::{Listing, Route, Service};
+pub use self::route::{Listing, OtherPrompts, Route, Service};
 pub(crate) use self::silence::JUDGE_PATIENCE;
 use self::unclaimed::Unclaimed;
 

@@ -1,7 +1,9 @@
 //! Which servers a purchase goes to.
 
+use std::fmt;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tollgate_protocol::{AnswerId, PartyKey, Tariff, Token};
 
 /// How to order from one server.
@@ -15,6 +17,18 @@ pub struct Listing {
     pub tariff: Tariff,
 }
 
+/// The prompts that earlier tries of one request may have had.
+pub trait OtherPrompts: Send + Sync {
+    /// Whether `bought` is one. Its claim has this `age` in log time.
+    fn include<'a>(&'a self, bought: &'a [Token], age: Duration) -> BoxFuture<'a, bool>;
+}
+
+impl fmt::Debug for dyn OtherPrompts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("OtherPrompts").finish_non_exhaustive()
+    }
+}
+
 /// Chooses the servers of one purchase, one at a time, and hears how each did.
 pub trait Route: Send + Sync {
     /// The server to order from after those that this round has `tried`. None ends the round.
@@ -26,13 +40,13 @@ pub trait Route: Send + Sync {
     /// A server's first token has come, and it `took` this long from the order.
     fn began(&self, _took: Duration) {}
 
-    /// The prompt that an earlier release made of the same request, if that was another.
-    fn earlier_prompt(&self) -> Option<&[Token]> {
+    /// What else the request's prompt may have been, on another day or in an earlier release.
+    fn other_prompts(&self) -> Option<&dyn OtherPrompts> {
         None
     }
 
-    /// Any tokens from now on are of the answer that an earlier release bought under `id`.
-    fn recall(&self, _id: AnswerId) {}
+    /// Any tokens from now on are of the answer that an earlier try bought under `id`, for a prompt of this length.
+    fn recall(&self, _id: AnswerId, _prompt_len: u32) {}
 
     /// The order to a server that [`next`](Self::next) gave is over, and it `took` this long.
     fn ended(&self, server: PartyKey, service: Service, took: Duration);

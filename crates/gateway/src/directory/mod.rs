@@ -21,12 +21,12 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 use tollgate_protocol::{
-    AccountView, AnswerId, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff, Token,
+    AccountView, AnswerId, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff,
 };
 
 use self::draw::{Draw, Standing};
 use self::reputation::Reputation;
-use crate::buyer::{Listing, Route, Service};
+use crate::buyer::{Listing, OtherPrompts, Route, Service};
 
 /// How many servers one round of a purchase may try.
 const CHOICES: usize = 8;
@@ -106,10 +106,10 @@ pub struct Lottery {
     tolerance: f64,
     /// How long the first server that sent a token took over it.
     pub first_token_after: Arc<OnceLock<Duration>>,
-    /// The answer's id, if an earlier release bought it.
-    pub earlier_id: Arc<OnceLock<AnswerId>>,
-    /// The prompt that such a release made of the same request, if that was another.
-    pub earlier_prompt: Option<Arc<[Token]>>,
+    /// The answer's id, and the length of its prompt, if an earlier try bought it under another.
+    pub earlier_answer: Arc<Mutex<Option<(AnswerId, u32)>>>,
+    /// See [`Route::other_prompts`].
+    pub other_prompts: Option<Arc<dyn OtherPrompts>>,
 }
 
 impl Directory {
@@ -145,8 +145,8 @@ impl Directory {
             budget: None,
             tolerance,
             first_token_after: Arc::default(),
-            earlier_id: Arc::default(),
-            earlier_prompt: None,
+            earlier_answer: Arc::default(),
+            other_prompts: None,
         })
     }
 
@@ -161,8 +161,8 @@ impl Directory {
             budget: None,
             tolerance: 0.0,
             first_token_after: Arc::default(),
-            earlier_id: Arc::default(),
-            earlier_prompt: None,
+            earlier_answer: Arc::default(),
+            other_prompts: None,
         }
     }
 
@@ -400,12 +400,12 @@ impl Route for Lottery {
         _ = self.first_token_after.set(took);
     }
 
-    fn earlier_prompt(&self) -> Option<&[Token]> {
-        self.earlier_prompt.as_deref()
+    fn other_prompts(&self) -> Option<&dyn OtherPrompts> {
+        self.other_prompts.as_deref()
     }
 
-    fn recall(&self, id: AnswerId) {
-        _ = self.earlier_id.set(id);
+    fn recall(&self, id: AnswerId, prompt_len: u32) {
+        *self.earlier_answer.lock() = Some((id, prompt_len));
     }
 
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {

@@ -4,6 +4,7 @@
 //! as it would find a single one, so what was bought for a request that failed is not paid for again.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes, to_bytes};
@@ -11,7 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use futures::future::join_all;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
@@ -21,6 +22,8 @@ use super::error::ApiError;
 /// A JSON object whose members stay text, since log-probabilities are large once parsed.
 type Object = BTreeMap<String, Box<RawValue>>;
 
+/// The fields of a response that are about one answer.
+const OF_ANSWER: [&str; 4] = ["id", "provider", "receipt", "audit"];
 const DONE: &str = "data: [DONE]\n\n";
 
 /// The headers and the body by which a retry knows a later choice of the request with these.
@@ -87,7 +90,7 @@ impl Responses {
             return with_others_noted(failure, parts.len()).await;
         }
         if is_stream {
-            return merge_streams(parts, undelivered);
+            return merge_streams(parts, undelivered).await;
         }
         let mut bodies = Vec::new();
         for part in parts {
@@ -125,9 +128,7 @@ fn merge_bodies(bodies: &[Bytes]) -> serde_json::Result<String> {
         let mut body: Object = serde_json::from_slice(body)?;
         let [mut choice]: [Object; 1] = serde_json::from_str(body["choices"].get())?;
         usage.add(&serde_json::from_str(body["usage"].get())?);
-        choice.extend(
-            ["id", "provider", "receipt", "audit"].iter().filter_map(|&it| body.remove_entry(it)),
-        );
+        choice.extend(OF_ANSWER.iter().filter_map(|&it| body.remove_entry(it)));
         choices.push(choice);
     }
     let mut whole: Object = serde_json::from_slice(&bodies[0])?;
@@ -136,12 +137,18 @@ fn merge_bodies(bodies: &[Bytes]) -> serde_json::Result<String> {
     serde_json::to_string(&whole)
 }
 
-/// The events of all `parts` as they come, with one chunk of usage and one end.
-fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Response {
+/// The events of all `parts` as they come, with one id, one chunk of usage and one end.
+async fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Response {
     let mut headers = std::mem::take(parts[0].headers_mut());
     headers.remove(axum::http::header::CONTENT_LENGTH);
+    let parts = parts.into_iter().map(|part| part.into_body().into_data_stream().peekable());
+    let mut parts = Vec::from_iter(parts);
+    // A response has its first event already.
+    let first =
+        Pin::new(&mut parts[0]).peek().await.and_then(|event| chunk_of(event.as_ref().ok()?));
+    let id = first.expect("a stream begins with a chunk").remove("id").unwrap_or_default();
     let events =
-        stream::select_all(parts.into_iter().map(|part| part.into_body().into_data_stream()));
+        stream::select_all(parts).map_ok(move |event| under_id(&event, &id).unwrap_or(event));
     let start = (events, undelivered, Usage::default(), None::<Value>);
     // Each piece of a part's body is one whole event.
     let merged = stream::unfold(Some(start), |state| async {
@@ -167,6 +174,27 @@ fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Response
         Some((undelivered.deliver(end).into_body(), None))
     });
     (headers, Body::from_stream(merged.flat_map(Body::into_data_stream))).into_response()
+}
+
+/// None for an error, a comment or the end.
+fn chunk_of(event: &[u8]) -> Option<Object> {
+    let chunk: Object = serde_json::from_slice(event.strip_prefix(b"data: ")?).ok()?;
+    chunk.contains_key("id").then_some(chunk)
+}
+
+/// One choice's `event`, as a chunk of the completion `id`. As in a whole response, the choice names its own
+/// answer, and the chunk only the first.
+fn under_id(event: &[u8], id: &RawValue) -> Option<Bytes> {
+    let mut chunk = chunk_of(event)?;
+    let own = Object::from_iter(OF_ANSWER.iter().filter_map(|&it| chunk.remove_entry(it)));
+    let mut choices: Vec<Object> = serde_json::from_str(chunk.get("choices")?.get()).ok()?;
+    choices.iter_mut().for_each(|choice| choice.extend(own.clone()));
+    if own["id"].get() == id.get() {
+        chunk.extend(own);
+    }
+    chunk.insert("id".to_owned(), id.to_owned());
+    chunk.insert("choices".to_owned(), to_raw_value(&choices).ok()?);
+    Some(format!("data: {}\n\n", serde_json::to_string(&chunk).ok()?).into())
 }
 
 /// Only a chunk of usage has this. No string can, since its quotes would be escaped.

@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Response, Sse};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -25,11 +26,11 @@ use super::input::Input;
 use super::logprobs::Echo;
 use super::models::Model;
 use super::payer::{self, LoggedPurchase, Payer};
-use super::reply::{self, Ending, Marks, Reply, Section};
+use super::reply::{self, AfterOneCall, Ending, Marks, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
 use super::retry_table::Nonce;
 use super::stop::Stops;
-use super::{Gateway, budget, logprobs};
+use super::{Gateway, budget, logprobs, other_prompts};
 use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase};
 use crate::directory::Lottery;
 
@@ -57,9 +58,7 @@ pub struct Completion {
     _waiting: Arc<()>,
     hang_up: HangUp,
     first_token_after: Arc<OnceLock<Duration>>,
-    earlier_id: Arc<OnceLock<AnswerId>>,
-    /// The prompt that was bought under that id, if it was another.
-    earlier_prompt: Option<Arc<[Token]>>,
+    earlier_answer: Arc<Mutex<Option<(AnswerId, u32)>>>,
     stop_tokens: Vec<Token>,
     stops: Stops,
     marks: Marks,
@@ -107,7 +106,8 @@ impl Completion {
             Err(error) if ticket.is_retry => (model.directory.no_route(lengths), Some(error)),
             Err(error) => return Err(error),
         };
-        servers.earlier_prompt.clone_from(&request.earlier_prompt);
+        servers.other_prompts =
+            other_prompts::of(&gateway, &model.tokenizer, &request, payer.user().key());
         let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
         if !ticket.save().await {
             return Err(ApiError::out_of_files());
@@ -122,6 +122,7 @@ impl Completion {
         let stops = requested.search();
         let early_end = EarlyEnd {
             stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
+            surplus: AfterOneCall::of(&request, &model.tokenizer),
             is_abandoned: (request.stream && !ticket.has_key).then_some(is_abandoned),
             fits_balance: request.max_tokens.is_none(),
             share: payer.share,
@@ -142,8 +143,7 @@ impl Completion {
         permit.end_intake();
         Ok(Self {
             first_token_after: purchase.servers.first_token_after.clone(),
-            earlier_id: purchase.servers.earlier_id.clone(),
-            earlier_prompt: request.earlier_prompt.clone(),
+            earlier_answer: purchase.servers.earlier_answer.clone(),
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
@@ -178,7 +178,7 @@ impl Completion {
             let bought = self.bought().await?;
             let text = self.text(&bought.output);
             let (rest, ending) = self.end(bought);
-            let body = self.reply.whole(&(text + &rest), &ending);
+            let body = self.reply.whole(&(text + &rest), ending);
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
         }
         // An answer that turns out short can be passed over only if none of it has been sent.
@@ -217,7 +217,7 @@ impl Completion {
     /// Some of a stream's events, and whether they are its last.
     async fn step(&mut self) -> Result<(Vec<reply::Event>, bool), ApiError> {
         while let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await {
-            self.note_earlier_answer();
+            self.note_earlier_answer(None);
             let text = self.text(&tokens);
             let events = self.reply.events(&text, None);
             if !events.is_empty() {
@@ -232,22 +232,23 @@ impl Completion {
             None => self.bought().await?,
         };
         let (rest, ending) = self.end(bought);
-        Ok((self.reply.events(&rest, Some(&ending)), true))
+        Ok((self.reply.events(&rest, Some(ending)), true))
     }
 
-    /// Has the response describe the answer that an earlier release bought, if the purchase has found one.
-    fn note_earlier_answer(&mut self) {
-        if let Some(&id) = self.earlier_id.get() {
+    /// Has the response describe the answer that an earlier try bought under another id, if the purchase has found
+    /// one. After a failed audit it may have `ended_on` another.
+    fn note_earlier_answer(&mut self, ended_on: Option<AnswerId>) {
+        if let Some((id, prompt_len)) = *self.earlier_answer.lock()
+            && ended_on.is_none_or(|last| last == id)
+        {
             self.reply.heading.id = id;
-            if let Some(prompt) = &self.earlier_prompt {
-                self.reply.heading.prompt_tokens = prompt.len();
-            }
+            self.reply.heading.prompt_tokens = prompt_len as usize;
         }
     }
 
     async fn bought(&mut self) -> Result<Bought, ApiError> {
         let ended = (&mut self.purchase).await;
-        self.note_earlier_answer();
+        self.note_earlier_answer(ended.as_ref().ok().map(|it| it.0));
         let (id, mut result) = ended.unwrap_or((self.reply.heading.id, Err(Failure::Unserved)));
         // With the refund, an earlier try may buy the next answer from a server that this one had ruled out.
         if let (Some(shortage), Err(Failure::Challenged { .. } | Failure::Unserved)) =
@@ -417,7 +418,10 @@ async fn buy(
     let prompt_tokens = purchase.prompt.len() as u32;
     let logged = LoggedPurchase::new(gateway.clone(), payer, &purchase);
     let buyer = buyer.with_order_book(logged.clone());
+    let earlier = purchase.servers.earlier_answer.clone();
     let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
+    let id =
+        earlier.lock().map(|it| it.0).filter(|it| it.purchase() == id.purchase()).unwrap_or(id);
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
         gateway.budgets.of(&gateway.client, user).doubt();
     }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use tollgate_constraints::{REASONING_TAGS, Revision};
-use tollgate_model_import::{Conversation, TextError, Tokenizer};
+use tollgate_model_import::{CallFormat, Conversation, TextError, Tokenizer};
 use tollgate_protocol::{Lengths, MAX_TOKENS, Token};
 
 use super::error::ApiError;
 use super::request::{Endpoint, Prompt, Request, with_turns_joined};
 use super::steering_cache::SteeringCache;
+use super::stop::OTHER_REASONING_TAGS;
 
 /// OpenAI's length limit for a text completion that names none. A chat's is the context.
 const DEFAULT_TEXT_TOKENS: u32 = 16;
@@ -50,8 +51,7 @@ impl Prepared {
             // Only a text is needed again, for its echo.
             let prompt = match prompt {
                 Prompt::Messages(chat) => {
-                    request.earlier_prompt =
-                        earlier_prompt(&chat, request.endpoint, &tokens, tokenizer)?;
+                    note_other_prompts(&chat, &tokens, &mut request, tokenizer)?;
                     Prompt::Messages(Conversation::new(Vec::new()))
                 }
                 other => other,
@@ -127,9 +127,24 @@ fn chat_tokens(
     request: &mut Request,
     tokenizer: &Tokenizer,
 ) -> Result<Vec<Token>, TextError> {
-    let joined = joined(chat, request.endpoint);
-    let chat = joined.as_ref().unwrap_or(chat);
     let is_constrained = request.needs_automaton();
+    let (tokens, format) = encode_chat(chat, request.endpoint, is_constrained, tokenizer)?;
+    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer, is_constrained)?;
+    if let Some(format) = format {
+        request.use_format(format);
+    }
+    Ok(tokens)
+}
+
+/// The prompt, and how the model writes calls if the chat speaks of tools.
+pub fn encode_chat(
+    chat: &Conversation,
+    endpoint: Endpoint,
+    is_constrained: bool,
+    tokenizer: &Tokenizer,
+) -> Result<(Vec<Token>, Option<CallFormat>), TextError> {
+    let joined = joined(chat, endpoint);
+    let chat = joined.as_ref().unwrap_or(chat);
     let encode = |chat: &Conversation, is_plain| {
         let adapted = chat.speaks_of_tools().then(|| tokenizer.adapt_tools(chat.clone(), is_plain));
         let (adapted, format) = adapted.transpose()?.unzip();
@@ -146,12 +161,7 @@ fn chat_tokens(
     if is_refused(&encoded) && chat.messages.iter().any(|it| it.tool_calls.len() > 1) {
         encoded = encode(&chat.with_one_call_a_turn(), is_constrained);
     }
-    let (tokens, format) = encoded?;
-    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer, is_constrained)?;
-    if let Some(format) = format {
-        request.use_format(format);
-    }
-    Ok(tokens)
+    encoded
 }
 
 /// Only `/v1/responses` gives the parts of one turn as items of their own.
@@ -167,20 +177,41 @@ fn opens_reasoning(
 ) -> Result<bool, TextError> {
     let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
     let opens = |text: String| text.trim_end().ends_with(REASONING_TAGS[0]);
-    Ok(opens(tokenizer.spell_out(end)?) && (!is_constrained || opens(tokenizer.decode(end)?)))
+    let spelt = tokenizer.spell_out(end)?;
+    // Mistral's tags are known only as control tokens.
+    let other = OTHER_REASONING_TAGS[0];
+    let is_other = |&token: &Token| {
+        matches!(tokenizer.piece(token), Ok([])) && tokenizer.literal(token) == Some(other)
+    };
+    let is_open = spelt.trim_end().ends_with(other) && end.iter().any(is_other) || opens(spelt);
+    Ok(is_open && (!is_constrained || opens(tokenizer.decode(end)?)))
+}
+
+/// Gives `request` what it needs to know a purchase that an earlier try has made with another `prompt`.
+fn note_other_prompts(
+    chat: &Conversation,
+    prompt: &[Token],
+    request: &mut Request,
+    tokenizer: &Tokenizer,
+) -> Result<(), ApiError> {
+    if !request.has_date && tokenizer.tells_date() {
+        request.undated_chat = Some(serde_json::to_string(chat).expect("it came from JSON").into());
+    } else {
+        request.earlier_prompt = earlier_prompt(chat, request.endpoint, prompt, tokenizer)
+            .map_err(|error| ApiError::unavailable("overloaded", error))?;
+    }
+    Ok(())
 }
 
 /// The prompt that earlier releases made of `chat`, unless it is `prompt` or they refused the chat.
-fn earlier_prompt(
+pub fn earlier_prompt(
     chat: &Conversation,
     endpoint: Endpoint,
     prompt: &[Token],
     tokenizer: &Tokenizer,
-) -> Result<Option<Arc<[Token]>>, ApiError> {
+) -> Result<Option<Arc<[Token]>>, TextError> {
     match tokenizer.earlier_prompt(chat, joined(chat, endpoint).is_none().then_some(prompt)) {
-        Err(error @ TextError::TemplateNotRun(_)) => {
-            Err(ApiError::unavailable("overloaded", error))
-        }
+        Err(error @ TextError::TemplateNotRun(_)) => Err(error),
         earlier => Ok(earlier.ok().filter(|earlier| earlier != prompt).map(Arc::from)),
     }
 }

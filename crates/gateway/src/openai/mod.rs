@@ -18,6 +18,7 @@ mod idempotency;
 mod input;
 mod logprobs;
 mod models;
+mod other_prompts;
 mod payer;
 mod purchasing;
 mod records;

@@ -135,3 +135,27 @@ async fn a_stop_string_that_names_the_end_of_reasoning_ends_the_run_there() {
     let choice = choice_for(THOUGHTFUL, json!({"stop": "</think>"})).await;
     assert_eq!([&choice["message"]["reasoning"], &choice["finish_reason"]], ["hm\n", "stop"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_parallel_calls_a_run_ends_at_its_call_though_no_tool_is_strict() {
+    let at_its_limit = choice_for(CALL, json!({"parallel_tool_calls": false})).await;
+    assert_eq!(at_its_limit["finish_reason"], "tool_calls");
+
+    let square = Square::open().await;
+    // Its last letter is the first that is no part of the call.
+    let text = &CALL[..CALL.len() - 1];
+    let server = square.rogue("server", move |mut deal| async move {
+        let output = Vec::from_iter(text.bytes().map(Token::from));
+        vec![Delivery::Receipt(deal.run_until_permit(&output).await.unwrap())]
+    });
+    server.await;
+    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "max_tokens": 200,
+        "tools": [{"type": "function", "function": {"name": "f"}}], "parallel_tool_calls": false});
+    for _ in ["first try", "retry"] {
+        let reply =
+            post_to(gateway.clone(), "/v1/chat/completions", Some("key"), body.clone()).await;
+        assert_eq!(reply.parts[0]["choices"][0]["finish_reason"], "tool_calls", "{reply:?}");
+        assert_eq!(reply.parts[0]["usage"]["completion_tokens"], text.len());
+    }
+}

@@ -30,7 +30,11 @@ const fn byte(byte: u8) -> Token {
 
 /// The tags of its reasoning and of its calls are control tokens.
 fn marked() -> Specimen {
-    let words = ["<think>", "<s>", "</s>", "▁", "h", "i", "</think>", "[CALL]"].map(text);
+    marked_with("<think>", "</think>")
+}
+
+fn marked_with(open: &str, close: &str) -> Specimen {
+    let words = [open, "<s>", "</s>", "▁", "h", "i", close, "[CALL]"].map(text);
     let bytes = (0..=255).map(|byte| text(&format!("<0x{byte:02X}>")));
     let kinds = [3, 3, 3, 1, 1, 1, 3, 3].into_iter().chain([6; 256]);
     (Specimen::new(F32).with("tokenizer.chat_template", text(TEMPLATE)))
@@ -197,7 +201,6 @@ async fn the_items_of_one_response_are_one_turn_again_though_text_follows_a_call
 
 /// OpenAI's Node SDK takes a change of id in a relayed stream for the end of a completion.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the chunks of one stream have several ids")]
 async fn all_chunks_of_a_stream_with_several_choices_have_one_id() {
     let square = Square::open().await;
     let api = claiming(&square, marked(), &[H, END]).await;
@@ -206,6 +209,69 @@ async fn all_chunks_of_a_stream_with_several_choices_have_one_id() {
     let chunks = post_to(api, CHAT, None, body).await.parts;
     let ids = Vec::from_iter(chunks.iter().filter_map(|chunk| chunk.get("id")));
     assert!(ids.iter().all(|&id| id == ids[0]), "the chunks of one stream have several ids");
+    let own = |index: usize| {
+        let mut of_choice = chunks.iter().filter(|chunk| chunk["choices"][0]["index"] == index);
+        let last = of_choice.next_back().unwrap();
+        let choice = &last["choices"][0];
+        assert!(of_choice.all(|chunk| chunk["choices"][0]["id"] == choice["id"]));
+        assert!(choice["receipt"].is_object(), "{last}");
+        assert_eq!(last.get("receipt"), (index == 0).then_some(&choice["receipt"]));
+        choice["id"].as_str().unwrap()
+    };
+    assert!(ids[0] == own(0) && ids[0] != own(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_template_may_open_the_reasoning_with_mistrals_tag() {
+    let template = text("{{ messages[0].content }}</s>[THINK]");
+    let specimen = marked_with("[THINK]", "[/THINK]").with("tokenizer.chat_template", template);
+    let message = message(specimen, &[H, THOUGHT, I, END], json!({})).await;
+    assert_eq!([&message["reasoning"], &message["content"]], ["h", "i"]);
+}
+
+/// A try that states a date stands for one that stated none on that day.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chat_with_no_date_is_of_today_and_its_retry_finds_what_it_bought_on_another_day() {
+    let square = Square::open().await;
+    let template = text(&format!("{{{{ strftime_now('%A %F') }}}}{TEMPLATE}"));
+    let api =
+        claiming(&square, marked().with("tokenizer.chat_template", template), &[H, END]).await;
+    let day = |ago: i64| {
+        (jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24 * ago))
+            .strftime("%F")
+            .to_string()
+    };
+    let chat = |content: &str, date: &str| json!({"messages": [{"role": "user", "content": content}], "date": date, "n": 2});
+    let before = day(0);
+    let tokens = &post(&api, "/tokenize", None, chat("hi", "")).await["tokens"];
+    let told = post(&api, "/detokenize", None, json!({"tokens": tokens})).await.to_string();
+    assert!(told.contains(&before) || told.contains(&day(0)), "{told}");
+
+    for date in [day(1), day(2), day(20), day(-1), "2026-01-01".to_owned()] {
+        let ask = |body| post(&api, CHAT, Some(&date), body);
+        let first = ask(chat("hi", &date)).await;
+        assert!(first["id"].is_string(), "{first}");
+        let retried = ask(chat("hi", "")).await;
+        for field in ["id", "choices", "usage"] {
+            assert_eq!(
+                without_signatures(&retried)[field],
+                without_signatures(&first)[field],
+                "{retried}"
+            );
+        }
+        for other in [chat("ho", ""), chat("hi", "2020-02-02")] {
+            assert_eq!(ask(other).await["error"]["code"], "idempotency_key_reused");
+        }
+    }
+}
+
+/// Other replicas may sign a retry's receipts.
+fn without_signatures(response: &Value) -> Value {
+    let mut response = response.clone();
+    for choice in response["choices"].as_array_mut().into_iter().flatten() {
+        choice["receipt"]["signed"].take();
+    }
+    response
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
+use futures::channel::mpsc;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use tokio::sync::watch;
 use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    CertifiedReceipt, Decline, Delivery, Filing, LogTime, Manifest, Offer, Order, PlacedOrder,
-    Refusal, Signed, SignedTokens, StopRule, Task, Token,
+    CertifiedReceipt, Decline, Delivery, EndPermit, Filing, LogTime, Manifest, Offer, Order,
+    PlacedOrder, Refusal, Signed, SignedTokens, StopRule, Task, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -24,6 +27,8 @@ pub struct Deal {
     pub truth: Vec<Token>,
     pub wants_logprobs: bool,
     stop_rule: Option<Arc<StopRule>>,
+    sender: mpsc::UnboundedSender<Delivery>,
+    permit: watch::Receiver<Option<Signed<EndPermit>>>,
     model: Arc<Model>,
     manifest: Manifest,
 }
@@ -33,6 +38,7 @@ struct Rogue<F> {
     model: Arc<Model>,
     manifest: Manifest,
     script: F,
+    permit: watch::Sender<Option<Signed<EndPermit>>>,
 }
 
 impl Square {
@@ -51,7 +57,13 @@ impl Square {
         self.list(
             &name,
             &identity,
-            Rogue { party, model: self.model.clone(), manifest: self.manifest.clone(), script },
+            Rogue {
+                party,
+                model: self.model.clone(),
+                manifest: self.manifest.clone(),
+                script,
+                permit: <_>::default(),
+            },
         )
     }
 
@@ -77,7 +89,10 @@ where
             return stream::iter([Delivery::Declined(Decline::Expiring { needed_ms: 1 })]).boxed();
         }
         let truth = run(&self.model, &order.body.task, &prompt).1.output().to_vec();
+        let (sender, sent) = mpsc::unbounded();
         let deal = Deal {
+            sender,
+            permit: self.permit.subscribe(),
             party: self.party.clone(),
             order,
             prompt,
@@ -87,7 +102,13 @@ where
             model: self.model.clone(),
             manifest: self.manifest.clone(),
         };
-        (self.script)(deal).map(stream::iter).flatten_stream().boxed()
+        let returned = (self.script)(deal).shared();
+        sent.take_until(returned.clone()).chain(returned.map(stream::iter).flatten_stream()).boxed()
+    }
+
+    fn shorten(&self, permit: Signed<EndPermit>) -> BoxFuture<'static, bool> {
+        self.permit.send_replace(Some(permit));
+        async { true }.boxed()
     }
 }
 
@@ -117,13 +138,30 @@ impl Deal {
             .with_stop_rule(self.stop_rule.as_deref())
     }
 
+    /// Sends `output`, and claims as much of it as the buyer then asks for.
+    pub async fn run_until_permit(
+        &mut self,
+        output: &[Token],
+    ) -> Result<CertifiedReceipt, Refusal> {
+        self.sender.unbounded_send(self.says(output)).unwrap();
+        let permit = self.permit.wait_for(Option::is_some).await.unwrap().clone().unwrap();
+        self.claim_under(&permit, &output[..permit.body.least as usize]).await
+    }
+
     /// Claims `output`, the start of the truth, as if it ended in a stop string.
     pub async fn claim_as_stopped(&self, output: &[Token]) -> Result<CertifiedReceipt, Refusal> {
+        self.claim_under(&self.order.stop_permit(), output).await
+    }
+
+    async fn claim_under(
+        &self,
+        permit: &Signed<EndPermit>,
+        output: &[Token],
+    ) -> Result<CertifiedReceipt, Refusal> {
         let task = Task { max_tokens: output.len() as u32, ..self.order.body.task.clone() };
         let (engine, run) = run(&self.model, &task, &self.prompt);
         let cache_root = engine.commit(&run).cache_root;
         let cluster = self.party.client().cluster();
-        let permit = &self.order.stop_permit();
         let filing =
             Filing::ended_early(cluster, permit, &self.manifest, &self.prompt, output, cache_root);
         self.party.claim(&filing.with_stop_rule(self.stop_rule.as_deref())).await

@@ -4,6 +4,7 @@ use serde_json::value::RawValue;
 
 use super::calls::{CallParser, Piece};
 use super::reasoning::{ReasoningParser, Section};
+use crate::openai::request::Request;
 
 pub struct Block {
     pub kind: Kind,
@@ -45,17 +46,29 @@ pub struct Blocks {
     parser: Option<CallParser>,
     /// Whether the answer may be any text.
     is_free: bool,
+    /// Then only its automaton can say that it is complete.
+    is_constrained: bool,
     /// White space that gets no block of its own if only calls are around it.
     blank: String,
 }
 
 impl Blocks {
-    pub fn new(first: Section, parser: Option<CallParser>) -> Self {
+    pub fn of(request: &Request, first: Section) -> Self {
+        let calls = request.tools.as_ref().zip(request.call_format.as_ref());
+        let parser = calls.map(|(tools, format)| {
+            let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
+            let parser = CallParser::new(format, &names, tools.is_parallel);
+            let has_free_text = !request.is_constrained || request.has_free_text;
+            let strict = tools.callable.iter().filter(|tool| tool.is_strict);
+            let strict = Vec::from_iter(strict.map(|tool| tool.name.as_str()));
+            if has_free_text { parser } else { parser.without_free_text(format, &strict) }
+        });
         Self {
             all: Vec::new(),
             reasoning: ReasoningParser::new(first),
             parser,
             is_free: first != Section::Answer,
+            is_constrained: request.is_constrained,
             blank: String::new(),
         }
     }
@@ -105,6 +118,19 @@ impl Blocks {
             changes.push(Change::Close(self.all.len() - 1));
         }
         changes
+    }
+
+    /// Takes the last text. An answer that has all of its one call `is_complete`, wherever its run has ended.
+    pub fn finish(&mut self, text: &str, is_complete: &mut bool) -> Vec<Change> {
+        let changes = self.push(text, Some(*is_complete));
+        *is_complete |=
+            !self.is_constrained && self.parser.as_ref().is_some_and(CallParser::is_done);
+        changes
+    }
+
+    /// Whether text has come that is left out.
+    pub fn has_surplus(&self) -> bool {
+        self.parser.as_ref().is_some_and(CallParser::has_surplus)
     }
 
     fn open_text(&mut self, text: &str, changes: &mut Vec<Change>) {

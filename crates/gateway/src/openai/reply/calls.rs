@@ -55,7 +55,10 @@ enum State {
     /// Another call may follow, or the format's close.
     AfterCall,
     /// The one call that was allowed has ended.
-    Done,
+    Done {
+        /// How many bytes but white space have followed its arguments.
+        after: usize,
+    },
 }
 
 impl CallParser {
@@ -106,10 +109,21 @@ impl CallParser {
         matches!(self.state, State::Text)
     }
 
+    /// Whether the one call that was allowed has ended.
+    pub fn is_done(&self) -> bool {
+        matches!(self.state, State::Done { .. })
+    }
+
+    /// Whether more than the format's close has followed that call.
+    pub fn has_surplus(&self) -> bool {
+        matches!(self.state, State::Done { after } if after > self.close.len())
+    }
+
     /// Returns the text that must be read again.
     fn read(&mut self, character: char) -> String {
         match self.state {
-            State::Done => {}
+            State::Done { .. } if character.is_ascii_whitespace() => {}
+            State::Done { ref mut after } => *after += character.len_utf8(),
             State::Json => self.emit(Piece::Text, character),
             State::Undecided => {
                 self.held.push(character);
@@ -133,7 +147,7 @@ impl CallParser {
                 };
                 self.state = match depth {
                     0 if self.is_parallel => State::AfterCall,
-                    0 => State::Done,
+                    0 => State::Done { after: 0 },
                     _ => State::Arguments {
                         depth,
                         is_in_string: is_in_string != (character == '"' && !is_escaped),

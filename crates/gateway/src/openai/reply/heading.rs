@@ -24,7 +24,7 @@ pub struct Heading {
 }
 
 /// How a completion ended. There is none until the receipt has been checked.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Ending {
     /// Whether it ended by itself or at a stop string, and not for want of tokens.
     pub is_complete: bool,

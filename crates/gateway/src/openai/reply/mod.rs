@@ -11,16 +11,17 @@ mod heading;
 mod marks;
 mod reasoning;
 mod responses;
+mod surplus;
 
 use std::time::SystemTime;
 
 use tollgate_protocol::AnswerId;
 
 use self::blocks::Blocks;
-use self::calls::CallParser;
 pub use self::heading::{Ending, Event, Heading};
 pub use self::marks::Marks;
 pub use self::reasoning::Section;
+pub use self::surplus::AfterOneCall;
 use super::error::ApiError;
 use super::request::{Endpoint, Request};
 
@@ -33,15 +34,6 @@ pub struct Reply {
 
 impl Reply {
     pub fn new(request: &Request, id: AnswerId, prompt_tokens: usize, first: Section) -> Self {
-        let calls = request.tools.as_ref().zip(request.call_format.as_ref());
-        let parser = calls.map(|(tools, format)| {
-            let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
-            let parser = CallParser::new(format, &names, tools.is_parallel);
-            let has_free_text = !request.is_constrained || request.has_free_text;
-            let strict = tools.callable.iter().filter(|tool| tool.is_strict);
-            let strict = Vec::from_iter(strict.map(|tool| tool.name.as_str()));
-            if has_free_text { parser } else { parser.without_free_text(format, &strict) }
-        });
         let heading = Heading {
             endpoint: request.endpoint,
             id,
@@ -52,12 +44,13 @@ impl Reply {
             include_usage: request.include_usage,
             repeated: request.repeated.clone(),
         };
-        Self { heading, blocks: Blocks::new(first, parser), events: 0 }
+        Self { heading, blocks: Blocks::of(request, first), events: 0 }
     }
 
     /// The body of a response that is not streamed.
-    pub fn whole(&mut self, text: &str, ending: &Ending) -> String {
-        self.blocks.push(text, Some(ending.is_complete));
+    pub fn whole(&mut self, text: &str, mut ending: Ending) -> String {
+        self.blocks.finish(text, &mut ending.is_complete);
+        let ending = &ending;
         let Self { heading, blocks, .. } = self;
         let body = match heading.endpoint {
             Endpoint::Chat | Endpoint::Text => chat::whole(heading, &blocks.all, ending),
@@ -68,8 +61,12 @@ impl Reply {
     }
 
     /// The events for more text, which is the last if it comes with its `ending`. There may be none.
-    pub fn events(&mut self, text: &str, ending: Option<&Ending>) -> Vec<Event> {
-        let changes = self.blocks.push(text, ending.map(|it| it.is_complete));
+    pub fn events(&mut self, text: &str, mut ending: Option<Ending>) -> Vec<Event> {
+        let changes = match &mut ending {
+            Some(ending) => self.blocks.finish(text, &mut ending.is_complete),
+            None => self.blocks.push(text, None),
+        };
+        let ending = ending.as_ref();
         let Self { heading, blocks, events: sent } = self;
         let step = heading::Step { heading, blocks: &blocks.all, changes, sent: *sent, ending };
         let events = match heading.endpoint {

@@ -325,7 +325,7 @@ fn delta_of(endpoint: Endpoint, part: &Value) -> Value {
 /// What a client makes of `text` as a stream of random pieces, and as a whole response.
 fn streamed_and_whole(request: &Request, text: &str, rng: &mut StdRng) -> [Value; 2] {
     let reply = || Reply::new(request, zeros(), 0, Section::first(request));
-    let ending = ending(rng.random());
+    let is_complete = rng.random();
     let mut stream = reply();
     let mut events = Vec::new();
     let mut rest = text;
@@ -334,9 +334,9 @@ fn streamed_and_whole(request: &Request, text: &str, rng: &mut StdRng) -> [Value
         (piece, rest) = rest.split_at(rest.floor_char_boundary(rng.random_range(0..30)));
         events.extend(stream.events(piece, None));
     }
-    events.extend(stream.events(rest, Some(&ending)));
+    events.extend(stream.events(rest, Some(ending(is_complete))));
     let streamed = Vec::from_iter(events.into_iter().map(|it| it.data).filter(|it| it != "[DONE]"));
-    [streamed, vec![reply().whole(text, &ending)]].map(|parts| {
+    [streamed, vec![reply().whole(text, ending(is_complete))]].map(|parts| {
         let mut sum = Value::Null;
         for part in parts {
             accumulate(&mut sum, &delta_of(request.endpoint, &part.parse().unwrap()));
@@ -372,17 +372,7 @@ fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
     let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
     let inputs = [r#"{"input":null}"#, r#"{"iccid": 89885032120040048555}"#];
     let text = inputs.map(|input| call(&bare(), "drop_in", input)).concat();
-    let body = Reply::new(&request, zeros(), 0, Section::Start).whole(&text, &ending(true));
+    let body = Reply::new(&request, zeros(), 0, Section::Start).whole(&text, ending(true));
     assert!(inputs.iter().all(|input| body.contains(&format!(r#""input":{input}"#))), "{body}");
     assert_eq!(body.parse::<Value>().unwrap()["content"][1]["type"], "tool_use");
-}
-
-#[test]
-#[should_panic(expected = "the run may go on after its one call")]
-fn without_parallel_calls_a_run_ends_at_its_call_though_no_tool_is_strict() {
-    let tools = [json!({"type": "function", "function": {"name": "drop_in"}})];
-    let asked =
-        Asked::new(&bare(), 0, false, json!({"tools": tools, "parallel_tool_calls": false}));
-    let text = call(&bare(), "drop_in", "{}") + " And more, which is billed and hidden.";
-    assert!(!asked.allows(&text), "the run may go on after its one call");
 }

@@ -1,7 +1,10 @@
 //! A chat's messages, and the settings for its template.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use serde_json::{Map, Value, json};
 use tollgate_model_import::{Conversation, Date, Json, Message, ToolCall};
 
@@ -36,11 +39,16 @@ pub fn conversation(fields: &mut Fields) -> Result<Conversation, ApiError> {
     })
 }
 
-/// Never the gateway's own date, or a retry after midnight would be another purchase.
+/// The day that it was so long `ago`, in UTC, so that gateways agree.
+pub fn day_before_now(ago: Duration) -> Date {
+    let now = Timestamp::now();
+    TimeZone::UTC.to_datetime(now.checked_sub(ago).unwrap_or(now)).date()
+}
+
 fn date(fields: &mut Fields) -> Result<Date, ApiError> {
     const EXPECTED: &str = "a date such as 2027-01-31";
     let Some(date) = fields.take_filled::<String>("date", EXPECTED)? else {
-        return Ok(Conversation::DEFAULT_DATE);
+        return Ok(day_before_now(Duration::ZERO));
     };
     date.parse().map_err(|_| fields.invalid("date", EXPECTED))
 }

@@ -19,6 +19,7 @@ use tollgate_protocol::{Token, WantedLogprobs};
 
 use self::body::Room;
 use self::fields::Fields;
+pub use self::messages::day_before_now;
 pub use self::responses::with_turns_joined;
 pub use self::tools::Tools;
 use super::error::ApiError;
@@ -67,6 +68,10 @@ pub struct Request {
     pub starts_in_reasoning: bool,
     /// The prompt that earlier releases made of a chat, if that was another. It is known at the same time.
     pub earlier_prompt: Option<Arc<[Token]>>,
+    /// Whether it says which date its template is to be told.
+    pub has_date: bool,
+    /// A chat whose prompt depends on the day, as JSON, which takes less memory. It replaces `earlier_prompt`.
+    pub undated_chat: Option<Arc<str>>,
     pub max_tokens: Option<u32>,
     /// Whether `max_tokens` was 0. Every order is for at least one token, which then is not shown.
     pub hides_output: bool,
@@ -168,6 +173,7 @@ impl Request {
             Endpoint::Chat | Endpoint::Text => {}
         }
         let (tools, described) = Tools::read(&mut fields)?;
+        let has_date = fields.peek("date").and_then(Value::as_str).is_some_and(|it| !it.is_empty());
         let mut later_prompts = Vec::new();
         let prompt = match endpoint {
             Endpoint::Text if tools.is_some() => {
@@ -198,6 +204,8 @@ impl Request {
             call_format: None,
             starts_in_reasoning: false,
             earlier_prompt: None,
+            has_date,
+            undated_chat: None,
             max_tokens: max_tokens.map(|limit| limit.max(1)),
             hides_output: max_tokens == Some(0),
             temperature_q16: fraction_q16(&mut fields, "temperature", 2.0)?,

@@ -99,12 +99,14 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
 }
 
 #[test]
-fn a_chats_date_comes_from_its_request_alone() {
+fn a_chat_is_of_today_unless_it_states_a_date() {
     let date = |extra| match chat(&extra).unwrap().prompt {
         Prompt::Messages(conversation) => conversation.date.to_string(),
         other => panic!("{other:?}"),
     };
-    assert_eq!(date(json!({})), "2026-01-01");
+    let today = || jiff::Timestamp::now().strftime("%F").to_string();
+    let [before, told, after] = [today(), date(json!({})), today()];
+    assert!(told == before || told == after, "{told}");
     assert_eq!(date(json!({"date": "2031-12-31"})), "2031-12-31");
 }
 
@@ -298,11 +300,4 @@ fn log_probabilities_that_a_response_would_lack_are_refused() {
     };
     assert!(parse("reasoning.encrypted_content").is_ok());
     assert_eq!(parse("message.output_text.logprobs").unwrap_err().param.unwrap(), "include");
-}
-
-#[test]
-#[should_panic(expected = "the template is told a fixed date")]
-fn a_chat_that_states_no_date_is_of_today() {
-    let Prompt::Messages(chat) = chat(&json!({})).unwrap().prompt else { panic!("it is a chat") };
-    assert_ne!(chat.date, Conversation::DEFAULT_DATE, "the template is told a fixed date");
 }
