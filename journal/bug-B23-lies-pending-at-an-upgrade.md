@@ -21,6 +21,9 @@ Its first report is due one allowance after the upgrade, and log time stands sti
 The step from rules 38 now dates back every seat that has never reported, and moves the frontier back to the slowest seat, though never past a closed window. It need not tell imported seats from new ones, since a new watcher checks all open answers too.
 The first version kept such a seat's deadline, and the frontier's model check showed that it could then stall for longer than an allowance. The test is rules `an_upgrade_has_open_windows_wait_for_a_seat_that_has_never_reported_and_no_others`.
 
+**A watcher that was stopped in good order.** Another independent test stopped the old watcher with SIGTERM, and all ten lies became final. Those releases left the seat at a stop, and only taken seats were imported.
+A seat that its party could take again is now imported as suspended. That locks its bond again, and holds payments up, for an allowance at most if the watcher never returns. The test is rules `an_imported_seat_that_was_left_counts_as_suspended_unless_its_party_has_unstaked`.
+
 **Tests.** `no_answer_that_is_pending_at_an_upgrade_is_behind_the_frontier`. `a_seat_of_a_release_owes_reports_on_every_open_window_with_its_whole_allowance` replaces a test that asserted the bug.
 
 **A first test failed with the fix in place.** It ticked the converted fixture past the lie's window, and expected `pending`. But that fixture's seat also owes an

@@ -127,12 +127,20 @@ impl State {
         overdue.map(|(model, party)| self.leave_seat(party, model)).is_some()
     }
 
-    /// Has every seat that is taken owe reports on all the answers whose windows are still open.
+    /// Has every seat owe reports on all the answers whose windows are still open. A watcher of those releases
+    /// left its seat whenever it was stopped, so one that could be taken again counts as suspended.
     pub fn start_reports(&mut self) {
         let window_ms = self.genesis.settings.challenge_window_ms;
         let since = LogTime(self.head.now.0.saturating_sub(window_ms));
         for party in Vec::from_iter(self.ledger.numbers()) {
-            for (model, mut seat) in self.seats(party).into_iter().filter(|it| it.1.is_taken()) {
+            for (model, old) in self.seats(party) {
+                if !old.is_taken() && self.set_in_draws((model, party), old.version, true).is_err()
+                {
+                    continue;
+                }
+                let mut seat = self.seat(party, model);
+                seat.tenure = seat.tenure.map(|it| Tenure { is_leaving: !old.is_taken(), ..it });
+                self.set_reporting((model, party), &mut seat, false);
                 let settings = &self.genesis.settings;
                 self.finality.frontiers.set_taken(
                     settings,
@@ -141,7 +149,7 @@ impl State {
                     &mut seat.reports,
                     true,
                 );
-                self.set_seat(party, model, seat);
+                self.set_seat(party, model, Seat { awaited: old.awaited, ..seat });
             }
         }
     }

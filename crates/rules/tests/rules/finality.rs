@@ -330,3 +330,21 @@ fn an_upgrade_has_open_windows_wait_for_a_seat_that_has_never_reported_and_no_ot
     assert_eq!([room.status(closed), room.status(open)], [Status::Final, Status::Pending]);
     room.challenge(WATCHER, open);
 }
+
+#[test]
+fn an_imported_seat_that_was_left_counts_as_suspended_unless_its_party_has_unstaked() {
+    let mut room = watched_by(&[WATCHER, RIVAL]);
+    [WATCHER, RIVAL].into_iter().for_each(|party| room.leave(party));
+    room.must(RIVAL, Transaction::Unstake { total: STAKE });
+    room.reporting.clear();
+    let lie = room.sell(&LIE);
+    room.wait(1);
+    room.rules.import_seats();
+    room.restart();
+    assert_eq!((room.staffing().seats, room.seat(RIVAL).unwrap().reports), (0, None));
+    room.wait(WINDOW_MS + ALLOWANCE_MS - 1);
+    assert_eq!(room.status(lie), Status::Pending);
+    room.wait(1);
+    assert_eq!((room.status(lie), room.gain(WATCHER)), (Status::Final, 0));
+    room.assert_at_rest();
+}

@@ -51,8 +51,8 @@ pub fn convert(mut state: State) -> io::Result<State> {
     }
 
     let mut rules = Rules::open(store, &genesis).map_err(io::Error::other)?;
-    rules.import_seats();
     rules.admit_auditors().map_err(io::Error::other)?;
+    rules.import_seats();
     let mut new_games = BTreeMap::new();
     let mut disputes = Disputes::new(old_games)?;
     while let Some((key, dispute)) = disputes.next()? {
