@@ -14,3 +14,4 @@ A server that sells at its cap stops meanwhile. The operator can end the wait by
 
 **Tests.** The frontier's model check now requires that a lie waits for one honest seat, among any others. rules `a_lie_waits_for_an_absent_seat_though_the_other_reports_without_checking`.
 The simulator, `tollgate check` and the black-box check hold finality to every seat, and the wait to one allowance.
+`tollgate check` at first failed a sound run, since it took a false seat that had missed a report to be still held. It now asks for the reports of honest seats only.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::Evidence;
-use crate::line::{Deed, Name};
+use crate::line::{Deed, Name, Role};
 use crate::time::{HighWater, LogTime, Micros};
 
 pub struct Seats {
@@ -66,7 +66,9 @@ impl Seats {
                 let end_ms = evidence.reached.before(evidence.history.end_us).unwrap_or(0);
                 left_ms = left_ms.min(end_ms);
             }
-            let taken_ms = taken_ms.filter(|_| evidence.is_protected(key));
+            // An accomplice may miss a report, and no line tells when it has lost its seat for that.
+            let is_honest = evidence.role(key) != Some(Role::Accomplice);
+            let taken_ms = taken_ms.filter(|_| is_honest && evidence.is_protected(key));
             Seat {
                 tenure: taken_ms.map(|taken_ms| (taken_ms, left_ms)),
                 sent: HighWater::new(sent),
