@@ -8,4 +8,4 @@ The tests are rules `a_contradiction_after_finality_costs_the_server_more_than_i
 
 **A sponsor can waste a server's advances** on keys with no account, up to a sixteenth of its limit in ten minutes. It no longer [gets a token](bug-B126-free-tokens.md) of those runs.
 
-No fix was tried for that.
+Only a read of the judge before every run would end that waste.

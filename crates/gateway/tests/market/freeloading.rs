@@ -281,3 +281,16 @@ async fn a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account() {
         assert!(matches!(sent[..], [Delivery::Declined(_)]), "at a limit of {limit}: {sent:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it has had tokens for nothing")]
+async fn a_user_who_moves_its_balance_during_a_run_gets_no_token() {
+    let mut victim = Victim::open(TARIFF, 256).await;
+    let user = victim.square.party(PRICE).await;
+    let order =
+        || victim.server.sell(victim.square.order(&user, &victim.listing, |_| {}), PROMPT.to_vec());
+    let (sale, job) = crate::batches::start(&mut victim.runs, order).await;
+    victim.square.client.party(user).stake(PRICE).await.unwrap();
+    victim.runs.release(job);
+    assert_eq!(sale.count().await, 1, "it has had tokens for nothing");
+}
