@@ -37,4 +37,4 @@ It takes the very next epoch, which is how parties know that they may go on. So 
 
 ## What is left
 
-If the operator's directory is from before that epoch too, nobody who takes part knows of it. By reading, nor is a vouch refused if one of the three had heard of the epoch and got none of its entries. That looks like the second of two vouches that are given together.
+If the operator's directory is from before that epoch too, nobody who takes part knows of it. `a_false_vouch_from_an_old_copy_of_the_operators_directory_uses_no_epoch_again` is expected to fail. By reading, nor is a vouch refused if one of the three had heard of the epoch and got none of its entries. That looks like the second of two vouches that are given together.

@@ -13,3 +13,4 @@ The old moment could be kept only by having a replica answer nobody until it has
 What the loosening did lose is independence: the simulator took the replica's own word that it was whole. That word is what `/readyz` and `operator wait` go by. So at the moment that an emptied replica gives it, the simulator now cuts the power to a copy of its disk, and requires every token there that was acknowledged before the loss and is still retained.
 
 The tests of the kinds `tokens`, `vouches` and `salvages` pass with the same seeds, and require that the new checks are reached.
+Each fails within its first four seeds with the planted bugs `whole-while-sweeping` and `mirror-stops-at-any-epoch`.

@@ -70,3 +70,27 @@ async fn every_token_survives_a_flipped_bit_and_the_loss_of_all_five_disks_two_a
     }
     traffic.audit(&mut judges, &ALL).await;
 }
+
+/// Each round leaves one replica behind, and empties two disks: one while the judge runs, and one as all five restart.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_token_survives_rounds_of_lagging_emptying_and_restarting_all_five() {
+    let settings = GameParams { retention_ms: 3_600_000, ..settings() };
+    let mut judges = Judges::start_under(settings, short_log).await;
+    let traffic = Traffic::start(&judges).await;
+    for [laggard, first, second] in [[2, 0, 3], [0, 4, 1], [1, 2, 1]] {
+        judges.kill(&[laggard]);
+        traffic.flows().await;
+        judges.boot(first, Disk::Empty);
+        judges.serving(&[first]).await;
+        judges.kill(&ALL);
+        for replica in ALL {
+            judges.boot(replica, if replica == second { Disk::Empty } else { Disk::Intact });
+        }
+        judges.operate(&["wait"]).unwrap();
+    }
+    let count = traffic.parties.client.overview().await.counts.claimed;
+    for replica in ALL {
+        read_back(&judges, replica, count).await;
+    }
+    traffic.audit(&mut judges, &ALL).await;
+}

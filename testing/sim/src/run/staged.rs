@@ -1,5 +1,7 @@
 //! Runs whose faults are staged by hand, so that any seed meets them.
 
+mod recoveries;
+
 use std::time::Duration;
 
 use futures::StreamExt;

@@ -167,24 +167,43 @@ async fn a_replica_that_is_vouched_for_on_an_image_is_not_shut_out_by_its_own_ea
     hosts.assert_balance(&[all[0], all[3], all[4]], 202).await;
 }
 
+/// Three replicas are vouched for, and confirm 5,000. The first then waits on an image, with the last two.
+async fn image_after_a_vouch(accepts_loss: bool) -> (Hosts, [usize; 5]) {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let image = Start { log: hosts[a].log.after_power_cut(), ..Start::default() };
+    hosts.connect(&[d, e]);
+    let first = [hosts.restart(a).await, b, c];
+    hosts.connect(&first);
+    sleep(A_WHILE).await;
+    hosts.operator().vouch(hosts[a].id, accepts_loss).await.unwrap();
+    assert!(hosts.issue(&first, 5000).await);
+
+    hosts.kill(first[0]);
+    hosts.connect(&[b, c]);
+    let a = hosts.start(a, image).await;
+    hosts.connect(&[a, d, e]);
+    sleep(A_WHILE).await;
+    (hosts, [a, b, c, d, e])
+}
+
+/// A known limit. Nobody who takes part knows of the epoch that the missing replicas are in.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an epoch has been begun twice")]
+async fn a_false_vouch_from_an_old_copy_of_the_operators_directory_uses_no_epoch_again() {
+    let (hosts, [image, missing, ..]) = image_after_a_vouch(false).await;
+    *hosts.record.lock() = OperatorRecord::default();
+    let is_refused = hosts.operator().vouch(hosts[image].id, false).await.is_err();
+    assert!(
+        is_refused || hosts.epoch(image) > hosts.epoch(missing),
+        "an epoch has been begun twice"
+    );
+}
+
 /// The operator says that no disk is an image, and one is. What these three went on to confirm would be undone.
 #[tokio::test(start_paused = true)]
 async fn a_vouch_is_refused_for_disks_that_know_nothing_of_the_operators_last_epoch() {
     for accepts_loss in [false, true] {
-        let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
-        let image = Start { log: hosts[a].log.after_power_cut(), ..Start::default() };
-        hosts.connect(&[d, e]);
-        let first = [hosts.restart(a).await, b, c];
-        hosts.connect(&first);
-        sleep(A_WHILE).await;
-        hosts.operator().vouch(hosts[a].id, accepts_loss).await.unwrap();
-        assert!(hosts.issue(&first, 5000).await);
-
-        hosts.kill(first[0]);
-        hosts.connect(&[b, c]);
-        let a = hosts.start(a, image).await;
-        hosts.connect(&[a, d, e]);
-        sleep(A_WHILE).await;
+        let (hosts, [a, b, c, d, e]) = image_after_a_vouch(accepts_loss).await;
         let refusal = hosts.operator().vouch(hosts[a].id, false).await.unwrap_err();
         assert!(refusal.to_string().contains("old image"), "{refusal}");
         assert!(!hosts.issue(&[a, d, e], 300).await);
