@@ -22,3 +22,4 @@
 
 **Tests.** Eight are cases of `a_browser_is_told_what_is_late_stopped_or_unchecked`, and the fourth is `a_buyer_that_was_sent_other_tokens_than_were_claimed_is_told_so_and_of_its_refund`.
 The banners for a gap and for a mirror that is behind had tests on altered replies, but for two wordings, which now have. `a_deviation_in_the_archive_reaches_the_browser` follows the banner for broken rules from the archive itself.
+The fourth's test first failed now and then, since it took every lie of `--lie output` for a false stream. The cheater draws its kind by lot, so the test now buys until it meets one.

@@ -64,12 +64,16 @@ const SCENES = {
     await page.goto(`${explorer}/parties`);
     await see(page, "tr", "cheater-0");
     await page.goto(`${explorer}/playground#key=${api_key}`);
-    await page.getByRole("button", { name: "Buy the answer" }).click();
+    // By lot, the cheater also claims the false tokens that it sends. Only a watcher could tell that.
+    do {
+      await page.getByRole("button", { name: "Buy the answer" }).click();
+      await see(page, "main h2 a", "Answer #");
+    } while (await page.getByText("Save the receipt").count());
     await see(page, "[role=alert]", "The server has cheated");
     await see(page, ".banner", /The user gets \d+ credits back/);
     await see(page, ".card:has-text('The right output') .note", "The claim was right");
     await picture(page, "false-stream");
-    await page.getByRole("link", { name: "Answer #0" }).click();
+    await page.getByRole("link", { name: "Answer #" }).click();
     await see(page, ".card:has-text('The claimed output')", "sent its buyer other tokens than these");
     await picture(page, "contradicted");
   },
