@@ -71,7 +71,7 @@ impl Failure {
 }
 
 /// One commit of a repository, as the hub describes it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Listing {
     #[serde(rename = "sha")]
     pub commit: String,
@@ -79,7 +79,7 @@ pub(super) struct Listing {
     pub files: Vec<ListedFile>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct ListedFile {
     #[serde(rename = "rfilename")]
     pub name: String,

@@ -33,14 +33,25 @@ impl<'a> Snapshot<'a> {
         let directory = cache.join("hub").join(repository.id);
         let revisions = directory.join("revisions");
         let pin = Memory::new(&revisions, repository.revision);
-        let listing = pin.recall_or(|| {
+        let list = |revision: &str| {
+            let listed = client.list(Repository { revision, ..repository });
+            listed.map_err(|why| failed(format!("hf:{name}"), why))
+        };
+        let pinned = pin.recall_or(|| {
             if pin.path().exists() && !is_hash(repository.revision, GIT_DIGITS) {
                 return Err(damaged_pin(name, pin.path(), &revisions));
             }
-            client.list(repository).map_err(|why| failed(format!("hf:{name}"), why))
+            list(repository.revision)
         })?;
         // From now on the commit's own name needs no hub either.
-        let listing = Memory::new(&revisions, &listing.commit).recall_or(|| Ok(listing))?;
+        let of_commit = Memory::new(&revisions, &pinned.commit);
+        let mut listing = of_commit.recall_or(|| Ok(pinned.clone()))?;
+        // Then one of the two rotted before it had a checksum.
+        if listing != pinned {
+            listing = list(&pinned.commit)?;
+            // A cache that is read-only stays usable with a hub.
+            _ = of_commit.replace(&listing).and_then(|()| pin.replace(&listing));
+        }
         Ok(Self { client, id: repository.id, directory, listing, checked: RefCell::default() })
     }
 

@@ -235,3 +235,21 @@ fn a_cache_from_before_checksums_opens_with_no_hub_and_a_wrong_fingerprint_in_it
     assert_imports(&hub);
     assert!(fs::read_to_string(remembered(&hub, "revisions/main")).unwrap().contains("checksum"));
 }
+
+#[test]
+fn a_listing_that_rotted_before_it_had_a_checksum_hides_no_file() {
+    let ends = Saved::llama().with("generation_config.json", json!({"eos_token_id": [2, 5]}));
+    let hub = Hub::serving(FIRST, ends.files());
+    let digest =
+        |variables: &[_]| hub.catalog(variables).tokenizer(&name(NAME)).map(|it| it.digest());
+    let first = digest(&[]).unwrap();
+    hub.state().commits.push((SECOND.into(), Saved::llama().files()));
+    let offline = [("HF_HUB_OFFLINE", "1")];
+    for subject in [&format!("revisions/{FIRST}"), "revisions/main"] {
+        let path = remembered(&hub, subject);
+        let unsealed = fs::read_to_string(&path).unwrap().replace("checksum", "unknown");
+        fs::write(path, unsealed.replace("generation", "generatioo")).unwrap();
+        assert_fails(digest(&offline), "HF_HUB_OFFLINE");
+        assert_eq!([digest(&[]).unwrap(), digest(&offline).unwrap()], [first; 2]);
+    }
+}
