@@ -22,6 +22,7 @@ use super::ticker::Ticker;
 
 /// So much log time passes in a leader's attempt to connect to its own port. By real time, a judge that
 /// is slow in everything would stop its clock at every attempt, however little that had cost a party.
+/// Before a leader's first tick it is real time all the same, or each election would add as much.
 const SELF_DIAL_MS: u64 = 300;
 /// A longer gap between signals counts as this much of being blocked, since the process was not running.
 const LONGEST_BLOCKED_STEP: Duration = Duration::from_millis(100);
@@ -64,8 +65,11 @@ pub struct Governor {
     outage: OutageBudget,
     lag: LagBudget,
     crowds: BTreeMap<PortId, CrowdRounds>,
-    /// How much more log time may pass in each attempt to connect.
-    dials: BTreeMap<PortId, u64>,
+    /// When each attempt to connect began, and how much more log time may pass in it.
+    dials: BTreeMap<PortId, (Instant, u64)>,
+    leading: Option<u64>,
+    /// Whether there has been a tick since `leading` changed.
+    has_ticked: bool,
     /// The starting time of each pause, by its reason and the port that it concerns, if any.
     pauses: BTreeMap<(Pause, Option<PortId>), Instant>,
     updated_at: Instant,
@@ -84,6 +88,8 @@ impl Governor {
             lag: LagBudget::new(now),
             crowds: BTreeMap::new(),
             dials: BTreeMap::new(),
+            leading: None,
+            has_ticked: false,
             pauses: BTreeMap::new(),
             updated_at: now,
             paused_for: Default::default(),
@@ -96,6 +102,7 @@ impl Governor {
         self.count_paused_time(now);
         match signal {
             Signal::Leading(term) => {
+                self.has_ticked &= std::mem::replace(&mut self.leading, term) == term;
                 self.ticker.handle_leading(now, term);
                 self.pauses.retain(|&(_, port), _| term.is_some() || port.is_some());
             }
@@ -121,7 +128,9 @@ impl Governor {
                 self.set(Pause::PartiesAbsent, None, pauses.then_some(now));
             }
             Signal::LeadersOutages(record) => self.outage.inherit(now, record),
-            Signal::SelfDial(port, true) => _ = self.dials.entry(port).or_insert(SELF_DIAL_MS),
+            Signal::SelfDial(port, true) => {
+                _ = self.dials.entry(port).or_insert((now, SELF_DIAL_MS))
+            }
             Signal::SelfDial(port, false) => {
                 self.dials.remove(&port);
                 self.set(Pause::PortUnreachable, Some(port), None);
@@ -142,10 +151,15 @@ impl Governor {
     /// Propose the tick once and on this replica only: a copy would count the same time twice.
     pub fn poll_tick(&mut self, now: Instant) -> Option<u64> {
         self.count_paused_time(now);
+        for (&port, &(began_at, _)) in self.dials.iter().filter(|_| !self.has_ticked) {
+            let overdue_at = began_at + Duration::from_millis(SELF_DIAL_MS);
+            self.pauses.entry((Pause::PortUnreachable, Some(port))).or_insert(overdue_at);
+        }
         let step_ms = self.ticker.poll(now, self.pauses.values().copied().min())?;
+        self.has_ticked = true;
         self.outage.handle_tick();
         self.blocked_for = Duration::ZERO;
-        for (&port, left_ms) in &mut self.dials {
+        for (&port, (_, left_ms)) in &mut self.dials {
             *left_ms = left_ms.saturating_sub(step_ms);
             if *left_ms == 0 {
                 self.pauses.entry((Pause::PortUnreachable, Some(port))).or_insert(now);

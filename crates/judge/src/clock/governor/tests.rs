@@ -181,3 +181,12 @@ fn only_its_own_port_and_queue_block_a_leader() {
         assert_eq!(leader.governor.blocked_for(), Duration::ZERO);
     }
 }
+
+#[test]
+fn a_new_leader_whose_port_is_jammed_adds_no_log_time() {
+    let mut leader = Leader::new();
+    leader.term = None;
+    leader.run(SECOND, Faults::default());
+    leader.term = Some(2);
+    assert_eq!(leader.run(5 * SECOND, Faults(&[Pause::PortUnreachable])), 0);
+}
