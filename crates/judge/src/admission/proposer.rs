@@ -54,6 +54,7 @@ struct Shared {
     guarantees: Guarantees,
     admitted: Notify,
     alarm: Mutex<Alarm>,
+    distance: Mutex<Duration>,
     machine: Arc<Machine>,
     draw_secret: [u8; 32],
 }
@@ -88,6 +89,7 @@ impl Proposer {
             guarantees: Guarantees::new(machine.genesis.settings),
             admitted: Notify::new(),
             alarm: Alarm { at: Instant::now(), weight: 0 }.into(),
+            distance: Mutex::default(),
             machine,
             draw_secret,
         }))
@@ -95,6 +97,11 @@ impl Proposer {
 
     pub(super) fn queue(&self) -> &BatchQueue<Waiting> {
         &self.0.queue
+    }
+
+    /// The round trip to a quorum, while this replica leads.
+    pub(super) fn distance(&self) -> Duration {
+        *self.0.distance.lock()
     }
 
     /// Makes log time wait for `cost` of service to `flow`, as far as that is guaranteed.
@@ -322,6 +329,7 @@ impl ProposerTask {
         let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
         self.pipeline.distance = self.monitor.distance();
         let step_ms = self.clock.poll_tick(oldest, self.pipeline.distance);
+        *self.shared.distance.lock() = self.pipeline.distance;
         let has_deferred = self.shared.machine.progress().borrow().has_deferred
             && !self.in_flight.iter().any(|proposal| proposal.deferred_ticks > 0);
         let deferred_ticks =

@@ -269,11 +269,7 @@ impl Admission {
             add_paths(&self.receipts, self.proposer.admit(batch, hold).await)
         } else {
             batch.payloads = self.payloads.take_as_follower(payloads).await;
-            let mut applied = self.forwarder.forward(batch, wait).await?;
-            // The way to the leader and back is no sign of a queue either.
-            let distance_us = self.machine.meters.peer_round_trip_us.get().min(applied.trip_us);
-            applied.trip_us = applied.trip_us.saturating_add(distance_us);
-            Some(applied)
+            self.forwarder.forward(batch, wait).await
         }
     }
 
@@ -303,16 +299,22 @@ impl Admission {
             return Ok(None);
         };
         let (batch, ids, riders) = match checked.map_err(|why| refuse(follower, why))? {
-            Either::Left(admitted) => return Ok(add_paths(&self.receipts, admitted.await)),
+            Either::Left(admitted) => return Ok(self.for_follower(admitted.await)),
             Either::Right(with_claims) => with_claims,
         };
         Ok(match self.payloads.take_forwarded(follower, ids, riders).await? {
-            Some(payloads) => add_paths(
-                &self.receipts,
-                self.proposer.admit(Checked { payloads, ..batch }, None).await,
-            ),
+            Some(payloads) => {
+                self.for_follower(self.proposer.admit(Checked { payloads, ..batch }, None).await)
+            }
             None => None,
         })
+    }
+
+    /// The follower's way here and back is no sign of a queue. It is taken to be as long as a quorum's.
+    fn for_follower(&self, applied: ApplyResult) -> ApplyResult {
+        let mut applied = add_paths(&self.receipts, applied)?;
+        applied.trip_us += self.proposer.distance().as_micros() as u64;
+        Some(applied)
     }
 
     pub(super) fn term(&self) -> u64 {
