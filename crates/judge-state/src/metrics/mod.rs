@@ -1,6 +1,7 @@
 //! What a replica counts about itself, since it started.
 
 mod histogram;
+mod pace;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -62,6 +63,8 @@ macro_rules! meters {
             pub checks: Histogram,
             /// The clock's readings of the control loop.
             pub control: Histogram,
+            /// Tells the control loop whether the judge has time to spare.
+            pub pace: pace::Pace,
             /// The latest checks in the log that read over 1 ms.
             pub slow_checks: Mutex<VecDeque<CheckId>>,
         }

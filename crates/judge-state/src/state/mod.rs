@@ -426,6 +426,7 @@ impl Machine {
         events.iter().for_each(|event| self.hints.note_event(event));
         *self.history.lock() = history;
         let cursor = self.chain.lock().cursor(entry.position.index);
+        self.meters.pace.note(progress.now);
         self.feed.publish(cursor, progress.now, events, &insiders);
         self.progress.send_replace(progress);
         Ok(effects)

@@ -5,7 +5,8 @@
 //!
 //! To see a machine's rare stops as often as the checks do, the control needs as much time as they
 //! have. It gets that while it costs little, and an eighth of it whatever it costs. How much it gets
-//! never depends on what was read.
+//! never depends on what was read. While log time runs slow it gets only that eighth, since a thread
+//! with no job may share its core with others that have many.
 
 use std::cell::RefCell;
 use std::hint::black_box;
@@ -62,7 +63,8 @@ pub fn run(cpu: &dyn Cpu, is_idle: impl Fn() -> bool) {
         let Some(Debt { meters, owed, run, wanted, spared_at }) = debt else { return };
         if run >= owed && is_idle() {
             let since = std::mem::replace(spared_at, Instant::now()).elapsed();
-            let spared = (since / SPARE_PARTS).min(*wanted);
+            let spare = if meters.pace.is_slow() { Duration::ZERO } else { since / SPARE_PARTS };
+            let spared = spare.min(*wanted);
             *wanted -= spared;
             *owed += spared;
         }

@@ -134,6 +134,18 @@ async fn the_control_gets_an_eighth_of_a_busy_threads_checks_and_all_of_a_quiet_
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_control_takes_no_spare_time_while_log_time_runs_slow() {
+    let (cpu, meters) = (Ticking::default(), Arc::<Metrics>::default());
+    control::owe(&meters, 8000 * US);
+    for (log_ms, run_ms) in [(0, 1), (400, 1), (800, 1), (1800, 8)] {
+        meters.pace.note(tollgate_protocol::LogTime(log_ms));
+        control::run(&cpu, || true);
+        assert_eq!(meters.control.summary().total_us / 1000, run_ms);
+        advance(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_check_in_the_log_is_named_by_its_entry_and_its_place() {
     let (clock, meters) = (Clock::default(), Arc::default());
     let batch = async |readings_us: &[u32]| {
