@@ -431,9 +431,11 @@ def clock_waits(r):
     """While no replica answers a query at the parties' port, log time gains under 3 s, whatever the cause."""
     figures = Best([{**s, "now": s["log_time_ms"]} for s in r.of["status"]] + r.timed, lambda f: f["now"])
     for a, b in zip(r.of["clock"], r.of["clock"][1:]):
-        if b["back"] - a["back"] > 5:
+        # A try has 1.5 s each to connect, to shake hands and to be answered. In any more time the recorder was not asking.
+        asked = min(b["back"] - a["back"], 4.6 * b.get("tries", float("inf")))
+        if asked > 5:
             # The recorder may need one try at each of the other replicas to find one that answers.
-            gained = figures.before(max(b["back"] - 7, a["back"] + 1e-6))["now"] - a["now"]
+            gained = figures.before(a["back"] + max(asked - 7, 1e-6))["now"] - a["now"]
             yield unless(gained < 3000, lambda: f"no replica answered from {a['back'] - r.zero:.1f} to {b['back'] - r.zero:.1f} s, and log time gained over {gained} ms")
 
 

@@ -119,7 +119,9 @@ class Judge:
         time.sleep(0.02)
 
     def ask(self, query):
+        self.tries = 0
         while True:
+            self.tries += 1
             self.sent = now()
             try:
                 return self.line().ask(query, 1.5)
@@ -322,7 +324,7 @@ class Clients:
         while not self.is_over:
             overview = judge.overview()
             self.log_time = max(self.log_time, overview["now"])
-            self.note("clock", at=judge.name, sent=judge.sent, back=now(), now=overview["now"], **overview["counts"])
+            self.note("clock", at=judge.name, sent=judge.sent, back=now(), tries=judge.tries, now=overview["now"], **overview["counts"])
             time.sleep(0.05)
 
     def read_allowances(self):

@@ -71,7 +71,7 @@ edit("watchers-never-lose", "a watcher times out and plays again", lambda r: nex
 edit("watchers-never-lose", "a watcher loses its seat", lambda r: r.ledger["accounts"]["watcher-0"]["record"], seats_lost=1)
 edit("wrong-falls", "a lie becomes final", lambda r: end_of(r, "cheater", "overturned", lambda e: r.is_right(e) is False), status="final")
 edit("allowance-kept", "a party with no fault spends allowance", lambda r: r.of["allowance"][-1], left=0)
-spoils("clock-waits", "the clock runs while nobody is served")(lambda r, events: [e.update(kind="dropped") for e in r.of["clock"][-400:-1]])
+spoils("clock-waits", "the clock runs while nobody is served")(lambda r, events: [e.update(kind="dropped") for e in r.of["clock"][-400:-1]] + [r.of["clock"][-1].update(tries=14)])
 spoils("clock-pace", "the clock jumps a second")(lambda r, events: r.of["clock"][-1].update(now=r.of["clock"][-1]["now"] + 1000))
 spoils("deadlines", "a demand is short")(lambda r, events: (b := next(b for b in r.of["bulletin"] if b["deadlines"])).update(deadlines=[b["since"] + 1]))
 spoils("deadlines", "timeouts come early")(lambda r, events: [b.update(now=0) for b in r.of["bulletin"] if b["dismissed"]])
