@@ -12,7 +12,7 @@ A leader that no follower could call waited 2 s, and then 2 s more for its surve
 | Rejected | Why |
 |---|---|
 | A budget after which the clock runs, for these two pauses or for all together | Deadlines would run on parties that the judge has shut out |
-| Hand over to any follower | If all five ports are jammed the lead goes round, and each new leader adds 300 ms of log time |
+| Hand over to any follower | If all five ports are jammed the lead goes round, and each change drops the moves that are queued |
 
 **A failed fix.** The first version counted only the time for which the reason was reported. After a second the ticker gives itself a grace, which began the count again, so 9 of 32 runs still failed.
 

@@ -4,6 +4,11 @@
 
 **How it showed.** The recorder got no reply from any replica for 11 s, and log time gained 4 s meanwhile.
 
-**Cause.** Not traced. The check takes one recorder's silence for an outage of the parties' port, so a starved recorder would look the same. An independent check could not make it repeat.
+**Likely cause.** The check took a gap in one thread's notes for an outage of the parties' port. It leaves out a gap's last 7 s, so 4 s in a gap of 11 is the full pace of a healthy judge.
+An independent check got no gap of 3 s on five cores. On one core it got 13, of up to 5.5 s, and buyers had receipts all through each.
+
+**The check now.** The recorder notes how many tries each reading took. A try has 4.5 s of timeouts in all, so a gap counts for no more than 4.6 s a try. For a recorder that runs, that is the whole gap, as before. So it is for a record that has no such count.
+
+**Why it is open.** The two failed runs did not count their tries, and `rush` has not been run with this check. If it fails again, the fault is the judge's.
 
 **Test.** None, since it could not be staged.

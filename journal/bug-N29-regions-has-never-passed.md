@@ -2,6 +2,12 @@
 
 **Found by** going through what the journal admits: [the fleet's runs](real-fleet.md).
 
-**Suspected cause,** by reading. A follower counts its trip to the leader as waiting. With replicas 150 ms apart, that leaves 100 ms of 250 before a session's credit shrinks. No fix was tried.
+**One cause is fixed.** A follower counted its trip to the leader as waiting. With replicas 150 ms apart, that left 100 ms of 250 before a session's credit shrank. The leader now adds its distance from a quorum to the trip that it reports for a forwarded batch.
+The first fix used the follower's own last four pings. On a starved core those took 163 ms between replicas on one machine, so overload passed for distance. The leader's figure is the least of 32.
 
-**No test.** That cause is not confirmed, so a test of it could fail for another reason than the workload does.
+The test is judge `credit_grows_at_a_distant_follower_after_the_same_wait_as_at_the_leader`.
+
+**Why it is open.** The workload was run once more, in a debug build on ten cores, and failed: a freeze of 31 s, and 22 terms. Leaders were lost even while its 220 processes were starting, before any purchase.
+With under 14 cores the replicas have none of their own, and the relays that make the distance share the parties' cores. So round trips probably passed the 400 ms at which [a leader falls quiet](bug-B58-leader-on-a-slow-link.md). That was not measured. It needs a run on a whole quiet machine.
+
+**No test** fails for what is left, since its cause is not known. The simulator's regions [keep their pace](bug-Y1-freezes-on-separate-machines.md).

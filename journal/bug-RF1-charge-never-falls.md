@@ -21,6 +21,17 @@ The same sale now leaves 4 KiB, which by the same calculation puts a follower at
 
 **Cost.** One allocation for each message and each frame, where a buffer was used again. It was not measured. The wire is as it was.
 
-**Not shown.** The evictions and the slow clock of `real-fleet` were never reproduced on one machine, and that workload was not run again. That this charge caused them rests on the calculation.
+**On one machine.** The workload `full-ports` has 4,000 bonded clients send claims of 100,000 tokens, 80 a second. Each column is one run, on ten quiet cores.
+
+| | `630d404a` | With the fix, a debug build, ended after 110 s |
+|---|---|---|
+| Each follower's connections, MiB | 475, from 60 s on | 148 at most |
+| The leader's | 1 | 0 |
+| Handshakes a second, in all | About 75, from evictions | 5, which are the leader's probes |
+| Pace of log time once the ports were full | 0.86 to 1.0 in each 5 s | 1.0 |
+
+The old judge was driven by its own `load`, with only the field `clients` added.
+
+**Not shown.** That reproduces the charge and the evictions, but not the pace of 0.1 to 0.3. The fleet had three times the evictions, replicas on two cores each, and servers with feeds and reads. `real-fleet` was not run again.
 
 **Tests.** judge `a_connection_is_not_charged_for_a_long_submission_once_that_has_been_answered` for the charge. wire `an_open_call_keeps_no_buffer_of_a_long_message_either_way` counts the allocator's bytes.

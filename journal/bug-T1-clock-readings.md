@@ -98,3 +98,8 @@ It is the judge's first `unsafe` code.
 - A host that delivers a timer late while the core runs on would hide a stall of ours. None of the planted ones met that.
 - The slow checks of `storm.json` [on a quiet machine](benchmarks.md) are not traced. Six runs had 44, against 2 of the control's in two sevenths of the time, which chance gives about once in a thousand.
   So something meets checks more than the control. It may be interrupts, since the control prefers an idle thread, or page faults. The discount takes out the first and keeps the second, so the next such run will tell.
+
+## A lead
+
+Replicas logged eight slow checks and six slow laps of the control in six overloaded runs. None had a page fault. Two of the checks were billed 1.3 and 3.4 ms with under 8 us of wall time after their last load of a row, so the time was carried over from loading.
+If a thread is preempted there outside the store, the store's own processor time stays in the reading. The control loads nothing, so that meets only checks, and may be the excess. Reading the thread's clock around each call to the store would tell. That was not tried.

@@ -166,3 +166,21 @@ Six tests of the gateway also failed on two shared cores that were being stopped
 mirrors `five_replicas_that_go_back_to_old_disks_are_caught` once failed as its cluster started, since the gateway's port was in use. Other clusters, outside the tests, were running on that machine.
 The test of metrics gave up its claim on a block of ports as soon as it had started a standby there. A cluster could then take that block, and choose its first port before the standby had bound it.
 That fits the port and the moment, though who held it was not seen. The test now keeps its claim, and each wait for such a service asserts that its block is claimed. That assertion failed before the change.
+
+## A siege on one core
+
+An independent test under load put five replicas on one core, with 30,000 false challenges over 60 bonded connections. Log time took 5.2 s to gain one. Two things that were not parties' work had a part in that.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The leader's dial of its own port was timed by the wall. On a starved core every dial took over 300 ms, and stopped the clock for `port_unreachable` | A dial may take 300 ms of log time, which is what a jammed port could cost before | judge `a_slow_judge_gains_as_much_log_time_in_a_dial_of_its_port_as_a_quick_one` |
+| With `--time-checks`, the control loop had 18% of a profile. Each of fifteen threads gave it a sixteenth of the time whenever it had no job, though their core was full | It gets no spare time while log time runs at under three quarters of its pace | judge-state `the_control_takes_no_spare_time_while_log_time_runs_slow` |
+
+The first fix at first let each new leader add 300 ms with its port jammed, where its grace had covered the dial. `log_time_stands_still_while_the_leader_accepts_no_connection` failed once on a starved host, where log time went from 305 to 621 ms.
+Until a leader's first tick, the dial is timed by the wall as before (`a_new_leader_whose_port_is_jammed_adds_no_log_time`).
+
+It was also the first guess, and it did not cure the run: in debug builds, the longest freeze was 5.9 s before it and 7.7 s after. That build also had [a mistake that could raise credit under overload](bug-N29-regions-has-never-passed.md), and [spare requests by real time](bug-B151-failover-waits-for-the-clock.md).
+The profile then showed the second. In a release build with neither fix, the freeze was 5.3 s, and with `--untimed` log time kept at least 0.4 of its pace for the 65 s in which the cores were quiet.
+When other work then took those cores, the replicas held eight elections in 25 s, and log time stood still.
+
+Each figure is from one run. The siege has not been run with both fixes, so this stays open.

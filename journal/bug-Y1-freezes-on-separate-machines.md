@@ -4,6 +4,11 @@
 
 **How it showed.** With 4,000 servers, all three runs broke the limit of 5 s on a freeze of log time.
 
-**Cause.** Untraced. [RF1's charge](bug-RF1-charge-never-falls.md) may have had a part, and is fixed, but the runs were not repeated.
+**One cause is fixed.** Two of those freezes had the reason `port_crowded`. When thousands of clients look for a replica at once, they dial several and fill the slots. The leader then [waited for parties that a follower was already serving](bug-N16-all-dial-all.md).
+The workload `full-ports` begins with 4,000 clients that connect at once. In one run each on ten quiet cores, log time froze for 17.3 s at `630d404a`, and for 2.0 s with the fix.
 
-**No test.** It has shown only at full size, and without a cause there is nothing smaller to stage.
+**Distance alone is not a cause.** The simulator now has regions 150 ms apart. With one cut off for 20 s, the longest freeze of 12 runs was 3.5 s. That test, `a_region_that_is_cut_off_150_ms_away_freezes_log_time_for_five_seconds_at_most`, has few parties, and was not run without the fixes.
+
+**Why it is open.** The runs on separate machines were not repeated, and their `slow_commits` is not explained. And when `full-ports` shared its cores with another copy of itself, the same rush still froze log time: about 15 s for `parties_absent`, and then 15 s for `port_crowded`.
+
+**No test** fails for what is left. It has shown only at full size.
