@@ -222,7 +222,7 @@ impl<S: RecordStore> Operator<S> {
         replica: ReplicaId,
         accepts_loss: bool,
     ) -> Result<Report, OperatorError> {
-        let Report { boot, standing, .. } = self.report(replica).await?;
+        let found @ Report { boot, standing, .. } = self.report(replica).await?;
         if standing >= Standing::Open {
             return refuse(match self.is_committing().await {
                 true => format!("replica {replica} needs no vouching"),
@@ -232,11 +232,24 @@ impl<S: RecordStore> Operator<S> {
             });
         }
         let record = self.record()?;
+        let history = found.history.map(|it| it.id);
+        // Any disk of the later history would stop these, however high their epoch.
+        if record.history.zip(history).is_some_and(|(last, own)| last != own)
+            && found.highest_term() / TERMS_PER_EPOCH < record.serving_epoch
+        {
+            return refuse(format!(
+                "vouching could lose data, since replica {replica}'s disk is from before your last \
+                 restore or salvage. Start it on the disk that it has used since, or on an empty one"
+            ));
+        }
         let known_epoch = if accepts_loss { record.epoch } else { record.serving_epoch };
         let vouch = self.identity.sign(self.cluster, Vouch { boot, accepts_loss, known_epoch });
         let report = self.peers.vouch(replica, &vouch).await?;
         let epoch = report.term / TERMS_PER_EPOCH;
-        self.note(epoch, |record| record.serving_epoch = epoch);
+        self.note(epoch, |record| {
+            record.serving_epoch = epoch;
+            record.history = history;
+        });
         Ok(report)
     }
 

@@ -591,7 +591,7 @@ async fn a_mirror_that_starts_while_no_replica_answers_takes_nothing_from_a_high
     let (_stale, upstream) = upstream_with(stale(&lost)).await;
     judge.edit(|script| script.down = 0..5);
     let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, upstream).await;
-    let _ = timeout(4 * SILENCE, mirror.until(|it| it.verified > 0)).await;
+    let _ = timeout(20 * SILENCE, mirror.until(|it| it.verified > 0)).await;
     assert_eq!(mirror.mirror.parts.tip().index, 0, "it has taken the undone log");
     judge.edit(|script| script.down = 0..0);
     let status = mirror.until(|it| it.stopped || it.verified == judge.last_index()).await;

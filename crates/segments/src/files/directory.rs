@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use super::{Files, UNLIMITED_BYTES};
 
 const MAX_OPEN_FILES: usize = 32;
-/// A start reads the recent payloads only once, and would forget those that one passing error hid.
+/// One passing error would otherwise fail a start.
 const READ_RETRIES: u32 = 2;
 
 /// A directory of the operating system's. Its files hold prompts, so only their owner can read them.

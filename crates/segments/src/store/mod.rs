@@ -105,7 +105,8 @@ struct Upkeep {
 impl Store {
     /// Opens or creates a store. The recent payloads are held for the log's entries up to `last_log_index`.
     ///
-    /// Damage never stops it from opening: what cannot be read is [`missing`](Self::missing).
+    /// Damage never stops it from opening: what is damaged is [`missing`](Self::missing). It fails if the disk
+    /// does not deliver the recent payloads at all, since that may pass.
     pub fn open(files: Arc<dyn Files>, config: Config, last_log_index: u64) -> io::Result<Self> {
         let store = Self::load(files, config, last_log_index)?;
         store.flush()?;

@@ -80,7 +80,15 @@ impl State {
         let mut unflushed = BTreeMap::new();
         for Segment { name, len, .. } in fresh().filter(|it| it.name.number >= scan_from.segment) {
             let offset = if name.number == scan_from.segment { scan_from.offset } else { 0 };
+            let failed_reads = files.failed_reads();
             name.scan(files, offset as usize, *len as usize, |id, at| recent.insert(id, at))?;
+            // No index leads to a recent payload, and no later start would look here again.
+            if files.failed_reads() > failed_reads {
+                return Err(io::Error::other(format!(
+                    "cannot read the payloads in {}",
+                    name.file()
+                )));
+            }
             unflushed.insert(name.number, 0);
         }
         recent.end_generation(0);

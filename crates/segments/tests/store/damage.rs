@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tollgate_segments::{Files, Live, Lookup, MemoryFiles, Presence, Store};
 
-use crate::fixtures::{assert_whole, claim, id, live, open, payload, restore};
+use crate::fixtures::{assert_whole, claim, id, live, open, payload, restore, small};
 
 const ANSWERS: u64 = 20;
 
@@ -137,4 +137,15 @@ fn reads_that_fail_while_a_claim_is_applied_again_do_not_unbind_its_payload() {
         files.fail_reads(None);
         assert_whole(&store, &live(0..1));
     }
+}
+
+#[test]
+fn a_start_that_cannot_read_the_recent_payloads_does_not_forget_them() {
+    let files = Arc::new(MemoryFiles::default());
+    claim(&open(&files, 0), 0..1);
+    files.fail_reads(Some(".fresh"));
+    let is_refused = Store::open(files.clone(), small(), 1).is_err();
+    files.fail_reads(None);
+    assert_eq!(open(&files, 1).presence(&id(0)), Presence::Flushed);
+    assert!(is_refused);
 }

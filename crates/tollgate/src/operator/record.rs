@@ -45,11 +45,12 @@ impl RecordFile {
         Self::note(dir, |record| record)
     }
 
-    /// The same, when all five replicas serve in `epoch`. Another copy of the directory may have begun that.
-    pub fn note_serving(dir: &Path, epoch: u64) -> io::Result<()> {
+    /// The same, when all five replicas serve in `epoch` of `history`. Another copy of the directory may have begun that.
+    pub fn note_serving(dir: &Path, epoch: u64, history: Option<HistoryId>) -> io::Result<()> {
         Self::note(dir, |it| OperatorRecord {
             epoch: it.epoch.max(epoch),
             serving_epoch: epoch,
+            history: history.or(it.history),
             ..it
         })
     }

@@ -52,7 +52,9 @@ impl fmt::Display for Report {
         write!(
             f,
             "{} holds the state at entry {}. Start one replica on it and four on empty disks, and \
-             run `tollgate operator wait` with the operator's key. Parties start again by themselves.",
+             run `tollgate operator wait` with the operator's key. Parties start again by themselves. \
+             `wait` repeats the removals of readers and auditors that removals.json has; repeat \
+             any others yourself.",
             self.data.display(),
             self.index
         )

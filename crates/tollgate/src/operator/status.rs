@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tollgate_judge::OUR_FORMAT;
+use tollgate_judge::{HistoryId, OUR_FORMAT};
 use tollgate_protocol::ClusterId;
 use tollgate_wire::{Addresses, Cluster, REPLICAS, ReplicaId};
 
@@ -68,6 +68,10 @@ pub struct Status {
 }
 
 impl Status {
+    pub fn history_id(&self) -> Option<HistoryId> {
+        u64::from_str_radix(self.history.as_ref()?, 16).ok().map(HistoryId)
+    }
+
     fn occupant(&self, cluster: &Cluster) -> Occupant {
         match self.cluster {
             Some(id) if id != cluster.genesis.cluster => Occupant::OtherCluster,

@@ -45,7 +45,11 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
             ensure!(past == REPLICAS, "only {past} replicas serve and have caught up; stop none");
             if let Some((_, status)) = survey.serving().next() {
                 // The directory may be read-only.
-                _ = RecordFile::note_serving(&office.dir, status.term / TERMS_PER_EPOCH);
+                _ = RecordFile::note_serving(
+                    &office.dir,
+                    status.term / TERMS_PER_EPOCH,
+                    status.history_id(),
+                );
             }
             removed?;
             return admit::make_public_if_asked(office).await;

@@ -258,3 +258,30 @@ async fn a_backup_replaces_one_from_before_two_vouches_that_lost_nothing() {
     std::fs::write(&draft, hosts.backup(a).await).unwrap();
     tollgate_judge::keep_backup(&draft, &file).unwrap();
 }
+
+/// The two survivors would stop them when they came back, and what they had confirmed would be lost.
+#[tokio::test(start_paused = true)]
+async fn nobody_can_vouch_for_disks_that_a_salvage_gave_up() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let mut given_up = vec![];
+    for process in &mut all[2..] {
+        given_up.push((*process, hosts.kill(*process)));
+        *process = hosts.wipe(*process).await;
+    }
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    hosts.operator().salvage(random_history_id(), true).await.unwrap();
+    assert!(hosts.issue(&all, 5000).await);
+    all.into_iter().for_each(|process| drop(hosts.kill(process)));
+
+    let mut three = vec![];
+    for (id, disk) in given_up {
+        three.push(hosts.start(id, disk).await);
+    }
+    hosts.connect(&three);
+    sleep(SECOND).await;
+    for accepts_loss in [true, false] {
+        let refusal = hosts.operator().vouch(hosts[three[0]].id, accepts_loss).await.unwrap_err();
+        assert!(refusal.to_string().contains("before your last restore or salvage"), "{refusal}");
+    }
+}
