@@ -8,6 +8,6 @@
 
 **Rejected.** Putting the removals in the order that begins the history. That would close the moment between the judge's first leader and the command's next call, but the order travels with every heartbeat between replicas.
 
-**What is left.** That moment, and removals that an old copy of the directory or an earlier release made.
+**What is left.** That moment, and removals that an old copy of the directory or an earlier release made. An independent test has shown the last. By reading, a bar on a key whose account was undone too is repeated only by a `wait` after that key has an account again.
 
 **Test.** tollgate `a_restore_lets_no_reader_or_auditor_back_in_that_the_operator_has_removed`.

@@ -69,7 +69,7 @@ That roster shuts the caller out anyway, so a process that is its replica's late
 
 **Test.** client `no_client_goes_back_to_an_epoch_that_was_given_up_unless_all_five_replicas_do`. The test of a restore into a lower epoch returned to the first epoch, as no restore does. It now goes to one that the client was never in.
 
-**Cost.** If the operator does go back, parties wait until they reach all five, or the note is removed. A party that never heard of the new epoch gains nothing.
+**Cost.** If the operator does go back, parties wait until they reach all five, or the note is removed. A party that never heard of the new epoch gains nothing. Nor, by reading, does one that was stopped through the salvage.
 
 ## What is left
 
