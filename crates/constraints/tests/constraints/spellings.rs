@@ -122,10 +122,10 @@ proptest! {
 
 #[test]
 fn no_output_passes_a_bound_that_has_more_digits_than_a_float() {
-    let bounds = r#""minimum": -89885032120040048555, "maximum": 89885032120040048555"#;
+    let bounds = r#""minimum": -89885032120040046591, "maximum": 89885032120040046591"#;
     let words = words(format!(r#"{{"type": "integer", {bounds}}}"#).parse().unwrap());
     for sign in ["", "-"] {
         assert!(matches(&words, format!("{sign}89885032120040000000").as_bytes()));
-        assert!(!matches(&words, format!("{sign}89885032120040048556").as_bytes()));
+        assert!(!matches(&words, format!("{sign}89885032120040046592").as_bytes()));
     }
 }
