@@ -7,6 +7,7 @@
 **Cause.** The gateway asked only for a pass with no game open. An accomplice needs no replay, so it always wins that race.
 
 **Fix.** If the model has more than one seat, the gateway also waits until the frontier has passed the claim, and then looks for games again. It gives up that wait a response window and a replay at floor speed after the claim, or after half of its patience.
+The first fix counted that half in log time. An independent test showed that a passed answer then timed out, and was paid for, in the grace after an upgrade. It is now real time. No test here holds log time still for that.
 
 | Other option | Why not |
 |---|---|

@@ -6,9 +6,10 @@
 
 **Cause.** The rules took a named key's Volunteer as the standby's enrolment. A watcher ignores a standby's games, since any stranger may name it.
 
-**Fix.** A key with a seat or an admission always gets a game of its own. That covers every watcher of a private market.
+**Fix.** A key with a seat always gets a game of its own.
 To do so for all keys was rejected. A standby of `630d404a` still sends Volunteer, so until it was upgraded it would lock bonds, play none of those games, and let its server's answers fall.
+The first fix took every admitted key for a watcher too. An independent test showed just that loss for an old standby that had been admitted. The test is rules `an_admitted_standby_of_an_earlier_release_locks_no_bond`.
 
-**What is left.** In a public market, a named watcher with neither a seat nor an admission still enrols in vain. The expected failure is player `a_watcher_with_no_seat_or_admission_that_is_named_as_a_standby_saves_an_answer`.
+**What is left.** A named watcher with no seat still enrols in vain. The expected failure is player `a_watcher_with_no_seat_that_is_named_as_a_standby_saves_an_answer`.
 
 **Test.** player `a_seat_that_a_lost_server_names_as_its_standby_still_saves_its_answer`.

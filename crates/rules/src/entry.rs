@@ -157,8 +157,7 @@ impl State {
     ) -> Result<(), Refusal> {
         let party = self.account_of(signer)?;
         // A standby of an earlier release enrols in this way, and must lock no bond. A watcher plays only games of its own.
-        let is_watcher = self.has_seat(party, dispute.answer.model)
-            || self.access(self.ledger[party].key).admission.is_admitted;
+        let is_watcher = self.has_seat(party, dispute.answer.model);
         let is_standby = self.is_standby(&dispute.answer, party) && !is_watcher;
         self.enrol(dispute, party, contest, is_standby)
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::{Client, News};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, AuditView, GameView, Identity, Page,
@@ -164,15 +164,14 @@ impl Buyer {
     }
 
     /// Whether the seats beside the auditor have had their chance to challenge an answer. An accomplice needs
-    /// no replay, so its pass would otherwise come first. One that is away or slow must not fail the purchase.
-    async fn is_past_other_seats(&self, view: &AnswerView, patience: Duration) -> bool {
+    /// no replay, so its pass would otherwise come first.
+    async fn is_past_other_seats(&self, view: &AnswerView) -> bool {
         let claimed_at = view.receipt.claimed_at;
         let replay_ms = self.manifest.floor.work(Side::Challenger, view.lengths, 0).ms();
         let needed_ms = self.client.genesis().settings.response_window_ms.saturating_add(replay_ms);
-        let waited = Duration::from_millis(view.now.since(claimed_at));
         let is_awaited =
             |it: &Staffing| it.model == view.model && it.seats > 1 && it.frontier <= claimed_at;
-        waited >= Duration::from_millis(needed_ms).min(patience / 2)
+        view.now.since(claimed_at) >= needed_ms
             || !self.client.staffing().await.iter().any(is_awaited)
     }
 
@@ -186,6 +185,7 @@ impl Buyer {
         // A judge that has been restored gives the number to another claim. A retry finds out what is left.
         let is_ours =
             |view: &AnswerView| view.receipt.id == id && view.receipt.root == bought.receipt.root;
+        let began = Instant::now();
         let mut is_past_other_seats = false;
         loop {
             let mut changes = feed.changes.subscribe();
@@ -197,7 +197,9 @@ impl Buyer {
                 return Err(Failure::Challenged { id });
             }
             if has_passed(&view) && !is_past_other_seats {
-                is_past_other_seats = self.is_past_other_seats(&view, patience).await;
+                // Neither an absent seat nor a pause of log time must fail the purchase.
+                is_past_other_seats =
+                    began.elapsed() >= patience / 2 || self.is_past_other_seats(&view).await;
                 if !is_past_other_seats {
                     sleep(BETWEEN_LOOKS).await;
                 }

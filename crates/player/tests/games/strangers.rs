@@ -77,6 +77,6 @@ fn a_seat_that_a_lost_server_names_as_its_standby_still_saves_its_answer() {
 /// The judge cannot tell it from a standby of an earlier release.
 #[test]
 #[should_panic(expected = "the watcher has enrolled in vain")]
-fn a_watcher_with_no_seat_or_admission_that_is_named_as_a_standby_saves_an_answer() {
+fn a_watcher_with_no_seat_that_is_named_as_a_standby_saves_an_answer() {
     assert_eq!(beside_a_named_watcher(false), Status::Final, "the watcher has enrolled in vain");
 }

@@ -461,3 +461,14 @@ fn volunteers_keep_their_verdict_while_a_later_contest_buries_their_release() {
         Some(Verdict { winner: Side::Server, by: By::Step })
     );
 }
+
+#[test]
+fn an_admitted_standby_of_an_earlier_release_locks_no_bond() {
+    let (mut room, answer) = challenged(&Run::honest());
+    let admission = Admission { version: 1, is_admitted: true };
+    room.must(OPERATOR, Transaction::Admit { to: VOLUNTEER.key(), admission });
+    room.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(VOLUNTEER.key()) });
+    room.must(VOLUNTEER, volunteer(answer));
+    assert_eq!(room.account(VOLUNTEER).funds.locked, Credits::ZERO);
+    assert_eq!(room.pending_moves(VOLUNTEER, answer)[0].standby_for, Some(SERVER.key()));
+}
