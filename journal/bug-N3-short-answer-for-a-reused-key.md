@@ -10,6 +10,6 @@ call holds credits that it will not use. Across an upgrade, a key that is reused
 **Fix,** of the first case. A gateway notes that a keyed answer with no limit has ended at a stop string, as it does for a hang-up. That costs a flushed file for each such answer.
 I rejected putting the stop strings in the id, since a retry across the upgrade would then have to look for two ids.
 
-**What stays open.** A gateway has no such note if it keeps other books, if it died before it saw the claim, or after two days. No fix was tried for the other two cases.
+**What stays open.** The log of purchases now [knows the stop strings too](bug-B111-to-B117-hang-ups-and-reused-keys.md), from before the order and for good. So the first case is left only at a gateway with other books. No fix was tried for the other two cases.
 
 **Tests.** gateway `a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit`. `a_gateway_with_other_books_refuses_a_key_that_is_reused_without_its_stop_string` is expected to fail.

@@ -25,6 +25,7 @@ pub use self::calls::{Calls, Otherwise, REASONING_TAGS};
 use self::error::Deadline;
 pub use self::error::Error;
 use self::json::Limits;
+pub use self::nfa::Grammar;
 use self::nfa::{Nfa, State};
 
 /// Ends an automaton that earlier releases may have compiled otherwise, so that a retry can tell theirs from
@@ -48,6 +49,8 @@ pub struct Preferences {
     pub logit_bias: BTreeMap<Token, f64>,
     /// What the whole output must fit.
     pub constraint: Option<Constraint>,
+    /// How that is read.
+    pub grammar: Grammar,
 }
 
 /// A set of texts.
@@ -65,27 +68,31 @@ pub enum Constraint {
 
 impl Constraint {
     /// The words of its automaton.
-    fn compile(&self, revision: Revision) -> Result<Vec<u32>, Error> {
+    fn compile(&self, revision: Revision, grammar: Grammar) -> Result<Vec<u32>, Error> {
         let deadline = Deadline::start();
         match self {
             Self::Regex(regex) => {
                 let words = automaton::words(regex::to_nfa(regex::parse(regex)?)?, &[], deadline)?;
                 words.ok_or_else(|| Error::Regex("no text matches it".to_owned()))
             }
-            Self::Choice(texts) => first_that_fits(revision, deadline, &[()], |nfa, ()| {
-                let options = texts.iter().map(|text| nfa.text(text, nfa.end));
-                let options = options.collect::<Result<Vec<_>, _>>()?;
-                nfa.either(options)
-            }),
-            Self::Schema(schema) => {
-                first_that_fits(revision, deadline, &Limits::LADDER, |nfa, limits| {
-                    json::write(nfa, schema, false, limits, deadline, nfa.end)
+            Self::Choice(texts) => {
+                first_that_fits(revision, grammar, deadline, &[()], |nfa, ()| {
+                    let options = texts.iter().map(|text| nfa.text(text, nfa.end));
+                    let options = options.collect::<Result<Vec<_>, _>>()?;
+                    nfa.either(options)
                 })
             }
+            Self::Schema(schema) => first_that_fits(
+                revision,
+                grammar,
+                deadline,
+                &Limits::ladder(grammar),
+                |nfa, limits| json::write(nfa, schema, false, limits, deadline, nfa.end),
+            ),
             Self::Calls(calls) => {
                 let write =
                     |nfa: &mut _, (limits, watch)| calls.write(nfa, limits, watch, deadline);
-                first_that_fits(revision, deadline, &calls.ladder(), write)
+                first_that_fits(revision, grammar, deadline, &calls.ladder(grammar), write)
             }
         }
     }
@@ -94,6 +101,7 @@ impl Constraint {
 /// The words of what `write` builds, under the first limits of the `ladder` that leave it small enough.
 fn first_that_fits<L: Copy>(
     revision: Revision,
+    grammar: Grammar,
     deadline: Deadline,
     ladder: &[L],
     write: impl Fn(&mut Nfa, L) -> Result<State, Error>,
@@ -111,6 +119,8 @@ fn first_that_fits<L: Copy>(
         let mut misses_counter = false;
         for &limits in ladder {
             let mut nfa = Nfa::new(why_uncounted.is_none())?;
+            nfa.grammar = grammar;
+            nfa.is_revised = grammar == Grammar::Earlier;
             match attempt(&mut nfa, limits) {
                 Err(Error::TooLarge) => misses_counter |= nfa.misses_counter,
                 other => return other,
@@ -134,6 +144,7 @@ impl Default for Preferences {
             repetition_penalty: 1.0,
             logit_bias: BTreeMap::new(),
             constraint: None,
+            grammar: Grammar::Current,
         }
     }
 }
@@ -149,8 +160,10 @@ impl Preferences {
     ) -> Result<Vec<u32>, Error> {
         let settings = self.settings(temperature_q16, vocabulary)?;
         let biases = self.biases(vocabulary)?;
-        let automaton =
-            self.constraint.as_ref().map_or(Ok(Vec::new()), |it| it.compile(revision))?;
+        let automaton = self
+            .constraint
+            .as_ref()
+            .map_or(Ok(Vec::new()), |it| it.compile(revision, self.grammar))?;
         let words = Steering::encode(settings, &biases, &automaton);
         if words.len() > tollgate_vm::MAX_STEERING { Err(Error::TooLarge) } else { Ok(words) }
     }

@@ -20,7 +20,18 @@ enum Exit {
     Options(Vec<State>),
 }
 
+/// Which texts a schema's automaton allows, of those that fit the schema.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Grammar {
+    /// For new orders.
+    #[default]
+    Current,
+    /// Only for knowing an answer that an earlier release has bought. It has the integer `-0`, and gives up nesting for size.
+    Earlier,
+}
+
 pub struct Nfa {
+    pub grammar: Grammar,
     builder: Builder,
     /// The state from which no text is accepted.
     pub dead: State,
@@ -50,6 +61,7 @@ impl Nfa {
         let end = end_of_new_pattern(&mut builder)?;
         let (ranges, unions, exits, marks, mark_states) = Default::default();
         Ok(Self {
+            grammar: Grammar::Current,
             builder,
             dead,
             end,

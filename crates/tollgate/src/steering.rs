@@ -47,6 +47,7 @@ pub struct SteeringArgs {
 impl From<SteeringArgs> for Preferences {
     fn from(args: SteeringArgs) -> Self {
         Self {
+            grammar: tollgate_constraints::Grammar::Current,
             top_k: args.top_k.into(),
             min_p: args.min_p,
             presence_penalty: args.presence_penalty,

@@ -12,7 +12,7 @@ use self::leads::{Leads, Watch};
 use self::unlike::unlike_calls;
 use crate::error::{Deadline, Error};
 use crate::json::{self, Limits};
-use crate::nfa::{Nfa, State};
+use crate::nfa::{Grammar, Nfa, State};
 
 /// The tags between which a model reasons, before it answers.
 pub const REASONING_TAGS: [&str; 2] = ["<think>", "</think>"];
@@ -53,7 +53,7 @@ pub enum Otherwise {
 
 impl Calls {
     /// What to try until the automaton fits an order, from the most exact to the smallest.
-    pub(crate) fn ladder(&self) -> Vec<(Limits, Watch)> {
+    pub(crate) fn ladder(&self, grammar: Grammar) -> Vec<(Limits, Watch)> {
         let has_free_arguments = self.tools.iter().any(|(_, schema)| schema.is_none());
         let has_free_text = has_free_arguments || matches!(self.otherwise, Otherwise::Text { .. });
         let (exact, smallest): (&[_], _) = if !has_free_text {
@@ -66,7 +66,7 @@ impl Calls {
             (&[Watch::HeldCalls], Watch::Initials)
         };
         let exact = exact.iter().map(|&watch| (Limits::LADDER[0], watch));
-        exact.chain(Limits::LADDER.map(|limits| (limits, smallest))).collect()
+        exact.chain(Limits::ladder(grammar).into_iter().map(|limits| (limits, smallest))).collect()
     }
 
     /// Whether every call opens with a tag such as `<tool_call>` or `[TOOL_CALLS]`, and so is unlike any JSON.

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use serde_json::Number;
 
 use crate::error::Error;
-use crate::nfa::{Nfa, State, by_leading_digit};
+use crate::nfa::{Grammar, Nfa, State, by_leading_digit};
 
 /// The most digits before the point. Every integer of 64 bits fits.
 const WHOLE_DIGITS: u32 = 20;
@@ -59,7 +59,13 @@ impl Range<'_> {
         let (low, high) = self.scaled(places).into_inner();
         let sides = [
             ("", 1.0, low.max(0)..=high, &self.lower, &self.upper),
-            ("-", -1.0, (-high).max((places == 0).into())..=-low, &self.upper, &self.lower),
+            (
+                "-",
+                -1.0,
+                (-high).max((places == 0 && nfa.grammar == Grammar::Current).into())..=-low,
+                &self.upper,
+                &self.lower,
+            ),
         ];
         let mut options = Vec::new();
         for (mark, sign, magnitudes, inner, outer) in sides {

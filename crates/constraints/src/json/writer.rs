@@ -9,19 +9,19 @@ use super::pattern::{MAX_PATTERNS, Pattern};
 use super::shape::{self, Document, Fit, KEYWORDS, Part, Shape, types};
 use super::{exclusion, string};
 use crate::error::{Deadline, Error};
-use crate::nfa::{Nfa, State};
+use crate::nfa::{Grammar, Nfa, State};
 
 /// How many arrays and objects may nest in all.
 const MAX_DEPTH: usize = 64;
-/// How many times a reference may be followed within its own target.
-const MAX_RECURSION: usize = 4;
-/// How many arrays and objects may nest within a value that has no schema.
-const MAX_FREE_DEPTH: usize = 2;
 
 /// How much room the automaton gives to spellings. Nesting is never given up for size, since the
 /// output would silently lose what the model meant to put there.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// How many times a reference may be followed within its own target.
+    recursion: usize,
+    /// How many arrays and objects may nest within a value that has no schema.
+    free_depth: usize,
     /// The most digits after a number's point.
     places: u32,
     /// See [`Strings::write`](string::Strings::write).
@@ -31,10 +31,25 @@ pub struct Limits {
 impl Limits {
     /// From the most generous to the least. The first whose automaton fits an order is used.
     pub const LADDER: [Self; 3] = [
-        Self { places: 17, escape_stride: 1 },
-        Self { places: 17, escape_stride: 8 },
-        Self { places: 8, escape_stride: 16 },
+        Self { recursion: 4, free_depth: 2, places: 17, escape_stride: 1 },
+        Self { recursion: 4, free_depth: 2, places: 17, escape_stride: 8 },
+        Self { recursion: 4, free_depth: 2, places: 8, escape_stride: 16 },
     ];
+
+    /// Earlier releases went on to these.
+    const SHALLOW: [Self; 3] = [
+        Self { recursion: 2, ..Self::LADDER[1] },
+        Self { recursion: 1, free_depth: 1, ..Self::LADDER[1] },
+        Self { recursion: 1, free_depth: 1, ..Self::LADDER[2] },
+    ];
+
+    /// What to try under `grammar`.
+    pub fn ladder(grammar: Grammar) -> Vec<Self> {
+        match grammar {
+            Grammar::Current => Self::LADDER.to_vec(),
+            Grammar::Earlier => [&Self::LADDER[..2], &Self::SHALLOW].concat(),
+        }
+    }
 }
 
 /// The values that fit `schema`. If `is_object`, they are objects whatever else it allows.
@@ -99,7 +114,8 @@ impl<'a> Writer<'_, 'a> {
     fn recurses_too_deep(&self, shape: &Shape<'a>) -> Result<bool, Error> {
         self.document.spend(shape.references.len() * self.open.len() / 256)?;
         let entries = |target| self.open.iter().filter(|&&it| std::ptr::eq(it, target)).count();
-        let mut repeated = shape.references.iter().filter(|&&it| entries(it) > MAX_RECURSION);
+        let mut repeated =
+            shape.references.iter().filter(|&&it| entries(it) > self.limits.recursion);
         repeated.try_fold(false, |any, it| Ok(any || self.document.is_recursive(it)?))
     }
 
@@ -135,7 +151,7 @@ impl<'a> Writer<'_, 'a> {
             return kind;
         }
         self.free_depth += 1;
-        let may_nest = self.free_depth <= MAX_FREE_DEPTH;
+        let may_nest = self.free_depth <= self.limits.free_depth;
         if may_nest { types::ANY } else { types::ANY & !(types::ARRAY | types::OBJECT) }
     }
 

@@ -111,10 +111,6 @@ impl ApiKeys {
     /// Waits until the keys are those of the file as it is now.
     pub async fn refresh(&self) {
         let Some(source) = &self.0.source else { return };
-        // This `stat` may block, but on one thread at most. It spares nearly every request a change of thread.
-        if source.last_read.try_lock().is_some_and(|it| it.is_current(&source.path)) {
-            return;
-        }
         self.look(source).await;
     }
 
@@ -253,10 +249,6 @@ impl Source {
 }
 
 impl LastRead {
-    fn is_current(&self, path: &Path) -> bool {
-        self.stamp.is_some() && self.stamp == stamp(path)
-    }
-
     /// The file's bytes or why it has none, unless that is as before or cannot be known just now.
     fn read_if_changed(&mut self, path: &Path) -> Option<Result<Vec<u8>, String>> {
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;

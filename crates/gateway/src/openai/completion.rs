@@ -18,7 +18,7 @@ use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
-use super::error::ApiError;
+use super::error::{ApiError, REJECTED};
 use super::funding::{Pricing, Quote};
 use super::hang_up::HangUp;
 use super::idempotency::{Ticket, UnderWay};
@@ -48,6 +48,8 @@ pub struct Completion {
     shortage: Option<Shortage>,
     reply: Reply,
     hides_output: bool,
+    /// Whether the request names its servers, so that it goes to them however they fail.
+    is_pinned: bool,
     /// Only if the response is streamed.
     tokens: Option<mpsc::UnboundedReceiver<Vec<Token>>>,
     /// A task of its own, so that the receipt is checked even if the client hangs up.
@@ -158,6 +160,7 @@ impl Completion {
             )),
             settled: None,
             _waiting: waiting,
+            is_pinned: request.only.is_some(),
             hides_output: request.hides_output,
             stops,
             marks: Marks::new(&request),
@@ -274,6 +277,11 @@ impl Completion {
                 self.dispatch.ticket.void();
             }
         } else {
+            let is_rejected =
+                result.as_ref().is_err_and(|it| ApiError::of_purchase(id, it).code == REJECTED);
+            if is_rejected && self.is_pinned && self.dispatch.ticket.is_retry {
+                self.dispatch.ticket.note_stuck();
+            }
             // Its client may retry as soon as it has read the error.
             self.dispatch.ticket.leave();
         }
@@ -372,6 +380,7 @@ async fn route(
     lengths: Lengths,
     shortage: &mut Option<Shortage>,
 ) -> Result<Lottery, ApiError> {
+    request.refusal.clone().map_or(Ok(()), Err)?;
     let pricing = Pricing::new(gateway, model, request).await;
     let is_funded = payer.hold.is_some() || payer.share.is_some();
     if payer.reservation.is_none() && payer.share != Some(Credits::ZERO) {

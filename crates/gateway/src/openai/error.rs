@@ -18,6 +18,8 @@ const PAY_ONCE: &str = "to pay only once, retry with the same Idempotency-Key, o
 
 /// The code for a purchase that is used up.
 pub const KEY_REUSED: &str = "idempotency_key_reused";
+/// The code for a claim that the judge has refused.
+pub const REJECTED: &str = "rejected";
 
 /// Why a request got no completion.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -142,7 +144,7 @@ impl ApiError {
             Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_))
                 if *decline != Decline::no_auditor() =>
             {
-                Self::unavailable("rejected", format!("the server's claim is unsound: {decline}"))
+                Self::unavailable(REJECTED, format!("the server's claim is unsound: {decline}"))
             }
             _ => Self::unavailable("unserved", format!("the server declined: {decline}")),
         }

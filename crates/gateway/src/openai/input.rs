@@ -66,6 +66,12 @@ impl Prepared {
         Ok(Self { request, prompts, steering })
     }
 
+    /// The same, with a [`refusal`](Request::refusal).
+    pub fn refusing(mut self, refusal: ApiError) -> Self {
+        self.request.refusal = Some(refusal);
+        self
+    }
+
     pub fn is_stream(&self) -> bool {
         self.request.stream
     }

@@ -16,6 +16,7 @@ mod hang_up;
 mod headers;
 mod idempotency;
 mod input;
+mod intake;
 mod logprobs;
 mod models;
 mod other_prompts;
@@ -55,13 +56,11 @@ use self::concurrency_limit::{ConcurrencyLimit, Place};
 use self::error::ApiError;
 use self::idempotency::{Arrival, Idempotency};
 pub use self::idempotency::{earlier_keyed_nonce, keyed_nonce, table as retry_table};
-use self::input::Prepared;
 pub use self::models::ModelConfig;
 use self::models::Models;
 use self::payer::Payer;
 use self::purchasing::{find, purchase, purchase_each};
-use self::records::RecordsOf;
-use self::request::{Endpoint, Request};
+use self::request::Endpoint;
 use self::steering_cache::SteeringCache;
 use crate::api_keys::ApiKeys;
 use crate::buyer::{Bought, Buyer, Failure};
@@ -150,13 +149,15 @@ impl Gateway {
         self.idempotency.remember_in(folder)
     }
 
-    /// Keeps the log of purchases in these `folders`, and signed tokens beside it. It must be called before anything is bought.
+    /// Keeps the log of purchases in these `folders`, and signed tokens beside it. It must be called before anything is bought,
+    /// and after [`remember_in`](Self::remember_in).
     pub async fn log_purchases_in(&self, folders: Folders) {
         let orders = folders.data.join(format!("orders.{:.16}", self.client.cluster().to_string()));
         if let Err(error) = self.buyer.keep_tokens_in(orders, self.api_keys.users()) {
             tracing::warn!(%error, "signed tokens stay in the cache until a restart");
         }
         self.purchase_log.keep_in(folders).await;
+        self.idempotency.keep_copy_in(&self.purchase_log).await;
     }
 
     /// Blocks until that log is all in one file. Nothing can be bought afterwards.
@@ -308,30 +309,7 @@ async fn complete(
         }
     };
     let body = read_body(body).await?;
-    let records = RecordsOf(&gateway, user.key());
-    // This reads every peer's folder. An SDK's retry needs that before it is noted, and others only if they are sound.
-    if arrival.is_counted() {
-        arrival.inherit_keyless(&body, &records).await?;
-    }
-    arrival.note_body(&body).await;
-    let text = body.clone();
-    let read = gateway.read(owner, move |gateway| {
-        let request = Request::parse(endpoint, &text)?;
-        let model = gateway.models.named(&request.model)?;
-        let manifest = model.manifest();
-        Prepared::new(
-            request,
-            &model.tokenizer,
-            &gateway.steering,
-            manifest.context,
-            manifest.vocabulary,
-            model.revision,
-        )
-    });
-    let prepared = read.await?;
-    if !arrival.is_counted() {
-        arrival.inherit_keyless(&body, &records).await?;
-    }
+    let prepared = intake::prepare(&gateway, endpoint, user.key(), &mut arrival, &body).await?;
     let payer = Payer::new(key.clone(), &headers, &prepared);
     if prepared.choices() > 1 {
         let first = (arrival, permit);

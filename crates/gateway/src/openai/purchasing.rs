@@ -14,7 +14,7 @@ use super::choices::{self, Responses};
 use super::completion::{self, Completion};
 use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
-use super::error::{ApiError, KEY_REUSED};
+use super::error::{ApiError, KEY_REUSED, REJECTED};
 use super::idempotency::{Arrival, Records};
 use super::input::{Input, Prepared};
 use super::payer::Payer;
@@ -62,6 +62,7 @@ pub async fn purchase_each(
         arrival.note_choice(&arrivals[0], body);
         arrivals.push(arrival);
     }
+    try_join_all(arrivals[1..].iter_mut().map(|it| it.inherit_keyed(&records))).await?;
     let places = identities.iter().map(|_| gateway.admit(user.key()));
     let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
     let finding = arrivals.iter_mut().map(|it| find(gateway, payer, it, connection.clone()));
@@ -153,7 +154,6 @@ pub async fn find(
     connection: Option<Usage>,
 ) -> Result<Arc<Dispatch>, ApiError> {
     let user = payer.user();
-    arrival.inherit_keyed(&RecordsOf(gateway, user.key())).await?;
     let turn = arrival.wait_turn(connection.as_ref()).await?;
     arrival.survey(|nonce| gateway.buyer.is_spent(user.key(), nonce)).await?;
     let ticket = arrival.take().await?;
@@ -182,10 +182,21 @@ pub async fn purchase(
     };
     // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.
     while !arrival.has_key() && dispatch.ticket.is_retry {
-        let completion = start(request.clone(), input.clone(), dispatch.clone(), permit).await?;
-        match completion.respond().await {
-            Err(error) if error.code == KEY_REUSED => {}
-            response => return Ok(dispatch.send(response.into_response())),
+        let mut request = request.clone();
+        // Each new order would meet the same fault, and keep the purchase open. So its orders are left to expire.
+        let is_stuck = dispatch.ticket.is_stuck();
+        if is_stuck && RecordsOf(gateway, user).owner(dispatch.ticket.nonce).await?.is_none() {
+            dispatch.ticket.void();
+            drop(permit);
+        } else {
+            let message =
+                "the server's claim is unsound; a retry buys anew once its order has expired";
+            request.refusal =
+                request.refusal.or(is_stuck.then(|| ApiError::unavailable(REJECTED, message)));
+            match start(request, input.clone(), dispatch.clone(), permit).await?.respond().await {
+                Err(error) if error.code == KEY_REUSED => {}
+                response => return Ok(dispatch.send(response.into_response())),
+            }
         }
         permit = gateway.admit(user)?;
         let next = arrival.take().await?;

@@ -1,6 +1,6 @@
 //! What the log of purchases and the judge know of one user's purchases.
 
-use tollgate_protocol::{AnswerId, PartyKey};
+use tollgate_protocol::{AnswerId, AnswerRef, Identity, PartyKey, Salt};
 
 use super::Gateway;
 use super::error::ApiError;
@@ -31,11 +31,31 @@ impl Records for RecordsOf<'_> {
 }
 
 impl RecordsOf<'_> {
+    /// The answer that `nonce` has bought, if that was under a release with no salts.
+    pub async fn unsalted_answer(
+        &self,
+        user: &Identity,
+        nonce: Nonce,
+    ) -> Result<Option<AnswerId>, ApiError> {
+        let Some(id) = self.spent_on(nonce).await? else { return Ok(None) };
+        let client = &self.0.client;
+        let reading = async {
+            let view = client.agreed_answer(AnswerRef::Id(id)).await?;
+            let transcript = client.bought_transcript(view.receipt.answer, user).await?;
+            (transcript.task.salt == Salt::NONE).then_some(id)
+        };
+        self.patiently(reading).await
+    }
+
+    async fn patiently<T>(&self, asking: impl Future<Output = T>) -> Result<T, ApiError> {
+        let reply = self.0.client.patiently(JUDGE_PATIENCE, asking).await;
+        reply.ok_or_else(|| ApiError::unavailable("unserved", Failure::JudgeAway))
+    }
+
     async fn spent_on(&self, nonce: Nonce) -> Result<Option<AnswerId>, ApiError> {
         let &Self(Gateway { client, .. }, user) = self;
         let asking =
             client.agreed_spending(user, AnswerId::of_purchase(client.cluster(), user, nonce));
-        let spent_on = client.patiently(JUDGE_PATIENCE, asking).await;
-        spent_on.ok_or_else(|| ApiError::unavailable("unserved", Failure::JudgeAway))
+        self.patiently(asking).await
     }
 }

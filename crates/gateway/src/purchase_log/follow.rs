@@ -15,7 +15,7 @@ use tollgate_protocol::{
 };
 
 use super::rows::{self, Claim, Origin, Spender};
-use super::{Shared, Unavailable, audit_price, notices, unix_s};
+use super::{Shared, Unavailable, audit_price, notices, unfinished, unix_s};
 
 const ASKED_AT_ONCE: usize = 50;
 /// The most open orders that are asked about in a second. An overload can leave thousands.
@@ -104,7 +104,9 @@ pub async fn upkeep(log: Arc<Shared>) {
         sleep(SECOND).await;
         _ = log.holds.renew().await;
         _ = match log.db.health() {
-            Ok(()) => log.db.write(|db| rows::prune(db, ANSWERS_KEPT)).await,
+            Ok(()) => {
+                log.db.write(|db| rows::prune(db, ANSWERS_KEPT).and(unfinished::prune(db))).await
+            }
             Err(_) => log.db.write(rows::probe).await,
         };
     }

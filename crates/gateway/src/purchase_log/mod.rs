@@ -21,6 +21,7 @@ mod spare;
 mod store;
 #[cfg(test)]
 mod tests;
+mod unfinished;
 mod webhook;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -43,6 +44,7 @@ use self::rows::Nonce;
 pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
 pub use self::store::Folders;
 use self::store::Store;
+pub(crate) use self::unfinished::Unfinished;
 pub use self::webhook::Webhook;
 use self::webhook::WebhookId;
 use crate::buyer::Unrecorded;
@@ -102,6 +104,11 @@ impl PurchaseLog {
     /// See [`Database::close`].
     pub fn close(&self) {
         self.shared.db.close();
+    }
+
+    /// Its copy of the unfinished purchases of the `gateway` at an address.
+    pub fn unfinished(&self, gateway: String) -> Unfinished {
+        Unfinished { db: self.shared.db.clone(), gateway }
     }
 
     /// Why no order can be recorded, if none can.

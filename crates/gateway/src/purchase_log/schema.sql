@@ -72,6 +72,16 @@ CREATE TABLE holds (
 CREATE INDEX holds_of_key ON holds (user, key_name);
 CREATE INDEX holds_of_nonce ON holds (nonce);
 
+-- The purchases with no Idempotency-Key whose results have reached no client, and the address of the gateway that has each.
+CREATE TABLE unfinished (
+    nonce BLOB PRIMARY KEY,
+    gateway TEXT NOT NULL,
+    user BLOB NOT NULL,
+    fingerprint BLOB NOT NULL,
+    tried_s INTEGER NOT NULL
+) WITHOUT ROWID;
+CREATE INDEX unfinished_by_age ON unfinished (tried_s);
+
 -- The hash of each webhook's URL, and the overturned answers that it has yet to accept.
 CREATE TABLE webhooks (webhook BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE notices (

@@ -10,7 +10,7 @@ use tower::ServiceExt;
 
 use crate::hostile::post;
 use crate::selling::Runs;
-use crate::square::{PLENTY, PRICE, PROMPT, Square, purchase};
+use crate::square::{PLENTY, PRICE, PROMPT, Square, eventually, purchase};
 use crate::usage::{buy, get, start, write_secret};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -145,7 +145,6 @@ async fn a_retry_whose_first_try_never_arrived_gets_an_answer_of_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is the same purchase again")]
 async fn a_repeated_request_gets_past_a_purchase_that_its_only_server_cannot_claim() {
     let square = Square::open().await;
     let stuck = std::sync::OnceLock::new();
@@ -161,8 +160,10 @@ async fn a_repeated_request_gets_past_a_purchase_that_its_only_server_cannot_cla
     server.await;
     let api = start(&square, &square.party(PLENTY).await).await.router();
     let ask = || post(api.clone(), "free", None, json!({"provider": {"only": ["server"]}}));
-    assert_eq!(ask().await.0, 503);
-    assert_eq!(ask().await.0, 200, "it is the same purchase again");
+    for _ in 0..3 {
+        assert_eq!(ask().await.1["error"]["code"], "rejected", "its order still stands");
+    }
+    eventually("it is a new purchase", async || ask().await.0 == 200).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -224,6 +224,7 @@ async fn buy_steered(square: &Square, first: &Purchase, old_words: &[u32]) -> An
     let input = [&PROMPT[..], old_words].concat();
     let order = square.order(&first.user, &first.servers[0], |order| {
         order.nonce = first.nonce;
+        order.task.stop.clone_from(&first.stop);
         order.task.steering_len = old_words.len() as u32;
         order.task.prompt_root = tokens_root(&input);
     });
@@ -232,17 +233,32 @@ async fn buy_steered(square: &Square, first: &Purchase, old_words: &[u32]) -> An
     receipt.body.id
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the paid answer is withheld")]
-async fn a_retry_gets_an_earlier_answer_that_its_schema_allows_and_its_automaton_does_not() {
+/// The statuses of a keyed retry under `schema`, whose answer an earlier release bought under `regex`, and of a new request.
+async fn retry_under(regex: &str, schema: serde_json::Value) -> [u16; 2] {
     let square = Square::open().await;
-    let first = purchase(&square.party(PLENTY).await, &[&square.plain_server("plain").await]);
-    buy_steered(&square, &first, &constrained(&square, r"\[(-0,){200}-0\]", 0)).await;
-    let schema = serde_json::json!({"type": "array", "items": {"type": "integer"}});
-    let steering = compiled(&square, Constraint::Schema(schema), 0);
-    let tokenizer = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap();
-    let buyer = square.buyer.clone().with_tokenizer(tokenizer.into());
-    let servers = vec![square.refusing_server().await];
-    let retried = buyer.buy_again(Purchase { servers, steering, ..first }).await;
-    assert!(!matches!(retried, Err(Failure::Spent { .. })), "the paid answer is withheld");
+    let user = square.party(PLENTY).await;
+    let nonce = tollgate_gateway::openai::earlier_keyed_nonce(&user, b"old");
+    let mut first = Purchase { nonce, ..purchase(&user, &[&square.plain_server("plain").await]) };
+    first.stop = Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap().stop_tokens().to_vec();
+    let id = buy_steered(&square, &first, &constrained(&square, regex, 0)).await;
+    let api = crate::api::gateway(&square, &user).await;
+    let ask =
+        |key| crate::api::post(api.clone(), Some(key), serde_json::json!({"guided_json": schema}));
+    let retry = ask("old").await;
+    assert!(retry.status != 200 || retry.parts[0]["id"] == id.to_string());
+    [retry.status, ask("new").await.status]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_an_earlier_answer_that_its_schema_allows_and_its_automaton_does_not() {
+    let list_of = |kind| serde_json::json!({"type": "array", "items": {"type": kind}});
+    assert_eq!(retry_under(r"\[(-0,){200}-0\]", list_of("integer")).await, [200, 200]);
+    assert_eq!(retry_under(r"\[(-0,){200}-0\]", list_of("string")).await, [422, 200]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_an_earlier_answer_though_its_schema_is_now_too_large() {
+    let free = serde_json::json!({"type": "object"});
+    let schema = serde_json::json!({"properties": {"a": free, "b": free, "c": free, "d": free}});
+    assert_eq!(retry_under(r#"\{"a":\{\},"b":\{\}\}"#, schema).await, [200, 400]);
 }

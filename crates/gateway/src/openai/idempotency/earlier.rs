@@ -44,8 +44,14 @@ impl Arrival<'_> {
         // A gateway that knows more may have given this key a purchase of its own.
         if may_take && !records.is_claimed(own).await? {
             self.keyed_nonce = Some(earlier);
+            self.has_inherited = true;
         }
         Ok(())
+    }
+
+    /// Of the earlier release's purchase that its `Idempotency-Key` names, if any.
+    pub fn inherited_keyed_nonce(&self) -> Option<Nonce> {
+        self.keyed_nonce.filter(|_| self.has_inherited)
     }
 
     /// For a request with none, before its body is noted.

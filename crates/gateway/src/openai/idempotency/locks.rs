@@ -108,6 +108,11 @@ pub fn enter(folder: &Path) -> io::Result<()> {
     }
 }
 
+/// Whether some gateway has [entered](enter) `folder`.
+pub fn is_entered(folder: &Path) -> bool {
+    folder.with_added_extension(MARK).exists()
+}
+
 /// The other gateways' folders. It blocks.
 pub fn peer_folders(own: &Path) -> io::Result<Vec<PathBuf>> {
     let Some(cache) = own.parent() else { return Ok(vec![]) };

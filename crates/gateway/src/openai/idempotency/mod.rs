@@ -45,6 +45,7 @@ pub use self::turns::Turn;
 use self::turns::Turns;
 use super::error::ApiError;
 use crate::buyer::{Failure, JUDGE_PATIENCE};
+use crate::purchase_log::PurchaseLog;
 
 /// OpenAI's and Anthropic's SDKs say in this header how many tries came before.
 const RETRY_COUNT: &str = "x-stainless-retry-count";
@@ -68,7 +69,7 @@ pub struct Idempotency {
 /// A request, from its head until it has its [`Ticket`].
 pub struct Arrival<'a> {
     idempotency: &'a Idempotency,
-    user: &'a Identity,
+    pub user: &'a Identity,
     key_name: &'a str,
     key: Option<&'a [u8]>,
     /// Of the purchase that its `Idempotency-Key` names.
@@ -95,6 +96,11 @@ impl Idempotency {
     /// Keeps purchases in `folder`, and takes up what an earlier gateway left there.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
         self.store.open(folder)
+    }
+
+    /// See [`Store::keep_copy_in`].
+    pub async fn keep_copy_in(&self, log: &PurchaseLog) {
+        self.store.keep_copy_in(log).await;
     }
 
     /// Moves no more files to its folder, since the next gateway may have read that.

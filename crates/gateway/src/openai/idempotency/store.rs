@@ -21,6 +21,7 @@ use super::table::{Fingerprint, Nonce, PurchaseKey, Table, Try};
 use crate::disk;
 use crate::file_log::FileLog;
 use crate::openai::error::ApiError;
+use crate::purchase_log::{PurchaseLog, Unfinished};
 
 /// How often old purchases are forgotten and the peers' calls are read, if no request does that.
 const TIDIED_EVERY_S: u64 = 10;
@@ -38,6 +39,8 @@ const PEER_POLL: Duration = Duration::from_millis(4);
 #[derive(Debug, Default)]
 pub struct Handle {
     pub file: Arc<FileLock>,
+    /// Whether the only servers that it may use have answered a retry with a claim that the judge refused.
+    pub is_stuck: AtomicBool,
     /// When the judge was last asked whether it has a claim.
     pub asked_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -45,6 +48,8 @@ pub struct Handle {
 pub struct Store {
     table: Mutex<Table<Arc<Handle>>>,
     disk: OnceLock<Disk>,
+    /// What outlasts that disk.
+    copy: OnceLock<Unfinished>,
     is_stopping: AtomicBool,
     /// Whether other gateways' folders were beside this one's at the last look.
     has_peers: AtomicBool,
@@ -55,6 +60,8 @@ pub struct Store {
 
 struct Disk {
     folder: PathBuf,
+    /// Whether no gateway had used that before.
+    is_new: bool,
     log: FileLog,
     reader: Mutex<CallReader>,
     writer: Mutex<CallWriter>,
@@ -65,6 +72,7 @@ impl Store {
         Self {
             table: Table::new(seed).into(),
             disk: OnceLock::new(),
+            copy: OnceLock::new(),
             is_stopping: AtomicBool::new(false),
             has_peers: AtomicBool::new(true),
             under_way: Mutex::default(),
@@ -75,6 +83,7 @@ impl Store {
     /// The time of what it reads starts again, since no retry could reach a gateway that was away.
     pub fn open(&self, folder: PathBuf) -> io::Result<()> {
         disk::make_folder(&folder)?;
+        let is_new = !locks::is_entered(&folder);
         if let Err(error) = locks::enter(&folder) {
             tracing::warn!(%error, "cannot share the cache; a retry at another gateway pays again");
         }
@@ -90,7 +99,8 @@ impl Store {
             .iter()
             .filter_map(|(path, _)| Some((files::key(path)?, FileLock::in_last_log())));
         let writer = CallWriter::new(folder.with_file_name("calls"));
-        let disk = Disk { folder, log, reader: writer.reader().into(), writer: writer.into() };
+        let disk =
+            Disk { folder, is_new, log, reader: writer.reader().into(), writer: writer.into() };
         self.disk.set(disk).map_err(|_| io::Error::other("the gateway has a folder already"))?;
         self.learn_calls();
         for (key, file) in saved.chain(logged) {
@@ -100,12 +110,43 @@ impl Store {
         Ok(())
     }
 
+    /// Keeps a copy of the unfinished purchases in `log`. If the cache has been lost, takes up those of the last copy.
+    pub async fn keep_copy_in(self: &Arc<Self>, log: &PurchaseLog) {
+        let Some(disk) = self.disk.get() else { return };
+        let address = disk.folder.file_name().unwrap_or_default().to_string_lossy();
+        let copy = self.copy.get_or_init(|| log.unfinished(address.into_owned()));
+        for (user, fingerprint, nonce) in copy.read().await.unwrap_or_default() {
+            let key = PurchaseKey { user, fingerprint, nonce };
+            if disk.is_new {
+                let path = files::path(&disk.folder, &key);
+                let made = spawn_blocking(move || disk::update(&path, |_| Ok(()))).await;
+                let file =
+                    if matches!(made, Ok(Ok(()))) { FileLock::here() } else { FileLock::default() };
+                let handle = Handle { file: file.into(), ..Handle::default() };
+                self.with_table(|table| table.find(key, handle.into(), false));
+            } else if !self.with_table(|table| table.nonces_of(fingerprint).0.contains(&nonce)) {
+                // A peer has taken it up meanwhile.
+                copy.remove(nonce, false);
+            }
+        }
+    }
+
+    /// See [`Unfinished::remove`].
+    pub fn remove_copy(&self, nonce: Nonce, is_over: bool) {
+        self.copy.get().inspect(|copy| copy.remove(nonce, is_over));
+    }
+
+    pub fn add_copy(&self, PurchaseKey { user, fingerprint, nonce }: PurchaseKey) {
+        self.copy.get().inspect(|copy| copy.add((user, fingerprint, nonce)));
+    }
+
     /// Runs `change`, and removes the files of the purchases that the table then forgets.
     pub fn with_table<T>(&self, change: impl FnOnce(&mut Table<Arc<Handle>>) -> T) -> T {
         let mut table = self.table.lock();
         let result = change(&mut table);
         let forgotten = table.poll_forgotten();
         drop(table);
+        forgotten.iter().for_each(|key| self.remove_copy(key.nonce, false));
         for path in forgotten.iter().filter_map(|key| self.path(key)) {
             self.log().remove(&path);
             locks::forget(path);

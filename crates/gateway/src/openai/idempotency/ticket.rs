@@ -1,6 +1,7 @@
 //! One request's hold on its purchase.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use futures::future::OptionFuture;
@@ -26,6 +27,7 @@ pub struct Ticket {
 
 /// A purchase that a request has to itself.
 struct Held {
+    key: PurchaseKey,
     handle: Arc<Handle>,
     path: Option<PathBuf>,
     hold: Arc<Hold>,
@@ -64,7 +66,7 @@ impl Ticket {
     fn holding(store: &Arc<Store>, key: PurchaseKey, handle: Arc<Handle>, is_retry: bool) -> Self {
         let path = store.path(&key);
         let may_be_ordered = is_retry || path.is_none();
-        let held = Held { handle, path, hold: Arc::default(), may_be_ordered };
+        let held = Held { key, handle, path, hold: Arc::default(), may_be_ordered };
         Self {
             nonce: key.nonce,
             is_retry,
@@ -99,10 +101,27 @@ impl Ticket {
     /// Lets a retry take the purchase up even if the gateway restarts. If this is false, the gateway is out of files,
     /// and nothing may be ordered.
     pub async fn save(&self) -> bool {
-        self.held.lock().iter_mut().for_each(|held| held.may_be_ordered = true);
+        self.held.lock().iter_mut().for_each(|held| {
+            held.may_be_ordered = true;
+            self.store.add_copy(held.key);
+        });
         let Some((_, path, hold)) = self.file() else { return true };
         self.store.keep_dated(hold.clone());
         FileLock::save(path, self.store.log(), hold).await
+    }
+
+    /// See [`Handle::is_stuck`].
+    pub fn note_stuck(&self) {
+        self.held.lock().iter().for_each(|held| held.handle.is_stuck.store(true, Relaxed));
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.held.lock().as_ref().is_some_and(|held| held.handle.is_stuck.load(Relaxed))
+    }
+
+    /// Its answer may be cut short, which only the cache records. So it must not outlast the cache.
+    pub fn note_cut(&self) {
+        self.store.remove_copy(self.nonce, true);
     }
 
     /// The purchase has no answer to give, so the next try of the same call must buy another.
@@ -113,7 +132,7 @@ impl Ticket {
 
     /// Frees an unfinished purchase for a retry, at once and at every gateway.
     pub fn leave(&self) {
-        let Some(Held { handle, path, hold, may_be_ordered }) = self.held.lock().take() else {
+        let Some(Held { handle, path, hold, may_be_ordered, .. }) = self.held.lock().take() else {
             return;
         };
         drop(hold);
@@ -127,6 +146,7 @@ impl Ticket {
     /// Forgets the purchase here, and leaves its file alone.
     pub(super) fn give_up(&self) {
         self.held.lock().take();
+        self.store.remove_copy(self.nonce, false);
         self.store.with_table(|table| table.finish(self.nonce));
     }
 
@@ -141,6 +161,7 @@ impl Ticket {
     ) -> Option<impl FnOnce(Option<Turn>) + Send + use<>> {
         let (nonce, store) = (self.nonce, self.store.clone());
         let mut held = self.held.get_mut().take()?;
+        store.remove_copy(nonce, true);
         let finished = store.with_table(|table| table.finish(nonce));
         let hold = std::mem::take(&mut held.hold);
         let file = held.handle.file.clone();
@@ -150,6 +171,7 @@ impl Ticket {
         };
         Some(move |turn| {
             store.with_table(|table| finished.map(|finished| table.reopen(finished)));
+            store.add_copy(held.key);
             let ticket =
                 Self { nonce, is_retry: true, has_key: false, store, held: Some(held).into() };
             kept.into_iter().for_each(Removal::call_off);

@@ -72,6 +72,8 @@ pub struct Request {
     pub has_date: bool,
     /// A chat whose prompt depends on the day, as JSON, which takes less memory. It replaces `earlier_prompt`.
     pub undated_chat: Option<Arc<str>>,
+    /// Set if nothing may be ordered. It is the response, unless an earlier try has bought the answer.
+    pub refusal: Option<ApiError>,
     pub max_tokens: Option<u32>,
     /// Whether `max_tokens` was 0. Every order is for at least one token, which then is not shown.
     pub hides_output: bool,
@@ -201,6 +203,7 @@ impl Request {
             later_prompts,
             choice: 0,
             tools,
+            refusal: None,
             call_format: None,
             starts_in_reasoning: false,
             earlier_prompt: None,

@@ -23,7 +23,7 @@ pub fn preferences(fields: &mut Fields) -> Result<Preferences, ApiError> {
         repetition_penalty: number("repetition_penalty", plain.repetition_penalty)?,
         top_k: fields.take("top_k", "a whole number")?.unwrap_or(plain.top_k),
         logit_bias: logit_bias(fields)?,
-        constraint: None,
+        ..plain
     })
 }
 
