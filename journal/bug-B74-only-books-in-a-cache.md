@@ -16,3 +16,10 @@ The log lists the answers that have lately changed, so a spare catches up after 
 **Cost.** Such a gateway flushes twice for each order, and takes twice the disk. One with `--data` does neither. That was not timed.
 
 **Tests.** `a_log_with_a_spare_outlasts_the_loss_of_either`, and those of `role/data.rs`.
+
+## B118: the first spare followed a log backwards
+
+An independent test removed only the `-wal` under a running gateway, woke a gateway that still had a removed log open, and cleaned a cache under two gateways. Each time an older log came back, and the spare was made to match it.
+I had taken any log that opens for the truth. Now whichever of the two has got further prevails, and a write is made again if its log was replaced before the spare had it. A gateway also puts back a log whose `-wal` alone has gone.
+
+The tests are `a_write_ahead_log_that_is_removed_under_its_gateway_loses_nothing` and `a_gateway_that_wakes_with_an_old_log_does_not_put_it_over_the_spare`.

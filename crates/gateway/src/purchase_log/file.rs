@@ -37,7 +37,7 @@ pub struct Location {
 
 pub struct OpenFile {
     pub db: Connection,
-    location: Location,
+    pub location: Location,
     /// Of the file, and of its write-ahead log.
     inodes: [Option<u64>; 2],
     /// The time of the file's last change that is known not to have been a copy over it.
@@ -151,6 +151,14 @@ impl Location {
         disk::flush_names(&[self.path()])
     }
 
+    /// Puts `draft` in the place of a file that has nothing more.
+    fn replace(&self, draft: &Draft, why: &str) -> io::Result<()> {
+        fs::rename(&draft.0, self.path())?;
+        disk::flush_names(&[self.path()])?;
+        tracing::warn!(path = %self.path().display(), "the log of purchases goes on in a copy, since {why}");
+        self.remove(&["sqlite-shm", "sqlite-wal"])
+    }
+
     fn set_log_aside(&self) -> io::Result<()> {
         self.remove(&["sqlite-shm"])?;
         if self.beside("sqlite-wal").try_exists()? {
@@ -181,21 +189,35 @@ impl OpenFile {
         if self.location.beside("draft").try_exists()? {
             self.location.lock()?;
         }
+        let state = self.state;
         if self.is_in_place()? {
             return Ok(());
         }
         let _lock = self.location.lock()?;
-        let path = self.location.path();
-        if !path.try_exists()? {
-            let draft = self.location.draft(Some(&self.db))?;
-            self.location.remove(&["sqlite-wal"])?;
-            self.location.install(draft)?;
-            tracing::warn!(path = %path.display(), "the log of purchases was removed while in use, and has been put back");
+        let has_gone = match self.location.inodes()? {
+            [None, _] => true,
+            [file, None] => file == self.inodes[0] && self.state == state,
+            _ => false,
+        };
+        if has_gone {
+            self.location
+                .replace(&self.location.draft(Some(&self.db))?, "it was removed while in use")?;
         }
         bail!(Replaced)
     }
 
-    fn is_in_place(&mut self) -> io::Result<bool> {
+    /// Gives the file's name to a copy of `later`, unless another has taken it. It ends in [`Replaced`].
+    pub fn give_way_to(&self, later: &Connection) -> anyhow::Result<()> {
+        let _lock = self.location.lock()?;
+        if self.location.inodes()? == self.inodes {
+            self.location
+                .replace(&self.location.draft(Some(later))?, "its spare had got further")?;
+        }
+        bail!(Replaced)
+    }
+
+    /// Whether the next gateway would find this file.
+    pub fn is_in_place(&mut self) -> io::Result<bool> {
         let path = self.location.path();
         let change = metadata(&path)?.map(|it| (it.ctime(), it.ctime_nsec()));
         let is_in_place = self.location.inodes()? == self.inodes
@@ -249,11 +271,7 @@ impl OpenFile {
             let draft = self.location.draft(Some(&self.db))?;
             // On a disk that is merely slow, the other's write has ended by now.
             if version()? == before {
-                let path = self.location.path();
-                fs::rename(&draft.0, &path)?;
-                disk::flush_names(std::slice::from_ref(&path))?;
-                self.location.remove(&["sqlite-shm", "sqlite-wal"])?;
-                tracing::warn!(path = %path.display(), "another process is stuck in a write to the log of purchases; going on in a copy");
+                self.location.replace(&draft, "another process is stuck in a write to it")?;
                 bail!(Replaced);
             }
         }

@@ -36,9 +36,21 @@ impl Spare {
         path.exists().then(open).transpose()
     }
 
-    /// Flushes all that the log has and the spare has not.
-    pub fn catch_up(&mut self) -> anyhow::Result<()> {
-        self.0.commit(|db| Ok(copy_changes(db)?)).map(drop)
+    /// Flushes all that `log` has and the spare has not. It changes nothing, and is false, if the spare has got further.
+    pub fn catch_up(&mut self, log: &mut OpenFile) -> anyhow::Result<bool> {
+        let catch_up = |db: &Connection| {
+            let select = "SELECT 1 FROM main.changes WHERE revision > (SELECT ifnull(max(revision), 0) FROM log.changes)";
+            let is_ahead = db.prepare_cached(select)?.exists([])?;
+            if !is_ahead && log.is_in_place()? {
+                copy_changes(db)?;
+            }
+            Ok(!is_ahead)
+        };
+        Ok(self.0.commit(catch_up)?.0)
+    }
+
+    pub fn db(&self) -> &Connection {
+        &self.0.db
     }
 
     pub fn close(self) {

@@ -26,10 +26,16 @@ pub struct Folders {
 }
 
 pub struct Store {
-    log: Slot<OpenFile>,
+    log: Slot<Log>,
+    spare: Option<Location>,
+    earlier: Option<PathBuf>,
+}
+
+/// An open file, and the spare that has it attached.
+struct Log {
+    file: OpenFile,
     spare: Option<Slot<Spare>>,
     is_spare_failing: bool,
-    earlier: Option<PathBuf>,
 }
 
 struct Slot<F> {
@@ -41,9 +47,9 @@ struct Slot<F> {
 
 impl Store {
     pub fn new(Folders { data, spare, earlier }: Folders, cluster: ClusterId) -> Self {
-        let spare = spare.map(|folder| Slot::new(Location { folder, cluster }));
+        let spare = spare.map(|folder| Location { folder, cluster });
         let log = Slot::new(Location { folder: data, cluster });
-        Self { log, spare, is_spare_failing: false, earlier }
+        Self { log, spare, earlier }
     }
 
     pub fn path(&self) -> PathBuf {
@@ -55,7 +61,7 @@ impl Store {
         work: impl FnOnce(&Connection) -> rusqlite::Result<T>,
     ) -> anyhow::Result<T> {
         let mut work = Some(work);
-        self.with_log(|file| {
+        self.with_log(|Log { file, .. }| {
             file.ensure_current()?;
             Ok(work.take().expect("only the line above has this called again")(&file.db)?)
         })
@@ -67,53 +73,62 @@ impl Store {
         must_flush: bool,
         work: impl Fn(&Connection) -> rusqlite::Result<T>,
     ) -> anyhow::Result<(T, bool)> {
-        let (result, has_written) = self.with_log(|file| {
-            file.db.pragma_update(
+        self.with_log(|log| {
+            log.file.db.pragma_update(
                 None,
                 "synchronous",
                 if must_flush { "FULL" } else { "NORMAL" },
             )?;
-            file.commit(|db| Ok(work(db)?))
-        })?;
-        if has_written && must_flush {
-            self.update_spare();
-        }
-        Ok((result, has_written))
+            let (result, has_written) = log.file.commit(|db| Ok(work(db)?))?;
+            if has_written && must_flush {
+                log.update_spare()?;
+            }
+            Ok((result, has_written))
+        })
     }
 
     pub fn close(self) {
-        self.spare.and_then(|spare| spare.file).into_iter().for_each(Spare::close);
-        self.log.file.into_iter().for_each(OpenFile::close);
+        if let Some(Log { file, spare, .. }) = self.log.file {
+            spare.and_then(|spare| spare.file).into_iter().for_each(Spare::close);
+            file.close();
+        }
     }
 
     fn with_log<T>(
         &mut self,
-        work: impl FnMut(&mut OpenFile) -> anyhow::Result<T>,
+        work: impl FnMut(&mut Log) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let open = |location: &Location| {
-            // It has the last file attached.
-            self.spare.iter_mut().for_each(|spare| spare.file = None);
-            let source = || self.spare.as_ref().map_or(Ok(None), |it| Spare::source(&it.location));
-            let mut file = location.open(source)?;
+            let file = location.open(|| self.spare.as_ref().map_or(Ok(None), Spare::source))?;
+            let mut log =
+                Log { file, spare: self.spare.clone().map(Slot::new), is_spare_failing: false };
+            log.update_spare()?;
             if let Some(folder) = &self.earlier {
-                import::take_over(&mut file, folder, &location.suffix())?;
+                import::take_over(&mut log.file, folder, &location.suffix())?;
             }
-            Ok(file)
+            Ok(log)
         };
         self.log.with(open, work)
     }
+}
 
-    /// A spare that cannot be written stops no sale, since a container's home is often so.
-    fn update_spare(&mut self) {
-        let Some(spare) = &mut self.spare else { return };
-        let updated = spare.with(|at| Spare::open(at, &self.log.location), Spare::catch_up);
-        if let (Err(error), false) = (&updated, self.is_spare_failing) {
-            tracing::warn!(
+impl Log {
+    /// Whichever of the two has got further prevails. A spare that cannot be written stops no sale, since a
+    /// container's home is often so.
+    fn update_spare(&mut self) -> anyhow::Result<()> {
+        let Some(spare) = &mut self.spare else { return Ok(()) };
+        let location = self.file.location.clone();
+        let updated = spare.with(|at| Spare::open(at, &location), |it| it.catch_up(&mut self.file));
+        match (&updated, &spare.file) {
+            (Ok(false), Some(later)) => self.file.give_way_to(later.db())?,
+            (Err(error), _) if !self.is_spare_failing => tracing::warn!(
                 spare = %spare.location.path().display(),
                 "the log of purchases has no spare, so its cache must not be cleaned: {error:#}"
-            );
+            ),
+            _ => {}
         }
         self.is_spare_failing = updated.is_err();
+        self.file.ensure_current()
     }
 }
 

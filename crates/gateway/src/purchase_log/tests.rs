@@ -375,6 +375,29 @@ fn a_write_that_was_paused_while_a_peer_went_on_is_made_again() {
 }
 
 #[test]
+fn a_write_ahead_log_that_is_removed_under_its_gateway_loses_nothing() {
+    let (_folder, location) = location();
+    let mut store = location.store();
+    sell(&mut store, 1);
+    fs::remove_file(location.path().with_extension("sqlite-wal")).unwrap();
+    sell(&mut store, 2);
+    assert_eq!(location.count(), 2);
+}
+
+#[test]
+fn a_gateway_that_wakes_with_an_old_log_does_not_put_it_over_the_spare() {
+    let (folder, mut location) = location();
+    location.0.spare = Some(folder.path().join("spare"));
+    let mut paused = location.store();
+    sell(&mut paused, 1);
+    fs::remove_dir_all(&location.0.data).unwrap();
+    sell(&mut location.store(), 2);
+    fs::remove_dir_all(&location.0.data).unwrap();
+    sell(&mut paused, 3);
+    assert_eq!(location.count(), 3);
+}
+
+#[test]
 fn a_log_with_a_spare_outlasts_the_loss_of_either() {
     let (folder, mut location) = location();
     let spare = location.0.spare.insert(folder.path().join("spare")).clone();
