@@ -1,4 +1,4 @@
-# B81: a paused gateway stopped those that share its books
+# B81: a paused gateway stopped those that share its books (partly open)
 
 **Found by** an independent test. With one gateway stopped under load, the other gave 503s.
 
@@ -11,6 +11,7 @@ So a commit is either in the copy, or is made again when its gateway wakes. The 
 
 **Cost.** Sales wait for two seconds and a copy, which needs room. Every write must be safe to repeat.
 
-**Limit.** A gateway that is paused while it opens or copies the file holds the folder's lock. Others then cannot open or copy it, and if it was copying they cannot write.
+**Still open.** A gateway that is paused while it opens or copies the file holds the folder's lock. Others then cannot open or copy it, and if it was copying they cannot write. An independent test showed that, by aiming a pause at the copy after a cleaning.
+No fix was tried. `a_gateway_sells_though_a_peer_is_paused_while_it_copies_their_log` is expected to fail.
 
 **Tests.** `a_gateway_sells_though_a_peer_is_paused_in_a_write_to_their_log` and `a_write_that_was_paused_while_a_peer_went_on_is_made_again`.

@@ -7,11 +7,10 @@
 //!
 //! With any limit, the note also warns a retry that the answer may yet be claimed short.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -30,13 +29,18 @@ const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Abandoned {
-    folder: OnceLock<PathBuf>,
+    /// One that peers share, and one that outlasts it.
+    folders: Mutex<BTreeSet<PathBuf>>,
     latest: Mutex<VecDeque<(AnswerId, u32)>>,
 }
 
 impl Abandoned {
     pub fn keep_in(&self, folder: PathBuf) {
-        self.folder.get_or_init(|| folder);
+        self.folders.lock().insert(folder);
+    }
+
+    fn folders(&self) -> Option<BTreeSet<PathBuf>> {
+        Some(self.folders.lock().clone()).filter(|folders| !folders.is_empty())
     }
 
     /// The reader of answer `id` has left. Otherwise it could have run to `limit` tokens.
@@ -46,8 +50,12 @@ impl Abandoned {
             latest.truncate(KEPT_IN_MEMORY - 1);
             latest.push_front((id, limit));
         }
-        let Some(folder) = self.folder.get().cloned() else { return };
-        let writing = spawn_blocking(move || write(&folder, id, limit));
+        let Some(folders) = self.folders() else { return };
+        let writing = spawn_blocking(move || {
+            Vec::from_iter(folders.iter().map(|it| write(it, id, limit)))
+                .into_iter()
+                .collect::<io::Result<()>>()
+        });
         if let Ok(Ok(Err(error))) = timeout(NOTE_TIMEOUT, writing).await {
             tracing::warn!(%error, "cannot note a hang-up; after a restart, its retry would get a short answer");
         }
@@ -56,8 +64,13 @@ impl Abandoned {
     /// The length below which a claim of answer `id` was cut short for a reader who had left.
     pub async fn cut_below(&self, id: AnswerId) -> u32 {
         let noted = self.latest.lock().iter().filter(|it| it.0 == id).map(|it| it.1).min();
-        let on_disk = match self.folder.get().cloned() {
-            Some(folder) => spawn_blocking(move || read(&folder, id)).await.ok().flatten(),
+        let on_disk = match self.folders() {
+            Some(folders) => {
+                spawn_blocking(move || folders.iter().filter_map(|it| read(it, id)).min())
+                    .await
+                    .ok()
+                    .flatten()
+            }
             None => None,
         };
         noted.into_iter().chain(on_disk).min().unwrap_or(0)

@@ -261,6 +261,7 @@ impl Buyer {
 
     /// The same, for a `folder` that outlasts that one, and that any number of buyers may share.
     pub(crate) fn keep_tokens_in(&self, folder: PathBuf, users: Vec<Identity>) -> io::Result<()> {
+        self.abandoned.keep_in(folder.with_file_name("abandoned"));
         if self.unclaimed.keep_durably_in(folder)? {
             self.await_inherited_claims(users);
         }

@@ -47,7 +47,6 @@ impl Drop for HangUp {
             && !dispatch.has_delivered_nothing()
             && self.is_abandoned.send(true).is_ok()
         {
-            dispatch.ticket.note_cut();
             let purchase = self.is_abandoned.clone();
             runtime.spawn(async move {
                 let _ = timeout(SETTLING, purchase.closed()).await;

@@ -343,3 +343,13 @@ async fn a_request_with_no_key_gets_a_response_though_the_cache_hangs() {
     fs::remove_file(pipe).unwrap();
     assert!(reply.is_ok(), "it waits for the cache without limit");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a paused peer has stopped it")]
+async fn a_gateway_sells_though_a_peer_is_paused_while_it_copies_their_log() {
+    let (square, _, gateway) = with_one_answer().await;
+    let folder = fs::File::open(square.dir.path().join("books")).unwrap();
+    folder.lock().unwrap();
+    fs::write(file(&square).with_extension("draft"), "").unwrap();
+    assert_eq!(buy(&gateway, "free", None).await.0, 200, "a paused peer has stopped it");
+}

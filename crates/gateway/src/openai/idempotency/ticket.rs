@@ -119,11 +119,6 @@ impl Ticket {
         self.held.lock().as_ref().is_some_and(|held| held.handle.is_stuck.load(Relaxed))
     }
 
-    /// Its answer may be cut short, which only the cache records. So it must not outlast the cache.
-    pub fn note_cut(&self) {
-        self.store.remove_copy(self.nonce, true);
-    }
-
     /// The purchase has no answer to give, so the next try of the same call must buy another.
     pub fn void(&self) {
         self.store.with_table(|table| table.void(self.nonce));
