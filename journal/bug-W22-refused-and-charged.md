@@ -327,3 +327,7 @@ A twin now allows for that, and so may take up an abandoned purchase for 150 min
 **A kill can give one answer to two requests.** It must fall between a response's last write and the removal of its file. That was so in 14 of 30 aimed kills, and nine answers went out twice in 71 random ones.
 The second request has the same user and body and no key, and pays nothing. There is no cure: the write and the removal cannot be one step, and to remove first made users pay twice.
 `a_new_request_gets_a_new_answer_though_its_gateway_was_killed_as_the_last_went_out` is expected to fail.
+
+## A lost cache, with the books kept
+
+A gateway's [books](the-books.md) are a disk that was not lost, so [they now have a copy](loosened-checks-books.md) of its unfinished purchases. A gateway that has lost both is still another gateway.

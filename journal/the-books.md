@@ -15,4 +15,4 @@ The options below were weighed by reasoning, and only the chosen ones were built
 | Those files afterwards | Left, with a note of how much was taken | Moving them breaks an upgrade that is undone |
 | Refunds during a gap | Read each unclosed row again, at 200 a second. A row closes a retention after it is seen settled, until the epoch changes | A list of refunds at the judge is a new index in the rules, and shows no restore |
 | Two reads that cross | Write only if the row is as it was before the read | Flags that only turn on, which was B10 |
-| Calls and unfinished purchases | Still in the cache, where peers find them | Hosts may share a cache, and SQLite's write-ahead log cannot be shared so. A lost or unwritable cache can still make a retry with no key pay twice, and both purchases are then listed |
+| Calls and unfinished purchases | Still in the cache, where peers find them | Hosts may share a cache, and SQLite's write-ahead log cannot be shared so. The books [later got a copy](loosened-checks-books.md) of the unfinished purchases |

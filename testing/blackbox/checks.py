@@ -114,6 +114,13 @@ class Record:
         """Whether the gateway may have sent this answer's tokens just as the client hung up. Not if the claim came well after that."""
         return answer["claimed_at"] <= (self.latest.before(attempt["back"] + 0.5) or {"now": 0})["now"] + 100
 
+    def looks_delivered(self, attempt: dict, answer: dict) -> bool:
+        """Whether the gateway saw of this hang-up just what it sees of a client that has read the answer.
+
+        That is so if all of the response had arrived, if the client reset the connection, or if the gateway was killed before it could see the close."""
+        was_killed = any(f["what"] in ("kill", "wipe", "old") and attempt["gateway"] in f["on"] for f in self.faults(attempt["back"], attempt["back"] + 0.5))
+        return (attempt["arrived"] in ("all", "unread") or was_killed) and self.may_have_crossed(attempt, answer)
+
     def whole_run(self, claim):
         """The reference at the request's own limit."""
         purchase = self.purchases.get(claim["n"])
@@ -128,7 +135,7 @@ class Record:
         if purchase["key"] or not purchase["body"].get("stream"):
             return []
         return [a for a in self.attempts[claim["n"]] if a["outcome"] == "hung-up" and a["sent"] < claim["back"]
-                and (a["ids"] == [claim["id"]] or not a["ids"] and end and self.may_have_crossed(a, end))]
+                and (a["ids"] == [claim["id"]] or not a["ids"] and a["arrived"] != "nothing" and end and self.may_have_crossed(a, end))]
 
     def is_ended_early(self, claim):
         """Whether its limit is lower than the request's, where the manual allows that."""
@@ -540,7 +547,8 @@ def answered(r):
         roles = {r.parties[name]["role"] for name in only or r.parties}
         is_cheated = "server" not in roles or "cheater" in roles and last["code"] in ("overturned", "audit_failed")
         is_cheated |= last["code"] == "audit_failed" and end["n"] in refunded
-        yield unless(end["end"] not in ("gave-up", "refused") or is_cheated, lambda: f"purchase {end['n']} from {only} ended as {end['end']}: {last['status']} {last['code']} {last['message']}")
+        is_at_limit = purchase.get("key_name") == "capped" and last["code"] in ("insufficient_quota", "rate_limit_exceeded", "audit_failed")
+        yield unless(end["end"] not in ("gave-up", "refused") or is_cheated or is_at_limit, lambda: f"purchase {end['n']} from {only} ended as {end['end']}: {last['status']} {last['code']} {last['message']}")
 
 
 @check("21")
@@ -650,28 +658,20 @@ def audits(r):
 
 @check("25, 26, 66")
 def pays_once(r):
-    """A purchase pays for one answer, which is the one that it gets. Without a key, only what the README's W22 and W42 admit is passed over."""
+    """A purchase pays for one answer, which is the one that it gets. Without a key, only an answer that the gateway must take for delivered is passed over."""
     standing = r.standing()
     for n, attempts in r.attempts.items():
         purchase, answers = r.purchases[n], sorted(standing.get(n, []), key=lambda end: end["no"])
         # A stream that was closed after its first tokens is paid for as far as it went, and the same request then buys anew.
-        answers = [end for end in answers if not (r.is_ended_early(claim := r.claims[end["id"]]) and any(a["ids"] for a in r.closed_streams(claim))
+        answers = [end for end in answers if not (r.is_ended_early(r.claims[end["id"]])
                                                   and not any(a["outcome"] == "ok" and end["id"] in a["ids"] for a in attempts))]
-        if not purchase["key"] and len(attempts) > 1:
-            gateway = attempts[0]["gateway"]
-            suffered = lambda start, end: {f["what"] for f in r.faults(start, end) if gateway in f["on"]}
-            # The gateway has lost its cache.
-            if suffered(attempts[0]["sent"], attempts[-1]["back"]) & {"wipe", "old"}:
-                continue
-            # It was paused, and so still had the first connection. Or it was killed as that close crossed its last write.
-            if any(suffered(a["back"], min(a["back"] + 0.5, attempts[-1]["back"])) & {"pause", "kill"} for a in attempts[:-1] if a["outcome"] == "hung-up"):
-                continue
-            # The gateway may have responded as its client hung up, unless the claim came well after that.
-            if answers and any(r.may_have_crossed(a, answers[0]) for a in attempts[:-1] if a["outcome"] == "hung-up"):
-                continue
+        delivered = {a["ids"][-1] for a in attempts if a["outcome"] == "ok" and a["ids"]}
+        # Each hang-up can excuse one answer, which was claimed by then.
+        for a in attempts[:-1] if not purchase["key"] else []:
+            if a["outcome"] == "hung-up" and answers and answers[0]["id"] not in delivered and r.looks_delivered(a, answers[0]):
+                answers = answers[1:]
         story = lambda: f"purchase {n} (key {purchase['key']}, {purchase['habit']}), {[(a['gateway'], a['outcome'], a['code'], [i[:8] for i in a['ids']]) for a in attempts][-4:]}"
         yield unless(len(answers) <= 1, lambda: f"paid for answers {[end['no'] for end in answers]}: {story()}")
-        delivered = {a["ids"][-1] for a in attempts if a["outcome"] == "ok" and a["ids"]}
         refused = attempts[-1]["outcome"] == "error" and attempts[-1]["status"] not in (429, 503, 504) and attempts[-1]["code"] in ("overturned", "audit_failed", "unaudited", "idempotency_key_reused")
         if len(answers) == 1 and (delivered or refused):
             yield unless(answers[0]["id"] in delivered, lambda: f"paid for {r.tell(answers[0])}, and did not get it: {story()}")

@@ -8,9 +8,11 @@ import itertools
 import json
 import random
 import re
+import select
 import socket
 import threading
 import time
+from collections.abc import Callable
 
 import wire
 from bisection import Bisection
@@ -69,7 +71,12 @@ def draw_purchase(seed, n, sellers, honest, shape, model):
     habits = ["patient"] * 6 + ["impatient", "hangs-up", "leaves", "repeats", "twice-at-once"]
     key, habit = f"key-{seed}-{n}" if r.random() < 0.6 else None, r.choice(shape.get("habits", habits))
     return {"n": n, "user": f"user-{r.randrange(4)}", "prompt": prompt, "steering": steering, "body": body, "key": key, "patience": shape.get("patience", PATIENCE),
-            "habit": habit if key or habit not in ("repeats", "twice-at-once") else "patient"}
+            "habit": habit if key or habit not in ("repeats", "twice-at-once") else "patient", "key_name": r.choice(shape.get("key_names", [None]))}
+
+
+def holder(purchase: dict) -> str:
+    """Its API key, without the prefix. That is its user's name, and then any of its own."""
+    return ".".join(filter(None, [purchase["user"], purchase.get("key_name")]))
 
 
 def read_completion(parts):
@@ -83,6 +90,29 @@ def read_completion(parts):
             "code": (last.get("error") or {}).get("code"), "message": (last.get("error") or {}).get("message"),
             "logprobs": logprobs and {"count": len(logprobs.get("content") or logprobs.get("tokens") or []),
                                       "unchecked": logprobs.get("unchecked")}}
+
+
+def hang_up(sock: socket.socket | None, response: http.client.HTTPResponse | None) -> str:
+    """Sends what a close would, and says how much of the response had arrived by then: "nothing", "part" or "all".
+
+    It is "unread" if the kernel holds bytes, since the close is then a reset, which tells the gateway nothing."""
+    if not sock:
+        return "unread" if response else "nothing"
+    poller = select.poll()
+    poller.register(sock, select.POLLIN)
+    if poller.poll(0):
+        return "unread"
+    rest = b""
+    with contextlib.suppress(OSError):
+        sock.shutdown(socket.SHUT_RDWR)
+    for read in [response.fp.read1, sock.recv] if response and response.fp else [sock.recv]:
+        with contextlib.suppress(OSError):
+            while piece := read(1 << 16):
+                rest += piece
+    if rest.endswith((b"}", b"\r\n0\r\n\r\n")) or b"data: [DONE]" in rest:
+        return "all"
+    return "part" if response or rest else "nothing"
+
 
 SIDES = {1: "server", 2: "challenger"}
 
@@ -147,6 +177,8 @@ class Clients:
         self.market, self.seed, self.note = market, seed, note
         self.is_buying, self.is_over, self.flying, self.count, self.lock = True, False, set(), 0, threading.Lock()
         self.sold_at: dict[str, str] = {}
+        self.statuses: dict[str, str] = {}  # Of each answer, when it was last read whole.
+        self.last_reads: list[Callable[[], None]] = []
         self.receipts, self.claims, self.log_time, self.challengers = [], {}, 0, []
         self.unsettled, self.give_up_at = set(), float("inf")
 
@@ -235,7 +267,7 @@ class Clients:
         body, parts, status, sent = purchase["body"], [], None, now()
         hangs_up = habit in ("hangs-up", "leaves")
         connection = http.client.HTTPConnection(gateway.host, 8400, timeout=1 if habit == "impatient" else purchase["patience"])
-        headers = {"Authorization": "Bearer sk-" + purchase["user"], **({"Idempotency-Key": purchase["key"]} if purchase["key"] else {})}
+        headers = {"Authorization": "Bearer sk-" + holder(purchase), **({"Idempotency-Key": purchase["key"]} if purchase["key"] else {})}
         response, outcome = None, "broken"
         try:
             connection.request("POST", "/v1/chat/completions" if "messages" in body else "/v1/completions", json.dumps(body).encode(), headers)
@@ -262,16 +294,17 @@ class Clients:
         except (OSError, http.client.HTTPException, ValueError):
             pass
         finally:
+            arrived = hang_up(connection.sock, response) if outcome == "hung-up" else None
             response and response.close()
             connection.close()
-        got = {"n": purchase["n"], "gateway": gateway.name, "sent": sent, "back": now(), "outcome": outcome, "status": status,
+        got = {"n": purchase["n"], "gateway": gateway.name, "sent": sent, "back": now(), "outcome": outcome, "status": status, "arrived": arrived,
                **read_completion(parts)}
         return self.record(purchase, got) if is_recorded else got
 
     def record(self, purchase, got):
         if got["receipt"]:
             self.sold_at[got["ids"][-1]] = got["gateway"]
-            self.receipts.append((got["ids"][-1], purchase["user"]))
+            self.receipts.append((got["ids"][-1], holder(purchase)))
         self.note("attempt", **got)
         return got
 
@@ -354,6 +387,7 @@ class Clients:
         for game in view["games"] if view["status"] != "pending" else []:
             if game["party"] in ours and (story := judge.ask(field(6, field(1, no) + field(2, bytes.fromhex(game["party"]))))["story"]["story"]):
                 game["path"] = [[r["span"]["interval"][key] for key in ("node", "start", "end")] for r in story["rounds"]]
+        self.statuses[view["id"]] = view["status"]
         self.note(kind, **view)
         return view
 
@@ -434,6 +468,8 @@ class Clients:
             judge.replica = no // 50 % 5
             self.read_whole(judge, no, "census")
         self.note("ledger", accounts={name: judge.account(party["key"]) for name, party in self.market.parties.items()}, **judge.overview())
+        for read in self.last_reads:
+            read()
 
 
 class Challenger:

@@ -161,14 +161,14 @@ def _(r, events):
     r.claims[other["id"]]["n"] = attempt["n"]
 
 
-def pay_twice_across(how):
+def pay_twice_across(how, **first_try):
     """A buyer with no key, who never hung up, retries across this fault of its gateway, and pays for a second answer."""
     def spoil(r, events):
         attempt = delivered(r, lambda a, p: not p["key"] and len(r.attempts[a["n"]]) == 1 and not r.ends[a["ids"][0]]["refunded"]
                             and not r.faults(a["sent"] - 1, a["back"], a["gateway"]))
         other = end_of(r, "server", "final", lambda e: not e["refunded"] and e["id"] != attempt["ids"][0])
         r.claims[other["id"]]["n"], sent = attempt["n"], attempt["sent"]
-        events.insert(0, {**attempt, "sent": sent - 1, "back": sent - 0.9, "outcome": "broken", "status": None, "ids": [], "receipt": None})
+        events.insert(0, {**attempt, "sent": sent - 1, "back": sent - 0.9, "outcome": "broken", "status": None, "ids": [], "receipt": None, **first_try})
         events.append({"kind": "fault", "what": how, "on": [attempt["gateway"]], "minority": [],
                        "begun": sent - 0.9, "start": sent - 0.9, "end": sent - 0.1, "lifted": sent - 0.1})
     return spoil
@@ -176,6 +176,12 @@ def pay_twice_across(how):
 
 spoils("pays-once", "a retry with no key pays twice across a kill")(pay_twice_across("kill"))
 spoils("pays-once", "a retry with no key pays twice across a SIGTERM")(pay_twice_across("term"))
+spoils("pays-once", "a retry with no key pays twice across a lost cache")(pay_twice_across("wipe"))
+spoils("pays-once", "a buyer who hung up with no byte pays twice across a pause")(pay_twice_across("pause", outcome="hung-up", arrived="nothing"))
+edit("books-agree", "a key's spending is wrong", lambda r: r.of["books"][0], spent=1)
+edit("books-agree", "a key passes its limit", lambda r: r.of["books"][0], limit=1)
+spoils("books-agree", "an answer is not listed")(lambda r, events: r.of["books"][0]["ids"].pop())
+edit("books-agree", "no event is posted", lambda r: r.of["events"][0], events=[])
 
 
 def ended_early(r, condition=lambda claim: True):

@@ -375,7 +375,7 @@ class Market:
         library, cores = self.dir / "keys/hang.so", sorted(os.sched_getaffinity(0))
         if not library.exists():
             subprocess.run(["cc", "-shared", "-fPIC", "-o", library, HERE / "hang.c"], check=True)
-        pair = ",".join(str(cores[(2 * self.judges.index(judge) + i) % len(cores)]) for i in (0, 1))
+        pair = ",".join(str(cores[(2 * list(self.nodes).index(judge.name) + i) % len(cores)]) for i in (0, 1))
         judge.program = ["taskset", "-c", pair, "env", f"LD_PRELOAD={library}", f"HANG={self.dir}/keys/{judge.name}.hang", BINARY]
 
     def hung(self, judge, at, only="", **expected):

@@ -106,7 +106,7 @@ class Readers:
                 key = {"Authorization": "Bearer sk-" + user}
                 status, text = get((gateway.host, 8400), "/v1/usage.csv", PATIENCE_S, key)
                 rows = list(csv.DictReader(text.splitlines())) if status == 200 else None
-                self.note("usage", at=gateway.name, user=user, back=now(), rows=rows)
+                self.note("usage", at=gateway.name, user=user.split(".")[0], back=now(), rows=rows)
 
     def public_log(self) -> bytes:
         """What a follower still has of it."""

@@ -19,6 +19,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import absences  # noqa: F401 (it registers scenarios)
+import books  # noqa: F401 (it registers scenarios and a check)
 import checks
 import crowds  # noqa: F401 (it registers scenarios)
 import doctor

@@ -35,7 +35,7 @@ class Stage:
 
     def __init__(self, market, seed, note, servers=2, cheaters=2, watchers=2, rate=25, window=WINDOW, response=RESPONSE, allowance=ALLOWANCE,
                  audits=0.1, pests=0.2, plays=None, terms={}, judge_flags=(), via_mirror=False, standby=False, accomplices=1, shape={},
-                 hosts={}, users=4, relayed=False, flags={}, stakes={}, challengers={}):
+                 hosts={}, users=4, relayed=False, flags={}, stakes={}, challengers={}, equip=lambda stage: None):
         self.m, self.r, self.note = m, r, _ = market, random.Random(f"{seed} faults"), note
         m.found({"challenge-window": f"{window}s", "response-window": f"{response}s", "allowance": f"{allowance}s",
                  "audit-share": audits, **terms}, judge_flags, **hosts)
@@ -57,6 +57,7 @@ class Stage:
             m.start([self.relay])
         self.gateways = [m.add("gateway") for _ in range(2)]
         self.c = Clients(m, seed, note)
+        equip(self)
         # One at a time, since each measures its speed as it starts.
         for node in m.of("mirror", "server", "cheater", "watcher", "standby", "gateway"):
             m.start([node])
