@@ -4,7 +4,7 @@
 
 A schemer files one last lie when its scheme is over, and a poor watcher had no excuse for missing it. On seed 1430037635 another cheater's stalled game still locked that watcher's stake. The check was then changed so that any open lie excused it, even one on which it had no game.
 
-The first check asked too much, since a watcher needs free stake to challenge. The second asked too little. A watcher is now excused only if it was seen to be short of stake for that lie, and had stake locked in open games of its own each time. One that a scheme has drained has no excuse, whatever else is open.
+The first check asked too much, since a watcher needs free stake to challenge. The second asked too little. A watcher is now excused only if it was seen to be short of stake for that lie, and each time by no more than its own open games can have taken: twice what they lock, to allow for their fees. That includes games on decoys. A first version excused any shortage beside any game, which an independent review found. One that a scheme has drained has no excuse, whatever else is open.
 
 ## What a standby adds, in the test of `quote`
 

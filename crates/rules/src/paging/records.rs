@@ -26,7 +26,7 @@ fn proof_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
 }
 
 fn ending_key(answer: AnswerNo, contest: AssertionNo) -> Vec<u8> {
-    encode(&(answer_key(answer), b'e', contest.0.to_be_bytes()))
+    encode(&(answer_key(answer), b'c', contest.0.to_be_bytes()))
 }
 
 fn roots_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {

@@ -35,7 +35,9 @@ impl History {
             let for_ms = extend(&mut finding.affordable_since, is_affordable, now);
             finding.affordable_ms = finding.affordable_ms.max(for_ms);
             if stake < finding.deposit && now < finding.window_closes_at {
-                let is_locked = in_games.0 > 0 && !account.obligations.is_empty();
+                // Its games have advanced fees too, which come to no more than their bonds.
+                let is_locked =
+                    stake + in_games.times(2) >= finding.deposit && !account.obligations.is_empty();
                 let shortage = if is_locked { Shortage::LockedInGames } else { Shortage::Drained };
                 finding.shortage = finding.shortage.max(shortage);
             }
@@ -53,7 +55,7 @@ impl History {
     }
 
     /// Whether `no` is a schemer's last lie, which `watcher` must find. It must have the stake for it too,
-    /// unless it was seen to be short, and only while games of its own had stake locked.
+    /// unless it was seen to be short, and only by what games of its own had taken.
     pub(super) fn has_no_excuse(&self, watcher: Node, no: AnswerNo) -> bool {
         let own = self.watches.iter().filter(|(key, _)| self.hosts[key] == watcher);
         let mut findings = own.filter_map(|(_, watch)| watch.findings.get(&no));
