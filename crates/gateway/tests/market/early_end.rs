@@ -254,7 +254,8 @@ async fn the_retry_of_a_try_that_ordered_nothing_ends_its_run_when_it_is_closed(
     let mut runs = None;
     square.server("server", |config| runs = Some(Runs::hold(config))).await;
     let user = square.party(Credits(1)).await;
-    let gateway = gateway(&square, &user).await;
+    // With no cache, every purchase counts as ordered.
+    let [gateway, _] = peers(&square, &user).await.map(Gateway::router);
     let refusal = send_stream(&gateway, 1, Some(0)).await.unwrap().next().await.unwrap().unwrap();
     assert!(String::from_utf8_lossy(&refusal).contains("insufficient_quota"));
     square.client.party(square.judge.operator().clone()).issue(user.key(), PLENTY).await.unwrap();
