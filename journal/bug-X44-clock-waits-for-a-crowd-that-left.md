@@ -11,9 +11,10 @@ It is fixed wherever a replica could know that the crowd has left.
 | A replica that restarted while nobody led had no copy of where parties were last seen, so it could note no goodbye | It gets a copy from its peers |
 | Such a replica may not have applied the latest stakes, and took those keys for guests | Until there is a leader, it counts as bonded whoever that copy lists |
 | A key with several connections is listed under different replicas in different copies. A goodbye struck it off under only one | It is noted under all |
+| A replica that was suspended with its clock took the keys that gave up on it for deaf | A party complains 1.5 s after its last echo. If a settled connection gives up within 20 sweeps of one, the replica blames itself |
 | A stranded process that said in the log that it had stopped was still waited for, if its visit to another replica was in no report. This was found by reading | The leader strikes off a stranded key whose newest process has just stopped |
 
-**Wrong guesses.** The first trace blamed keys that hung up while they counted as deaf at a paused replica, and called the rest incurable. With [the stricter check](loosened-checks-clock.md), seeds 207, 489 and 574 failed again. The first two fixes cured two of them, and a trace of the leader's headcount showed the third cause.
+**Wrong guesses.** The first trace took every stranded key for incurable. With [the stricter check](loosened-checks-clock.md), seeds 207, 489 and 574 failed again. The first two fixes cured two of them, and a trace of the leader's headcount showed the third cause.
 
 **Cost.** A replica sends each peer one more probe when it starts with no leader. A departure takes room in every list of a copy, within the old bound.
 

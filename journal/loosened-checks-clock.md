@@ -33,3 +33,13 @@ With the judge unchanged, 12 of 32 runs of the kind `clock` failed, 31 of 60 of 
 
 The new timing also failed `shortened_orders_end_the_bill_and_cost_no_honest_server_its_collateral`, with no promise broken. It requires an event that had come once in its 160 runs, by luck: a server that restarts in mid-stream.
 Those runs now also kill the server at that moment, in about one such purchase of 16.
+
+## Three more, after other changes had shifted the runs' timing
+
+| Run | Cause | Fix |
+|---|---|---|
+| `leaders`, seed 21 | By reading: a stall of the leader's rules ended while it was asking for a faster peer, and its count of slow applies began again at zero | The count is kept |
+| Seed 370004281 | Before it sent a second snapshot, the leader asked the witnesses twice, and the second time waited a second for two that had fallen silent | It keeps the first answers, and hurries the second round |
+| `crowd`, seed 574 | Keys gave up on a replica that was suspended with its clock, which took them for deaf | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) |
+
+The first guesses for the last two were wrong, as traces then showed. Their changes stay, since each closes a gap: an installed snapshot renews the leader's lease, and the report in a follower's first probe counts towards where parties were last seen.

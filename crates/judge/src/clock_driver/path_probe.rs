@@ -202,21 +202,22 @@ impl PathProbe {
             last_seen.merge(offer, log_time);
             self.has_news.notify_one();
         }
+        let has_absences = !absent.is_empty();
+        let boot = message.boot.map(Boot);
+        let presence = PresenceReport {
+            present: present.into(),
+            absent: absent.into(),
+            gone: gone.into(),
+            calling: calling.into(),
+            missed_at: LogTime(message.missed_at_ms),
+            is_fresh: boot.is_some(),
+        };
+        // A party that leaves just after its follower's offer is in no later report.
+        if let Some((boot, log_time)) = boot.zip(as_leader) {
+            last_seen.handle_report(boot, &presence, log_time);
+        }
         // Only a probe that follows an echo shows that both directions are open.
         if message.was_echoed {
-            let has_absences = !absent.is_empty();
-            let boot = message.boot.map(Boot);
-            let presence = PresenceReport {
-                present: present.into(),
-                absent: absent.into(),
-                gone: gone.into(),
-                calling: calling.into(),
-                missed_at: LogTime(message.missed_at_ms),
-                is_fresh: boot.is_some(),
-            };
-            if let Some((boot, log_time)) = boot.zip(as_leader) {
-                last_seen.handle_report(boot, &presence, log_time);
-            }
             let log_time = self.machine.now().min(presence.missed_at);
             let at = Instant::now().into_std();
             let probe = Probe {

@@ -310,7 +310,10 @@ impl Speed {
                 return None;
             }
         }
-        self.search = None;
+        // A stall that ends in mid-search has not cleared the leader, and the next resumes the search.
+        if self.search.take().is_some() && !is_slow && cx.facts.leads {
+            self.slow_applies = MAX_SLOW_APPLIES - 1;
+        }
         self.due_at = cx.now + SLOW_APPLY;
         self.has_new_entries = replace(&mut self.committed, cx.facts.committed) < self.committed;
         None

@@ -606,3 +606,13 @@ fn stranded_parties_are_not_waited_for_once_they_have_said_that_they_have_stoppe
         assert_eq!(market.paused_in(MINUTE), paused);
     }
 }
+
+#[test]
+fn a_replica_that_was_suspended_with_its_clock_does_not_wait_for_those_who_gave_up_on_it() {
+    let mut market = Market::padded(0..=3);
+    market.heard.iter().for_each(|connection| connection.handle_sign(Sign::Padding));
+    market.paused_in(SWEEP);
+    market.cut(3);
+    market.hang_up(&[Sign::Deaf, Sign::Goodbye]);
+    assert_eq!(market.paused_in(MINUTE), 0);
+}

@@ -29,6 +29,9 @@ pub(super) const ANONYMOUS_CONNECTIONS: usize = 16;
 const STALL: Duration = Duration::from_secs(1);
 /// It has read the ends of those after so many sweeps.
 const CATCHING_UP_SWEEPS: u32 = 20;
+/// A party says that it is deaf only long after its last echo. If fewer sweeps than this lie between, this
+/// replica has stalled, though its clock does not show it, as a suspended machine's does not.
+const SWEEPS_TO_GROW_DEAF: u32 = 20;
 
 pub struct PresenceTracker {
     pub missed: MissedParties,
@@ -63,6 +66,7 @@ struct Watched {
     is_settled: bool,
     /// One echo ends its party's absence. So its silence must begin another, however soon it comes.
     has_echoed: bool,
+    sweeps_since_echo: u32,
 }
 
 /// Where a transport notes what arrives on one party's connection. Dropping the last clone of its
@@ -73,6 +77,7 @@ pub struct ConnectionMonitor {
     /// The number of the process that holds the connection, or 0 until it has named one.
     pub process: Arc<AtomicU64>,
     has_spoken: AtomicBool,
+    has_new_echo: AtomicBool,
     is_silent: AtomicBool,
     state: Mutex<State>,
 }
@@ -104,6 +109,7 @@ impl ConnectionMonitor {
 
     /// The party has sent `sign`.
     pub fn handle_sign(&self, sign: Sign) {
+        self.has_new_echo.fetch_or(matches!(sign, Sign::FirstPadding | Sign::Padding), Relaxed);
         let state = &mut *self.state.lock();
         *state = match (sign, *state) {
             (Sign::FirstPadding | Sign::Padding, _) => State::Echoing,
@@ -145,6 +151,7 @@ impl PresenceTracker {
             ping_period,
             process: Arc::default(),
             has_spoken: true.into(),
+            has_new_echo: false.into(),
             is_silent: false.into(),
             state,
         });
@@ -156,6 +163,7 @@ impl PresenceTracker {
             sweeps: 0,
             is_settled: false,
             has_echoed: false,
+            sweeps_since_echo: u32::MAX,
         });
         Some(monitor)
     }
@@ -182,7 +190,10 @@ impl PresenceTracker {
             let process = it.monitor.process.load(Relaxed);
             if has_ended {
                 let was_in = it.is_settled || (it.has_echoed && state == State::GivingUp);
-                let end_counts = was_in && *catching_up_sweeps == 0;
+                let is_too_soon = state == State::GivingUp
+                    && it.is_settled
+                    && it.sweeps_since_echo < SWEEPS_TO_GROW_DEAF;
+                let end_counts = was_in && *catching_up_sweeps == 0 && !is_too_soon;
                 is_urgent |= end_counts && matches!(state, State::GivingUp | State::Echoing);
                 match state {
                     State::GivingUp if end_counts => missed.note_silent(party, process, log_time),
@@ -196,6 +207,9 @@ impl PresenceTracker {
             }
             let is_through = matches!(state, State::Plain | State::Echoing | State::Leaving);
             it.count_sweep(has_spoken && is_through);
+            let has_new_echo = it.monitor.has_new_echo.swap(false, Relaxed);
+            it.sweeps_since_echo =
+                if has_new_echo { 0 } else { it.sweeps_since_echo.saturating_add(1) };
             it.has_echoed |= state == State::Echoing;
             let silence_counts = it.is_settled || it.has_echoed || !is_through;
             calling.extend((state == State::Calling).then_some(party));

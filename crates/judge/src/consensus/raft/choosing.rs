@@ -59,7 +59,9 @@ impl Chooser {
             if let Some(export) = self.hashed_rows().await {
                 return Ok(export.into());
             }
-            footings = self.footings(follower, is_retry).await;
+            // A retry has just waited for the slow ones, and keeps what they said.
+            footings.retain(|_| is_retry);
+            footings.extend(self.footings(follower, false).await);
         }
         // These entries are committed, and every replica can run its log up to the latest.
         let theirs = footings.iter().chain([&receiver]).map(|it| it.earliest);

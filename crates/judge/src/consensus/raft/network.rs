@@ -283,7 +283,11 @@ impl Connection {
             theirs if theirs > vote && is_made_up(self.via.chooser.id, &theirs) => {
                 Err(unexpected())
             }
-            theirs => Ok(SnapshotResponse::new(theirs)),
+            theirs => {
+                // This follower may complete a quorum, which a leader in a quiet spell would not learn.
+                self.via.chooser.supervisor.lease().renew(vote.leader_id.term, Instant::now());
+                Ok(SnapshotResponse::new(theirs))
+            }
         }
     }
 }
