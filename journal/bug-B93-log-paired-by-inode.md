@@ -13,4 +13,6 @@
 
 **Cost.** One more page in each commit, one unflushed write, and a few calls of `stat`. The gateway reads the headers of SQLite's frames itself. None of it was timed.
 
-**Limits.** B110's purchases are noticed as lost, and not recovered. After a power cut the note may be behind, and then misses damage to the last commits.
+**What failed.** A second test took a backup while a gateway refused its log. That checkpointed the rest, and the changed file passed for a backup. A refusal now holds for any file until the note is removed.
+
+**Limits.** A tool that opens the damaged files before any gateway does still hides the loss. B110's purchases are noticed as lost, and not recovered. After a power cut the note may be behind, and then misses damage to the last commits.

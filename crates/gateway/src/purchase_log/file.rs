@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior};
 use tollgate_protocol::ClusterId;
@@ -89,12 +89,15 @@ impl Location {
         damage::check(&db, rows::adds_up)?;
         let state = pairing::state_of(&self.path());
         let progress = Progress::of(&db, state)?;
-        ensure!(
-            noted.is_none_or(|noted| !progress.is_behind(noted)),
-            "its last purchases are missing, since its -wal file is damaged or gone. Put that file back, or a \
-             backup in the place of both. To go on without those purchases, remove {}",
-            self.beside(PROGRESS).display()
-        );
+        if let Some(noted) = noted.filter(|&noted| progress.is_behind(noted)) {
+            // Any tool that opens the file may checkpoint what is left, which would then pass for a backup.
+            _ = noted.of_any_file().write(&self.beside(PROGRESS));
+            bail!(
+                "its last purchases are missing, since its -wal file is damaged or gone. Put that file \
+                 back. Or, to go on from this file or a backup without them, remove {}",
+                self.beside(PROGRESS).display()
+            );
+        }
         db.busy_timeout(PAUSED_AFTER)?;
         Ok(OpenFile { db, location: self.clone(), inodes, checked_change: None, state })
     }

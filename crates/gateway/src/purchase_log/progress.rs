@@ -39,9 +39,14 @@ impl Progress {
         disk::open(path)?.write_all_at(&encode(&(self, self.checksum())), 0)
     }
 
+    /// The same, for whatever file has the log's name.
+    pub fn of_any_file(self) -> Self {
+        Self { file: None, ..self }
+    }
+
     /// Whether the same file had got further by an `earlier` time.
     pub fn is_behind(self, earlier: Self) -> bool {
-        self.file == earlier.file && self.revision < earlier.revision
+        (earlier.file.is_none() || self.file == earlier.file) && self.revision < earlier.revision
     }
 
     fn checksum(self) -> [u8; 32] {

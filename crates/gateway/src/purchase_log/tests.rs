@@ -330,6 +330,22 @@ fn a_write_ahead_log_that_has_lost_purchases_is_not_passed_over() {
 }
 
 #[test]
+fn a_checkpoint_by_another_tool_hides_no_loss() {
+    let (_folder, location) = location();
+    let mut store = location.store();
+    (1..=4).for_each(|byte| sell(&mut store, byte));
+    drop(store);
+    let path = location.path().with_extension("sqlite-wal");
+    let sound = fs::read(&path).unwrap();
+    fs::write(&path, &sound[..sound.len() - 1]).unwrap();
+    assert!(location.open().is_err());
+    Connection::open(location.path()).unwrap().execute_batch("PRAGMA wal_checkpoint").unwrap();
+    assert!(location.open().is_err());
+    fs::remove_file(path.with_extension("progress")).unwrap();
+    assert_eq!(location.count(), 3);
+}
+
+#[test]
 fn an_unsent_order_frees_its_reservation_only_if_no_other_stands() {
     let (_folder, location) = location();
     let db = location.open().unwrap();
