@@ -139,6 +139,8 @@ and [rejoining](rejoining.md).
 | [sharing-a-balance](sharing-a-balance.md) | Holding a buyer's credits as its outputs grow |
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
+| [lineage](lineage.md) | One signed answer to whether an entry was kept |
+| [missed-planted-bugs](missed-planted-bugs.md) | What the simulator lacked. Loosened checks were restored too: of [money and moves](loosened-checks-money-and-moves.md), [disputes](loosened-checks-disputes.md), [selling](loosened-checks-selling.md), [the books](loosened-checks-books.md), [the clock](loosened-checks-clock.md) and [lost disks](loosened-checks-history.md) |
 | [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |
@@ -355,15 +357,15 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X41](game-tree-simulation.md#two-followers-that-need-a-snapshot) | Log time stands for 5 s while two followers need a snapshot | No |
 | [X42](game-tree-simulation.md#a-standby-that-seemed-to-play-for-a-lie) | The simulator blamed an honest standby for a cheater's moves | No |
 | [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | [X44](../README.md#known-issues) |
-| [S1](fresh-seeds.md) | Log time stands for over 5 s after stalls | [Yes](../README.md#known-issues) |
+| [S1](fresh-seeds.md) | Log time stands for over 5 s after stalls | No |
 | [X45](bug-X45-idle-and-full.md) | An idle server refused long or steered orders for good | No |
-| [Y1](real-fleet.md) | At scale, log time stalls and a storm is not settled | [Yes](../README.md#known-issues) |
-| [Y2](bug-X45-idle-and-full.md#what-is-left) | Three gaps in a server's count of shortfalls | [Yes](../README.md#known-issues) |
+| [Y1](real-fleet.md) | At scale, log time stalls and a storm is not settled | No |
+| [Y2](bug-X45-idle-and-full.md#what-is-left) | Three gaps in a server's count of shortfalls | No |
 | [Y3, Y4](last-review.md) | An altered salt verifies; a second publishing reports success | No |
-| [K1 to K4](eighteenth-check.md#still-open) | Four untraced findings of the last outside check | [Yes](../README.md#known-issues) |
+| [K1 to K4](eighteenth-check.md#still-open) | Four untraced findings of the last outside check | No |
 | [X46](gateway-log.md) | A damaged log let a retry pay twice | No |
 | [U1](upgrade-from-the-oldest.md#u1-still-open) | A retry across an upgrade gets a 422 if the new grammar lacks its old output | Yes |
-| [RF1, RF2](real-fleet.md) | With 4,000 servers, log time can crawl without recovering; streamed purchases start late under load | [Yes](../README.md#known-issues) |
+| [RF1, RF2](real-fleet.md) | With 4,000 servers, log time can crawl without recovering; streamed purchases start late under load | No |
 | [B1](bug-B1-full-disk-lifts-limits.md) | A full disk lifted every limit | No |
 | [B2](bug-B2-books-filed-by-address.md) | The books were filed by address, in a cache | No |
 | [B3](bug-B3-damaged-log-resets-spending.md) | A damaged log reset all spending | No |
@@ -376,17 +378,17 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B10](bug-B10-books-keep-undone-history.md) | The books kept a history that a restore had undone | No |
 | [B11](bug-B11-retry-at-a-peer.md) | A prompt retry at a peer paid twice | No |
 | [B12](bug-B12-close-crosses-first-chunk.md) | A close that crossed the first chunk paid twice | No |
-| [B13](bug-B13-refused-request-buys-choices.md) | A request that got a 422 paid for its further choices | [Yes](../README.md#known-issues) |
+| [B13](bug-B13-refused-request-buys-choices.md) | A request that got a 422 paid for its further choices | No |
 | [B14](bug-B14-limit-passed.md) | A key passed its limit | No |
 | [B15](bug-B15-retry-after-a-faulty-keys-file.md) | A retry after `api_keys_unreadable` got an earlier call's answer | No |
 | [B16](bug-B16-faulty-keys-file.md) | A commented key bought, and one accent suspended all | No |
 | [B17](bug-B17-webhook-starved.md) | Sixteen refused events stopped all later ones | No |
 | [B18](bug-B18-seed-minus-one.md) | A keyed retry with `seed` -1 got a 422 after an upgrade | No |
-| [B19](bug-B19-a-lost-servers-answers-and-the-cap.md) | A lost server's right answers fell at a watcher's cap | [Yes](../README.md#known-issues) |
+| [B19](bug-B19-a-lost-servers-answers-and-the-cap.md) | A lost server's right answers fell at a watcher's cap | No |
 | [B20](bug-B20-a-watcher-that-is-admitted-late.md) | A watcher that was admitted late never did what it had heard of before | No |
 | [B21](bug-B21-a-standby-that-is-named-late.md) | A standby that was set up during its server's outage never defended | No |
 | [B22](bug-B22-a-watcher-that-is-admitted-again.md) | A watcher that was removed and admitted again let lies become final | No |
-| [B23](bug-B23-lies-pending-at-an-upgrade.md) | Lies that were pending at an upgrade waited for no seat | [Yes](../README.md#known-issues) |
+| [B23](bug-B23-lies-pending-at-an-upgrade.md) | Lies that were pending at an upgrade waited for no seat | No |
 | [B24](bug-B24-a-standby-lost-its-stake.md) | A server could make its former standby lose its stake | No |
 | [B25](bug-B25-outbox-claim-deleted.md) | A restarted server deleted a finished run's claim | No |
 | [B26](bug-B26-sighup-ends-roles.md) | SIGHUP ended a server, a watcher or a replica | No |
@@ -397,13 +399,13 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B30](bug-B30-checked-answers-counted-as-missed.md) | A restarted watcher counted answers that it had checked as missed | No |
 | [B31](bug-B31-json-forced-into-a-call.md) | JSON in an ordinary answer was forced into a call | No |
 | [B32](bug-B32-requests-that-exhaust-memory.md) | One small request exhausted a gateway's memory | No |
-| [B33](bug-B33-schema-escapes-its-deadline.md) | A schema escaped the deadline of 2 s | [Yes](../README.md#known-issues) |
+| [B33](bug-B33-schema-escapes-its-deadline.md) | A schema escaped the deadline of 2 s | No |
 | [B34](bug-B34-loose-arguments-garbled.md) | One strict tool garbled the arguments of the others | [Yes](../README.md#known-issues) |
 | [B35 and Y3](bug-B35-receipts-of-choices.md) | `verify` passed forged receipts of choices, and a changed salt | No |
-| [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | No |
+| [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | [Yes](../README.md#known-issues) |
 | [B37](bug-B37-long-integers-rounded.md) | A long integer in a call was rounded | No |
 | [B38](bug-B38-end-token-printed.md) | An end token was printed | No |
-| [B39](bug-B39-damaged-hub-cache.md) | One flipped bit in the hub's cache changed the model | No |
+| [B39](bug-B39-damaged-hub-cache.md) | One flipped bit in the hub's cache changed the model | [Yes](../README.md#known-issues) |
 | [B40](bug-B40-files-read-otherwise.md) | A model's files were read otherwise than `transformers` reads them | [Yes](../README.md#known-issues) |
 | [B41](bug-B41-marks-that-are-control-tokens.md) | Calls and reasoning vanished where their marks are control tokens | [Yes](../README.md#known-issues) |
 | [B42](bug-B42-empty-answer-after-reasoning.md) | A paid answer was empty, by way of its reasoning | No |
@@ -411,8 +413,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B44](bug-B44-supported-requests-refused.md) | Supported requests got a 400 | No |
 | [B45](bug-B45-answer-shows-no-text.md) | `answer --key` showed no text for a model with a `--name` | No |
 | [B45](bug-B45-detokenize-drops-control-tokens.md) | `/detokenize` dropped control tokens | No |
-| [B46](bug-B46-explorer-says-false-things.md) | The explorer says false things | [Yes](../README.md#known-issues) |
-| [B47](bug-B47-smaller-faults-of-text.md) | Smaller faults of requests, schemas and imports | [Yes](../README.md#known-issues) |
+| [B46](bug-B46-explorer-says-false-things.md) | The explorer says false things | No |
+| [B47](bug-B47-smaller-faults-of-text.md) | Smaller faults of requests, schemas and imports | No |
 | [B48](bug-B48-batch-deadlocks-on-trust.md) | A batch deadlocked on trust, and its user was shut out | No |
 | [B49](bug-B49-burst-cuts-every-sale.md) | A burst of long prompts cut every sale of a gateway | No |
 | [B50](bug-B50-batch-expires-whole.md) | A slow server admitted a batch that then expired whole | No |
@@ -428,25 +430,25 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B60](bug-B60-restore-blamed-on-replicas.md) | `verify` blamed honest replicas for a restore | No |
 | [B61](bug-B61-constrained-answer-in-reasoning.md) | A constrained answer came back as reasoning | No |
 | [B62](bug-B62-responses-splits-a-turn.md) | `/v1/responses` made two turns of its own output | No |
-| [B63](bug-B63-relayed-stream-of-choices.md) | OpenAI's Node SDK cannot read a relayed stream of several choices | [Yes](../README.md#known-issues) |
+| [B63](bug-B63-relayed-stream-of-choices.md) | OpenAI's Node SDK cannot read a relayed stream of several choices | No |
 | [B64](bug-B64-slow-purchase-after-an-upgrade.md) | After an upgrade, a slow purchase failed and was charged | No |
 | [B65](bug-B65-one-unlisted-server.md) | One retired server failed a whole `provider.only` | No |
 | [B66](bug-B66-healthy-with-no-server.md) | An idle gateway stayed healthy with no server | No |
 | [B67](bug-B67-abandoned-answer-kept.md) | Any refusal kept an abandoned answer on offer | No |
 | [B68](bug-B68-upgrade-makes-copies-whole.md) | An upgrade made old copies of disks whole | No |
-| [B69](bug-B69-empty-host-refused-in-an-upgrade.md) | A host that joins an upgrade late, on an empty directory, is refused | [Yes](../README.md#known-issues) |
-| [B70](bug-B70-undo-refused-for-a-started-mirror.md) | `upgrade --undo` refuses a mirror that has merely been started | [Yes](../README.md#known-issues) |
+| [B69](bug-B69-empty-host-refused-in-an-upgrade.md) | A host that joins an upgrade late, on an empty directory, is refused | No |
+| [B70](bug-B70-undo-refused-for-a-started-mirror.md) | `upgrade --undo` refuses a mirror that has merely been started | No |
 | [B71](bug-B71-no-leader-after-hand-over.md) | A command just after a hand-over found no leader | No |
-| [B72](bug-B72-stopped-short-and-paid.md) | A server can stop short of any stop string, and be paid | [Yes](../README.md#known-issues) |
-| [B73 to B82](bug-B73-to-B82-after-the-books.md) | What the new books broke | [Yes](../README.md#known-issues) |
+| [B72](bug-B72-stopped-short-and-paid.md) | A server can stop short of any stop string, and be paid | No |
+| [B73 to B82](bug-B73-to-B82-after-the-books.md) | What the new books broke | No |
 | [B83 and B85](bug-B83-prefill-loses-text.md) | A prefill lost the system prompt, or its own reasoning | No |
 | [B84](bug-B84-text-after-a-result-refused.md) | Ministral refused a user's text after a tool's result | No |
 | [B87 and B88](bug-B87-B88-unfit-heirs.md) | A slow leader chose an unfit heir | No |
-| [B91 to B98](bug-B91-to-B98-after-the-later-fixes.md) | What the gateway's later fixes broke | [Yes](../README.md#known-issues) |
+| [B91 to B98](bug-B91-to-B98-after-the-later-fixes.md) | What the gateway's later fixes broke | No |
 | [B99](bug-B99-refusals-wait-for-the-disk.md) | A gateway's refusals wait for its disk | [Yes](../README.md#known-issues) |
 | [K1](bug-K1-refund-missed.md) | Refunds of right answers stayed counted as spent | No |
 | [K3](bug-K3-log-time-while-nothing-answered.md) | Log time gained 4 s while a recorder got no reply | [Yes](../README.md#known-issues) |
-| [K4](bug-K4-mirror-stops-after-salvage.md) | A mirror stopped after a salvage that lost nothing | [Yes](../README.md#known-issues) |
+| [K4](bug-K4-mirror-stops-after-salvage.md) | A mirror stopped after a salvage that lost nothing | No |
 | [N1](bug-N1-runs-stall-together.md) | Long chats with no limit stalled together | No |
 | [N2](bug-N2-last-credits.md) | A call fails at its user's last credits | [Yes](../README.md#known-issues) |
 | [N3](bug-N3-short-answer-for-a-reused-key.md) | With no length limit, a short answer passes for a whole one | [Yes](../README.md#known-issues) |
@@ -457,18 +459,18 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N9](bug-N9-orders-kept-out.md) | What is left of X45 | [Yes](../README.md#known-issues) |
 | [N10](bug-N10-balance-spent-elsewhere.md) | No 402 for a balance that was spent elsewhere | [Yes](../README.md#known-issues) |
 | [N11](bug-N11-held-text-dropped.md) | An answer that ended in `length` lost its last characters | No |
-| [N12](bug-N12-payouts-to-the-wrong-party.md) | A payout can go to a party that did not earn it | [Yes](../README.md#known-issues) |
-| [N13](bug-N13-decoys-tie-up-a-volunteer.md) | Decoys can leave a watcher unable to defend a lost server | [Yes](../README.md#known-issues) |
-| [N14](bug-N14-half-of-the-seats-pass-a-lie.md) | Seats that check nothing can pass a lie | [Yes](../README.md#known-issues) |
-| [N15](bug-N15-payments-wait-for-absent-seats.md) | A payment can wait for seats that have gone | [Yes](../README.md#known-issues) |
-| [N16](bug-N16-all-dial-all.md) | Parties that all dial every replica can slow the clock | [Yes](../README.md#known-issues) |
-| [N17](bug-N17-grace-is-not-handed-over.md) | The grace after an outage does not pass to the next leader | [Yes](../README.md#known-issues) |
-| [N18](bug-N18-a-volunteer-with-no-verdict.md) | A volunteer can have no verdict for a few ticks | [Yes](../README.md#known-issues) |
+| [N12](bug-N12-payouts-to-the-wrong-party.md) | A payout can go to a party that did not earn it | No |
+| [N13](bug-N13-decoys-tie-up-a-volunteer.md) | Decoys can leave a watcher unable to defend a lost server | No |
+| [N14](bug-N14-half-of-the-seats-pass-a-lie.md) | Seats that check nothing can pass a lie | No |
+| [N15](bug-N15-payments-wait-for-absent-seats.md) | A payment can wait for seats that have gone | No |
+| [N16](bug-N16-all-dial-all.md) | Parties that all dial every replica can slow the clock | No |
+| [N17](bug-N17-grace-is-not-handed-over.md) | The grace after an outage does not pass to the next leader | No |
+| [N18](bug-N18-a-volunteer-with-no-verdict.md) | A volunteer can have no verdict for a few ticks | No |
 | [N19](bug-N19-small-disks-beside-a-large-one.md) | Three small disks could fill beside a large one | No |
-| [N20](bug-N20-mirror-stops-after-two-vouches.md) | A mirror stops after two true vouches | [Yes](../README.md#known-issues) |
+| [N20](bug-N20-mirror-stops-after-two-vouches.md) | A mirror stops after two true vouches | No |
 | [N21](bug-N21-salvage-keeps-claims-without-tokens.md) | A salvage can keep claims whose tokens are gone | [Yes](../README.md#known-issues) |
 | [N22](bug-N22-second-founding.md) | An old image of the operator's directory founds a second judge | [Yes](../README.md#known-issues) |
-| [N23](bug-N23-final-early-from-the-oldest-release.md) | An upgrade from 81b9cd0 makes pending answers final early | [Yes](../README.md#known-issues) |
+| [N23](bug-N23-final-early-from-the-oldest-release.md) | An upgrade from 81b9cd0 makes pending answers final early | No |
 | [N24](bug-N24-cheating-that-costs-nothing.md) | Two kinds of cheating cost nothing | [Yes](../README.md#known-issues) |
 | [N25](bug-N25-prefixes-shared-by-api-keys.md) | API keys of one user shared cached prefixes | [Yes](../README.md#known-issues) |
 | [N26](bug-N26-hung-file-system.md) | A hung file system holds up a gateway | [Yes](../README.md#known-issues) |
@@ -476,17 +478,17 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N28](bug-N28-misleading-messages.md) | Three messages misled | No |
 | [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` has never passed | [Yes](../README.md#known-issues) |
 | [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../README.md#known-issues) |
-| [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | [Yes](../README.md#known-issues) |
+| [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | No |
 | [P15](bug-P15-vote-before-catching-up.md) | A replica can vote before it has caught up | [Yes](../README.md#known-issues) |
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | [Yes](../README.md#known-issues) |
 | [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | [Yes](../README.md#known-issues) |
-| [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | [Yes](../README.md#known-issues) |
+| [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
 | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../README.md#known-issues) |
 | [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../README.md#known-issues) |
 | [Y2](bug-Y2-shortfalls-are-underrated.md) | A server can underrate the work of its defence | [Yes](../README.md#known-issues) |
 | [Y4](bug-Y4-publishing-twice.md) | A second publication reported success after the tokens had expired | No |
-| [B90](bug-default-date.md) | A template is told that it is 2026-01-01 | [Yes](../README.md#known-issues) |
-| [B89](bug-retry-of-a-changed-request.md) | A retry across the upgrade misreported its usage, or is refused | [Yes](../README.md#known-issues) |
+| [B90](bug-default-date.md) | A template is told that it is 2026-01-01 | No |
+| [B89](bug-retry-of-a-changed-request.md) | A retry across the upgrade misreported its usage, or is refused | No |
 | [Watchers](bug-watchers-unfit-or-on-another-model.md) | Three faults of a watcher that is unfit, or is on another model | No |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
@@ -502,6 +504,34 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T11](bug-T11-drain-lengthens-a-pause.md) | The outside check kept a party away for too long, and excused too many second payments | No |
 | [T12](bug-T12-tests-that-raced.md) | Two tests of the gateway lost races on a busy machine | No |
 | [A circular wait](bug-clock-waits-for-a-party-that-waits-for-it.md) | The clock waited for parties that were waiting for the clock | No |
+| [B100 and B101](bug-B100-calls-inside-structured-answers.md) | A structured answer was read as a call that no schema had held | No |
+| [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |
+| [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | [Yes](../README.md#known-issues) |
+| [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | [Yes](../README.md#known-issues) |
+| [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | [Yes](../README.md#known-issues) |
+| [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../README.md#known-issues) |
+| [B130](bug-B130-an-accomplices-early-pass.md) | An accomplice's early pass delivered a wrong audited answer | [Yes](../README.md#known-issues) |
+| [B131](bug-B131-a-watcher-named-as-a-standby.md) | A watcher that was named as a standby volunteered in vain | [Yes](../README.md#known-issues) |
+| [B140](bug-B140-backup-refuses-its-own-file.md) | After two true vouches, `backup` refused its own file | No |
+| [B141](bug-B141-a-failed-read-loses-tokens.md) | A read that failed once could lose tokens for good | No |
+| [B142](bug-B142-restore-admits-a-removed-reader.md) | A restore let a removed reader read again | [Yes](../README.md#known-issues) |
+| [B143](bug-B143-restore-lists-no-earlier-receipts.md) | A restore of an old backup left its receipts unverifiable | No |
+| [B144](bug-B144-ports-take-the-stores-files.md) | Strangers could use up a replica's files | No |
+| [B145](bug-B145-third-disk-fills.md) | Claims went on once two of three short disks were full | No |
+| [B146](bug-B146-hung-reads-keep-a-laggard-out.md) | A leader whose reads hung kept a laggard out | No |
+| [B147](bug-B147-json-blames-replicas-for-a-restore.md) | `verify --json` blamed replicas for a restore | No |
+| [B148](bug-B148-vouch-for-disks-that-were-given-up.md) | A vouch for disks that a salvage had given up confirmed what was then lost | No |
+| [B150](bug-B150-blocked-leader-keeps-the-lead.md) | One replica's port or queue could stop log time for good | No |
+| [B151](bug-B151-failover-waits-for-the-clock.md) | Clients waited for a clock that was waiting for them | No |
+| [B170](bug-B170-permit-does-not-readmit.md) | A permit did not admit a watcher that had been removed | No |
+| [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
+| [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |
+| [B74](bug-B74-only-books-in-a-cache.md) | A named cache held the only books | No |
+| [B79, B94 and the rest of B13](bug-B79-choices-paid-in-part.md) | Requests with several choices | No |
+| [B80](bug-B80-undone-answer-claimed-again.md) | An answer that a restore has undone could be claimed past its key's limit | [Yes](../README.md#known-issues) |
+| [B81](bug-B81-paused-peer.md) | A paused gateway stopped those that share its books | [Yes](../README.md#known-issues) |
+| [B93, B97 and B110](bug-B93-log-paired-by-inode.md) | Purchases that were only in the write-ahead log | No |
+| [S1](bug-S1-freezes-after-stalls.md) | Log time stood for over 5 s after stalls, clock jumps and cuts | No |
 
 ## Decisions without a file of their own
 
