@@ -9,6 +9,8 @@
 **Fix.** The default is today, in UTC. A purchase's nonce does not depend on its prompt, so a retry on another day cannot pay twice, and finds its purchase spent. It then reads the bought prompt from the judge, as a retry across an upgrade does, and lays its own chat out for other days (`crates/gateway/src/openai/other_prompts.rs`).
 It tries the day that the claim's age gives, and then the date of earlier releases. Log time stands still in an outage and clocks differ, so it then tries the day after and the 31 before. It skips those if the prompts differ where no date is.
 
+**A fault of the first fix (B160),** found by an independent test of it. A keyed request with several choices was ordered before midnight, and never claimed. Its retry after midnight got a 503, since the log held its own earlier orders for another request's. Orders from before the day began are now no rivals of a chat that depends on the day. `an_order_from_before_a_prompt_changed_is_no_rival` tests the log's part.
+
 **Rejected.**
 - Keeping the date in a gateway's books. That would not serve a retry at another gateway.
 - Making yesterday's prompt for every request. It doubles the work of all, and serves only a retry within a day.

@@ -20,7 +20,7 @@ use super::input::{Input, Prepared};
 use super::payer::Payer;
 use super::records::RecordsOf;
 use super::request::Request;
-use super::{Gateway, funding};
+use super::{Gateway, funding, other_prompts};
 use crate::buyer::Unrecorded;
 use crate::purchase_log::Hold;
 
@@ -98,6 +98,7 @@ async fn keep_nonces(
         (purchase.nonce, model.buyer.id(&purchase))
     }));
     let records = RecordsOf(gateway, payer.user().key());
+    let since_s = other_prompts::unchanged_since_s(prepared.request());
     let deadline = Instant::now() + RIVAL_PATIENCE;
     loop {
         let is_last_look = Instant::now() >= deadline;
@@ -106,7 +107,7 @@ async fn keep_nonces(
             .zip(are_claimed)
             .for_each(|(choice, is_claimed)| choice.is_claimed = is_claimed);
         let open = all.iter().filter(|it| !it.is_claimed).map(|it| answers[it.index]).collect();
-        match gateway.purchase_log.keep_nonces(payer.spender().clone(), open).await? {
+        match gateway.purchase_log.keep_nonces(payer.spender().clone(), open, since_s).await? {
             Some(holds) => return Ok(holds),
             None if is_last_look => return Err(Unrecorded::Contested.into()),
             None => sleep(RIVAL_POLL).await,

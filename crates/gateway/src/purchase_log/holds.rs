@@ -42,17 +42,21 @@ impl Holds {
         Hold { holds: self.clone(), name }
     }
 
-    /// Keeps each nonce for the answer beside it. None if any has been kept or ordered for another.
+    /// Keeps each nonce for the answer beside it. None if any has been kept for another, or ordered for one
+    /// at `since_s` or later.
     pub async fn keep_nonces(
         self: &Arc<Self>,
         spender: Spender,
         answers: Vec<(Nonce, AnswerId)>,
+        since_s: i64,
     ) -> Result<Option<Vec<Hold>>, Unavailable> {
         let holds = Vec::from_iter(answers.iter().map(|_| self.begin()));
         let names = Vec::from_iter(holds.iter().map(|hold| hold.name));
         let keep = move |db: &Connection| {
             for &(nonce, id) in &answers {
-                if is_kept_for_another(db, nonce, id)? || rows::has_rival(db, spender.user, id)? {
+                if is_kept_for_another(db, nonce, id)?
+                    || rows::has_rival(db, spender.user, id, since_s)?
+                {
                     return Ok(false);
                 }
             }

@@ -141,8 +141,9 @@ impl PurchaseLog {
         &self,
         spender: Spender,
         answers: Vec<(Nonce, AnswerId)>,
+        since_s: i64,
     ) -> Result<Option<Vec<Hold>>, Unavailable> {
-        self.shared.holds.keep_nonces(spender, answers).await
+        self.shared.holds.keep_nonces(spender, answers, since_s).await
     }
 
     /// Records and flushes an order, unless it could take its key past `limit`. Only then may it be signed.

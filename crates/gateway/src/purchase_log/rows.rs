@@ -148,10 +148,17 @@ pub fn owner(db: &Connection, user: PartyKey, id: AnswerId) -> Result<Option<Str
         .optional()
 }
 
-/// Whether another answer has been ordered for the purchase that `id` is for.
-pub fn has_rival(db: &Connection, user: PartyKey, id: AnswerId) -> Result<bool> {
-    let select = "SELECT 1 FROM purchases WHERE id BETWEEN ? AND ? AND +user = ? AND id != ? AND NOT is_withdrawn";
-    db.prepare_cached(select)?.exists(params![id.purchase(), last_of_purchase(id), user.0, id.0])
+/// Whether another answer has been ordered for the purchase that `id` is for, at `since_s` or later.
+pub fn has_rival(db: &Connection, user: PartyKey, id: AnswerId, since_s: i64) -> Result<bool> {
+    let select = "SELECT 1 FROM purchases WHERE id BETWEEN ? AND ? AND +user = ? AND id != ? AND NOT is_withdrawn
+        AND created_s >= ?";
+    db.prepare_cached(select)?.exists(params![
+        id.purchase(),
+        last_of_purchase(id),
+        user.0,
+        id.0,
+        since_s
+    ])
 }
 
 /// An answer that has been bought for the purchase that `id` is for, by a request of another shape than this one.
@@ -390,4 +397,18 @@ pub fn signed(value: u64) -> i64 {
 
 fn unsigned(row: &Row, column: &str) -> Result<u64> {
     row.get(column).map(i64::cast_unsigned)
+}
+
+#[test]
+fn an_order_from_before_a_prompt_changed_is_no_rival() {
+    let db = Connection::open_in_memory().unwrap();
+    db.execute_batch(include_str!("schema.sql")).unwrap();
+    let user = PartyKey([1; 32]);
+    let spender = Spender { user, key_name: "a".into() };
+    let origin =
+        Origin { spender, request_id: "r".into(), created: 100, model: "m".into(), shape: None };
+    let mut id = AnswerId([2; 32]);
+    add(&db, id, &origin, 0).unwrap();
+    id.0[31] = 3;
+    assert_eq!([100, 101].map(|since_s| has_rival(&db, user, id, since_s).unwrap()), [true, false]);
 }
