@@ -18,4 +18,5 @@ For B123, a purchase could have turned to another server. But a crawling clock m
 - The one request that finds the cheap server dead still gets a 503 with `Retry-After`.
 - If the dear server of B121 claims its shorter order after all, a stream that has had more tokens ends in `diverged`.
 - An order that is already signed at the old price keeps its part of the limit. If its server declines it and the price rises, it can still get a 429.
+- A second restart, before gateways have read the offers again, forgets the old price. An independent test showed that.
 - Purchases that used to wait out a crawling clock now get a 503. The limit on one read has no test.

@@ -1,4 +1,4 @@
-# B47: a stop string matched inside reasoning
+# B47: a stop string matched inside reasoning (partly open)
 
 **Found by** an independent test of the gateway. It is one of [several smaller faults](bug-B47-smaller-faults-of-text.md).
 
@@ -13,6 +13,14 @@ A string that names a control token or holds a tag still counts anywhere, since 
 I rejected holding a match back while the output might still open a tag. That would bill a token more for a stop at `<` or at a first newline, on every model.
 
 **Cost.** Such a chat has other stop tokens than before, and so another id. A keyed retry across the upgrade finds its answer through the judge, and gets it as it was bought.
-If that ended in its reasoning, the retry says `length`.
+If a stop string ended it in its reasoning, the retry shows that string and says `length`.
 
 **Tests.** gateway `a_stop_string_applies_only_to_the_answer`, which was expected to fail, and `a_stop_string_that_names_the_end_of_reasoning_ends_the_run_there`.
+
+## What an independent test of the fix found
+
+| Find | State |
+|---|---|
+| A key that was reused with a new stop string of one token got a 200, since the id no longer has that token | Fixed: a claim that goes past such a token is another request's. gateway `a_chats_key_that_is_reused_with_a_stop_string_of_one_token_is_refused` |
+| A retry across the upgrade showed a stop string that had ended the reasoning, and said `length` | **Open,** with no test. I began to read every answer that has another id with the earlier search, but a retry on another day has another id too |
+| A string still counts in white space before `<think>`, and in a tag of several tokens | **Open.** The option that I rejected above would cure it, and changes the rules. protocol `a_stop_string_does_not_count_in_white_space_before_reasoning` is expected to fail |

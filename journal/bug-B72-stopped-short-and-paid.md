@@ -28,6 +28,7 @@ That removed the 502 `cut_short`, the buyer's guess at who had cut an answer, th
 - My first pages listed tokens by spelling, and a replica indexed each page that it touched. With 512 pages that failed the rules' test of allocation, and a step ran 5.85 times the instructions that it had paid for.
   Pages are now sorted, and are searched in place.
 - I first left the search unbounded. A server that buys from itself could then spell each token in 4 KiB, and keep a replica busy for minutes. A search now has 32 comparisons a token.
+- I dropped the old field for stop strings from the wire. An independent test then had a gateway of `630d404a` pay 8,000 tokens for 3. A server now refuses such an order: wire `an_order_with_an_earlier_releases_stop_strings_is_refused`.
 
 **Cost.**
 - The wire and the rules change. An order with no stop strings keeps its encoding, and no stored row or payload needs converting.

@@ -42,6 +42,11 @@ pub trait StopStrings: Debug + Send + Sync {
     /// A new scanner. It decides where the text ends, whatever the server finds.
     fn scanner(&self) -> StopScanner;
 
+    /// Whether `token` is exactly one of the strings that the rule has.
+    fn is_ruled_token(&self, _token: Token) -> bool {
+        false
+    }
+
     /// Whether a release that looked for them in reasoning too would have ended a run just after `tokens`.
     fn ended_earlier_run(&self, _tokens: &[Token]) -> bool {
         false
@@ -91,6 +96,8 @@ impl EarlyEnd {
     /// request with the same nonce: one that was abandoned, or had other stop strings.
     pub(super) fn wanted<'a>(&self, task: &Task, output: &'a [Token]) -> Option<&'a [Token]> {
         match Shortening::new(self, task).stop_in(output) {
+            // No run of this request goes past a token that is a stop string by itself.
+            Some(end) if end < output.len() && self.is_ruled_token(output[end - 1]) => None,
             None if self.has_surplus(output) => Some(output),
             Some(end) => Some(&output[..end]),
             None if is_whole(task, output) || self.is_abandoned() => Some(output),
@@ -103,6 +110,10 @@ impl EarlyEnd {
 
     fn has_surplus(&self, output: &[Token]) -> bool {
         self.surplus.as_ref().is_some_and(|it| output.iter().copied().any(it.scanner()))
+    }
+
+    fn is_ruled_token(&self, token: Token) -> bool {
+        self.stop_strings.as_ref().is_some_and(|it| it.is_ruled_token(token))
     }
 
     pub(super) fn ended_earlier_run(&self, tokens: &[Token]) -> bool {

@@ -23,7 +23,7 @@ pub const OTHER_REASONING_TAGS: [&str; 2] = ["[THINK]", "[/THINK]"];
 /// Each has at most 512 KiB, and most have a twentieth of that.
 const CACHED_RULES: usize = 128;
 
-type Compiling = Shared<BoxFuture<'static, Option<Arc<StopRule>>>>;
+type Compiling = Shared<BoxFuture<'static, Option<(Arc<StopRule>, usize)>>>;
 
 /// The rules of one model's recent requests. To compile one reads the whole vocabulary.
 pub struct StopRules {
@@ -40,7 +40,8 @@ impl StopRules {
     pub async fn of(&self, strings: &[String], reasoning: Option<Reasoning>) -> RequestedStops {
         let text = self.text(strings, reasoning);
         let rule = if strings.is_empty() { None } else { self.compiling(&text).await };
-        RequestedStops { text, rule, tokenizer: self.tokenizer.clone() }
+        let (rule, ruled) = rule.unzip();
+        RequestedStops { text, rule, ruled: ruled.unwrap_or(0), tokenizer: self.tokenizer.clone() }
     }
 
     /// Those of `strings` that are one token, and end the run wherever that comes.
@@ -81,11 +82,11 @@ impl StopRules {
     }
 }
 
-/// If the rule would be too large, it leaves the later strings to the buyer.
-fn compile(tokenizer: &Tokenizer, mut text: StopText) -> Option<Arc<StopRule>> {
+/// If the rule would be too large, it leaves the later strings to the buyer. Also says how many it has.
+fn compile(tokenizer: &Tokenizer, mut text: StopText) -> Option<(Arc<StopRule>, usize)> {
     while !text.strings.is_empty() {
         match StopRule::compile(&text, tokenizer.vocabulary(), |it| spelling(tokenizer, it)) {
-            Some(rule) => return Some(rule.into()),
+            Some(rule) => return Some((rule.into(), text.strings.len())),
             None => text.strings.truncate(text.strings.len() / 2),
         }
     }
@@ -117,6 +118,8 @@ fn names_control_token(tokenizer: &Tokenizer, stop: &str) -> bool {
 pub struct RequestedStops {
     text: StopText,
     rule: Option<Arc<StopRule>>,
+    /// How many of the strings the rule has.
+    ruled: usize,
     tokenizer: Arc<Tokenizer>,
 }
 
@@ -144,6 +147,11 @@ impl StopStrings for RequestedStops {
 
     fn scanner(&self) -> StopScanner {
         self.scanner_for(self.text.clone())
+    }
+
+    fn is_ruled_token(&self, token: Token) -> bool {
+        let (_, bytes) = spelling(&self.tokenizer, token);
+        self.text.strings[..self.ruled].iter().any(|it| it.text.as_bytes() == bytes)
     }
 
     fn ended_earlier_run(&self, tokens: &[Token]) -> bool {

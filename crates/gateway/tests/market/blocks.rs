@@ -159,3 +159,17 @@ async fn without_parallel_calls_a_run_ends_at_its_call_though_no_tool_is_strict(
         assert_eq!(reply.parts[0]["usage"]["completion_tokens"], text.len());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chats_key_that_is_reused_with_a_stop_string_of_one_token_is_refused() {
+    let square = Square::open().await;
+    let gateway = saying(&square, "a\nb").await;
+    for (stop, status) in [(json!([]), 200), (json!("\n"), 422)] {
+        let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}],
+            "max_tokens": 3, "stop": stop});
+        assert_eq!(
+            post_to(gateway.clone(), "/v1/chat/completions", Some("key"), body).await.status,
+            status
+        );
+    }
+}

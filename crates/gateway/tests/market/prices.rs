@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tollgate_gateway::buyer::Listing;
 use tollgate_protocol::{Credits, Delivery, Offer, PlacedOrder, Tariff, Token};
 use tollgate_wire::market::Seller;
 
-use crate::api::{gateway, post};
+use crate::api::{gateway, post_to};
 use crate::square::{PLENTY, PRICE, Square, TARIFF, eventually, purchase};
 
 struct Dead;
@@ -57,9 +57,10 @@ async fn a_user_who_could_afford_a_whole_context_only_at_a_dead_server_is_served
     square.plain_server("dear").await;
     let user = square.party(Credits(u64::from(square.manifest.context) * 3 / 2)).await;
     let gateway = gateway(&square, &user).await;
-    let request = json!({"max_tokens": Value::Null, "logit_bias": {"97": 100}, "stop": "a"});
+    let request = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}],
+        "structured_outputs": {"choice": ["a"]}});
     eventually("it is served", async || {
-        post(gateway.clone(), None, request.clone()).await.status == 200
+        post_to(gateway.clone(), "/v1/chat/completions", None, request.clone()).await.status == 200
     })
     .await;
 }

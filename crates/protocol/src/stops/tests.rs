@@ -93,3 +93,31 @@ fn the_longest_string_is_found_but_no_token_costs_a_search_much_on_average() {
     assert!(!(0..100_000).any(|_| scanner.push(1)));
     assert!(scanner.search.comparisons() < 100_000 * COMPARISONS_A_TOKEN);
 }
+
+#[test]
+fn neither_a_server_nor_a_replica_takes_strings_that_are_past_their_limits() {
+    let long = "a".repeat(StopText::MAX_BYTES + 1);
+    let plain = |strings: &[&str]| StopText::plain(strings.iter().map(|&it| it.to_owned()));
+    let closed_by = |tag: &str| {
+        let reasoning = Reasoning { open: "<".into(), close: tag.into(), has_begun: true };
+        StopText { reasoning: Some(reasoning), ..plain(&["a"]) }
+    };
+    let with = |text| StopRule { text, ..StopRule::clone(&rule("a", "a")) };
+    for text in [plain(&[""]), plain(&[&long]), plain(&["a"; 5]), closed_by(""), closed_by(&long)] {
+        let rule = with(text);
+        assert!(!rule.serves(1) && !rule.is_sound(), "{:?}", rule.text);
+    }
+    assert!(borsh::from_slice::<StopRule>(&encode(&with(plain(&["a"; 5])))).is_err());
+    assert!(with(plain(&[&long[1..]; 4])).serves(1030));
+}
+
+#[test]
+#[should_panic(expected = "it has stopped before the reasoning")]
+fn a_stop_string_does_not_count_in_white_space_before_reasoning() {
+    let reasoning = Reasoning { open: "<a>".into(), close: "</a>".into(), has_begun: false };
+    let mut search =
+        StopSearch::new(StopText { reasoning: Some(reasoning), ..StopText::plain(["\n".into()]) });
+    search.push(TokenKind::Text, b"\n");
+    search.push(TokenKind::Text, b"<a>");
+    assert!(!search.has_stopped(), "it has stopped before the reasoning");
+}

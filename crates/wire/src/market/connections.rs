@@ -204,6 +204,7 @@ impl Seller for Remote {
             placing,
             logprobs,
             stop_rule,
+            stop_strings: vec![],
             is_fresh,
             is_streamed,
             cache_salt: cache_salt.into_iter().flatten().collect(),

@@ -198,10 +198,16 @@ async fn read_order(
         placing,
         logprobs,
         stop_rule,
+        stop_strings,
         is_fresh,
         is_streamed,
         cache_salt,
     } = request;
+    if !stop_strings.is_empty() {
+        return Err(Status::invalid_argument(
+            "`stop_strings` is now `stop_rule`; upgrade the gateway",
+        ));
+    }
     prompt.shrink_to_fit();
     let stop_rule = (!stop_rule.is_empty()).then(|| borsh::from_slice(&stop_rule)).transpose();
     let stop_rule: Option<Arc<StopRule>> = stop_rule
@@ -221,4 +227,17 @@ async fn read_order(
         PlacedOrder { order, signature, logprobs, stop_rule, is_fresh, is_streamed, cache_salt },
         prompt,
     ))
+}
+
+#[tokio::test]
+async fn an_order_with_an_earlier_releases_stop_strings_is_refused() {
+    let request =
+        SellRequest { stop_strings: vec![b"a".to_vec().into()], ..SellRequest::default() };
+    let message = prost::Message::encode_to_vec(&request);
+    let frame = [&[0, 0, 0, 0, message.len() as u8], &message[..]].concat();
+    let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let budget = Listener::for_many(socket, 64 << 20).request_budget();
+    let room = budget.open(Owner::Party(PartyKey([0; 32])));
+    let refusal = read_order(stream::iter([Ok(frame.into())]), &room).await.unwrap_err();
+    assert!(refusal.message().contains("upgrade the gateway"), "{refusal}");
 }
