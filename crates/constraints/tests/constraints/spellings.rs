@@ -129,3 +129,10 @@ fn no_output_passes_a_bound_that_has_more_digits_than_a_float() {
         assert!(!matches(&words, format!("{sign}89885032120040046592").as_bytes()));
     }
 }
+
+#[test]
+#[should_panic(expected = "conditions that no value fits")]
+fn a_large_bound_that_a_float_holds_exactly_is_inclusive() {
+    let words = words(json!({"type": "integer", "minimum": 1e19, "maximum": 1e19}));
+    assert!(matches(&words, b"10000000000000000000"));
+}

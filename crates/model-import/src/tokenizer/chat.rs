@@ -40,9 +40,6 @@ impl ChatTemplate {
         jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         jinja.set_fuel(Some(FUEL));
         jinja.add_filter("tojson", json::to_json);
-        jinja.add_test("number", json::is_number);
-        jinja.add_test("integer", json::is_integer);
-        jinja.add_test("float", |it: &Value| json::is_number(it) && !json::is_integer(it));
         // Python cannot iterate over `None`, and templates use that to ask whether there are tools.
         jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
         jinja.add_function("raise_exception", |why: String| {

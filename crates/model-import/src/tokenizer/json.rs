@@ -1,7 +1,5 @@
 //! JSON as Python writes it. A model was trained on those very spaces, in that order of keys.
 
-#![expect(clippy::disallowed_types, reason = "a float is only printed, and decides no root")]
-
 use std::fmt::{self, Write};
 use std::sync::Arc;
 
@@ -16,9 +14,6 @@ const MAX_INDENT: usize = 64;
 /// The characters that mark a control token as text. Unicode keeps them for a program's own use, and no real
 /// text has them. They must reach the encoder as they are.
 pub(super) const ESCAPES: std::ops::RangeInclusive<char> = '\u{fdd0}'..='\u{fdef}';
-
-/// A string of this and a float's bits stands for that float as `minijinja` prints it.
-const PLAIN_FRACTION_MARK: &str = "\u{ffff}~";
 
 /// A JSON value whose objects keep their keys in the order in which they were written.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -41,7 +36,7 @@ impl Json {
         for_template(&self.0)
     }
 
-    /// Has its numbers printed as earlier releases did: long integers rounded, and fractions as in Rust.
+    /// Rounds its long integers, as `serde_json` would have.
     pub(super) fn round(&mut self) {
         let mut unvisited = vec![&mut self.0];
         while let Some(value) = unvisited.pop() {
@@ -49,9 +44,6 @@ impl Json {
                 *value = rounded;
             }
             match value {
-                serde_json::Value::Number(number) if has_exponent(number) => {
-                    *value = format!("{PLAIN_FRACTION_MARK}{}", bits_of(number)).into();
-                }
                 serde_json::Value::Array(items) => unvisited.extend(items),
                 serde_json::Value::Object(members) => unvisited.extend(members.values_mut()),
                 _ => {}
@@ -61,14 +53,8 @@ impl Json {
 }
 
 fn for_template(value: &serde_json::Value) -> Value {
-    if let Some(plain) = plain_fraction(value) {
-        return plain;
-    }
     match (value, digits_of(value)) {
-        (_, Some(digits)) => Value::from_object(SpeltNumber(digits.to_owned())),
-        (serde_json::Value::Number(number), _) if has_exponent(number) => {
-            Value::from_object(SpeltNumber(fraction(bits_of(number))))
-        }
+        (_, Some(digits)) => Value::from_object(LongInteger(digits.to_owned())),
         (serde_json::Value::Array(items), _) => {
             Vec::from_iter(items.iter().map(for_template)).into()
         }
@@ -86,33 +72,10 @@ fn digits_of(value: &serde_json::Value) -> Option<&str> {
     (!magnitude.is_empty() && magnitude.bytes().all(|it| it.is_ascii_digit())).then_some(digits)
 }
 
-fn plain_fraction(value: &serde_json::Value) -> Option<Value> {
-    let bits = value.as_str()?.strip_prefix(PLAIN_FRACTION_MARK)?.parse().ok()?;
-    Some(f64::from_bits(bits).into())
-}
-
-fn bits_of(number: &serde_json::Number) -> u64 {
-    number.as_f64().unwrap_or_default().to_bits()
-}
-
-fn has_exponent(number: &serde_json::Number) -> bool {
-    number.is_f64() && fraction(bits_of(number)).contains('e')
-}
-
-pub(super) fn is_number(value: &Value) -> bool {
-    value.is_number() || value.downcast_object_ref::<SpeltNumber>().is_some()
-}
-
-pub(super) fn is_integer(value: &Value) -> bool {
-    let spelt = value.downcast_object_ref::<SpeltNumber>();
-    value.is_integer() || spelt.is_some_and(|it| !it.0.contains('e'))
-}
-
-/// A number that `minijinja` would print otherwise than Python: a long integer, or one with an exponent.
 #[derive(Debug)]
-struct SpeltNumber(String);
+struct LongInteger(String);
 
-impl Object for SpeltNumber {
+impl Object for LongInteger {
     fn repr(self: &Arc<Self>) -> ObjectRepr {
         ObjectRepr::Plain
     }
@@ -165,13 +128,13 @@ impl Writer {
             return Err(failure("the value is too large for tojson"));
         }
         match value.kind() {
-            _ if value.downcast_object_ref::<SpeltNumber>().is_some() => {
+            _ if value.downcast_object_ref::<LongInteger>().is_some() => {
                 write!(self.text, "{value}")?
             }
             ValueKind::None => self.text += "null",
             ValueKind::Bool => self.text += if value.is_true() { "true" } else { "false" },
             ValueKind::Number if value.is_integer() => write!(self.text, "{value}")?,
-            ValueKind::Number => self.text += &fraction(f64::try_from(value.clone())?.to_bits()),
+            ValueKind::Number => self.text += &fraction(value)?,
             ValueKind::String => self.string(&value.to_string())?,
             ValueKind::Seq | ValueKind::Iterable => {
                 let item = |writer: &mut Self, item| writer.value(&item, depth + 1);
@@ -238,11 +201,12 @@ impl Writer {
 }
 
 /// Python gives an exponent where Rust does, but with a sign and at least two digits.
-fn fraction(bits: u64) -> String {
-    let shortest = format!("{:?}", f64::from_bits(bits));
-    let Some((digits, exponent)) = shortest.split_once('e') else { return shortest };
+#[expect(clippy::disallowed_types, reason = "it is only printed, and decides no root")]
+fn fraction(value: &Value) -> Result<String, Error> {
+    let shortest = format!("{:?}", f64::try_from(value.clone())?);
+    let Some((digits, exponent)) = shortest.split_once('e') else { return Ok(shortest) };
     let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |it| ('-', it));
-    format!("{digits}e{sign}{exponent:0>2}")
+    Ok(format!("{digits}e{sign}{exponent:0>2}"))
 }
 
 fn failure(why: impl Into<String>) -> Error {
