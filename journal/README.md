@@ -445,7 +445,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B84](bug-B84-text-after-a-result-refused.md) | Ministral refused a user's text after a tool's result | No |
 | [B87 and B88](bug-B87-B88-unfit-heirs.md) | A slow leader chose an unfit heir | No |
 | [B91 to B98](bug-B91-to-B98-after-the-later-fixes.md) | What the gateway's later fixes broke | No |
-| [B99](bug-B99-refusals-wait-for-the-disk.md) | A gateway's refusals wait for its disk | [Yes](../README.md#known-issues) |
+| [B99](bug-B99-refusals-wait-for-the-disk.md) | A gateway's refusals wait for its disk | No |
 | [K1](bug-K1-refund-missed.md) | Refunds of right answers stayed counted as spent | No |
 | [K3](bug-K3-log-time-while-nothing-answered.md) | Log time gained 4 s while a recorder got no reply | [Yes](../README.md#known-issues) |
 | [K4](bug-K4-mirror-stops-after-salvage.md) | A mirror stopped after a salvage that lost nothing | No |
@@ -532,6 +532,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B81](bug-B81-paused-peer.md) | A paused gateway stopped those that share its books | [Yes](../README.md#known-issues) |
 | [B93, B97 and B110](bug-B93-log-paired-by-inode.md) | Purchases that were only in the write-ahead log | No |
 | [S1](bug-S1-freezes-after-stalls.md) | Log time stood for over 5 s after stalls, clock jumps and cuts | No |
+| [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | [Yes](../README.md#known-issues) |
+| [B161 to B163](bug-B161-to-B163-dates-and-bounds.md) | Faults that the fixes of dates and bounds made | [Yes](../README.md#known-issues) |
 
 ## Decisions without a file of their own
 
