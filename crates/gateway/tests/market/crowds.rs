@@ -100,8 +100,11 @@ async fn no_choice_is_bought_unless_the_balance_covers_all_that_are_left_to_buy(
         assert_eq!(ask(key, 4).await.status, 402);
         assert_eq!(square.funds(&user).await.balance, PRICE.times(3));
     }
-    for n in [2, 3, 3] {
-        let reply = tokio::time::timeout(std::time::Duration::from_secs(110), ask(Some("key"), n));
+    // Only a gateway with other books lets the key be used for more choices.
+    let other = self::gateway(&square, &user).await;
+    for (gateway, n) in [(&gateway, 2), (&other, 3), (&other, 3)] {
+        let asked = post(gateway.clone(), Some("key"), json!({"n": n}));
+        let reply = tokio::time::timeout(std::time::Duration::from_secs(110), asked);
         let reply = reply.await.expect("the choices wait for each other");
         assert_eq!(reply.status, 200, "{reply:?}");
         assert_eq!(square.funds(&user).await.balance, PRICE.times(3 - n));

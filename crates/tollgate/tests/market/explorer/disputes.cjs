@@ -65,10 +65,17 @@ const SCENES = {
     await see(page, "tr", "cheater-0");
     await page.goto(`${explorer}/playground#key=${api_key}`);
     // By lot, the cheater also claims the false tokens that it sends. Only a watcher could tell that.
-    do {
+    // And the judge refuses a lie that moves the answer's end, so such a purchase has no answer at all.
+    let last = {};
+    const nextEnded = (key) => {
+      const purchase = JSON.parse(sessionStorage.getItem("tollgate-purchase"));
+      return purchase?.isOver && purchase.idempotencyKey !== key && purchase;
+    };
+    for (let tries = 0; tries < 40 && last.failure?.code !== "overturned"; tries++) {
       await page.getByRole("button", { name: "Buy the answer" }).click();
-      await see(page, "main h2 a", "Answer #");
-    } while (await page.getByText("Save the receipt").count());
+      last = await (await page.waitForFunction(nextEnded, last.idempotencyKey)).jsonValue();
+      console.log(last.failure?.message ?? "bought");
+    }
     await see(page, "[role=alert]", "The server has cheated");
     await see(page, ".banner", /The user gets \d+ credits back/);
     await see(page, ".card:has-text('The right output') .note", "The claim was right");
