@@ -65,7 +65,7 @@ const SCENES = {
     await see(page, "tr", "cheater-0");
     await page.goto(`${explorer}/playground#key=${api_key}`);
     // By lot, the cheater also claims the false tokens that it sends. Only a watcher could tell that.
-    // And the judge refuses a lie that moves the answer's end, so such a purchase has no answer at all.
+    // A purchase whose claim the judge refuses has no answer at all.
     let last = {};
     const nextEnded = (key) => {
       const purchase = JSON.parse(sessionStorage.getItem("tollgate-purchase"));
