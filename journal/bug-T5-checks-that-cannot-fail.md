@@ -97,6 +97,7 @@ An independent review read that change, and found the test as strict. `rot` alre
 
 A later try of `a_flipped_bit_in_any_file` was ended after eight minutes on a busy host. By then each restart fetched a state of 113 MB, which the traffic had kept growing.
 The files are now shared out by a hash of their paths among 16 new judges, four at a time. The flips, the traffic and the assertions are the same. It then ran to its end for the first time, in 303 s at a load average of 200 to 300.
+An independent review found each flip as strict. But a file whose name differs from one judge to the next may be left out of a run.
 
 `every_promise_holds_through_every_kind_of_fault` is unchanged. CI gives it the machine to itself.
 

@@ -15,3 +15,18 @@
 
 A purchase and its first token take about half a millisecond more. That machine's flush is fast, and a slower disk adds its own flush time to every purchase. The storm shows no change beyond its spread.
 Its buyers keep no books, and a gateway's throughput under load was not timed.
+
+## With the later fixes
+
+`630d404a` against `464417fe`, in the same way. That also has the note of the write-ahead log's progress, stop rules and today's date.
+
+| | Before | After |
+|---|---|---|
+| A short chat: the whole purchase, ms | 11.0, 10.5, 12.2 | 12.7, 13.2, 14.0 |
+| Its first token, ms | 4.1, 4.5, 5.4 | 5.6, 5.9, 6.5 |
+| What the gateway adds to that, ms | 2.6, 2.7, 3.1 | 4.0, 4.1, 4.6 |
+| `storm-brief`: verdict p99, s | 1.55, 1.34, 1.46 | 1.59, 1.46, 1.45 |
+| Its first tokens' p99, ms | 23, 24, 26 | 32, 32, 28 |
+| A replica's peak memory, MiB | 385, 380, 383 | 388, 392, 390 |
+
+A purchase now takes about 2 ms more than before any fix, and the gateway is near its goal of 5 ms added. No request here has a stop string, and no fix was timed by itself.
