@@ -176,7 +176,9 @@ impl Assignment<'_> {
         let mut answer = self.truth();
         let place = rng.below(answer.output.len() as u32) as usize;
         answer.streamed[place] = rng.other_than(answer.output[place], self.vocabulary());
-        if rng.below(2) == 0 {
+        // The judge would refuse a claim that has gained or lost a stop token. That is `Lie::Stop`'s part.
+        let stops = |tokens: &[Token]| self.task.stop.contains(&tokens[place]);
+        if rng.below(2) == 0 && stops(&answer.streamed) == stops(&answer.output) {
             answer.output = answer.streamed.clone();
         }
         answer

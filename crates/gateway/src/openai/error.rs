@@ -141,9 +141,12 @@ impl ApiError {
             Decline::TooLarge(_) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "order_too_large", decline)
             }
-            Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_))
-                if *decline != Decline::no_auditor() =>
-            {
+            Decline::Refused(
+                Refusal::WrongRoot
+                | Refusal::Malformed(_)
+                | Refusal::BadPayload(_)
+                | Refusal::Oversized,
+            ) if *decline != Decline::no_auditor() => {
                 Self::unavailable(REJECTED, format!("the server's claim is unsound: {decline}"))
             }
             _ => Self::unavailable("unserved", format!("the server declined: {decline}")),

@@ -146,13 +146,20 @@ async fn a_retry_whose_first_try_never_arrived_gets_an_answer_of_its_own() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_request_gets_past_a_purchase_that_its_only_server_cannot_claim() {
+    let stop_rule = tollgate_protocol::BadPayload::StopRule.into();
+    let refusals = [Refusal::WrongRoot, Refusal::Oversized, stop_rule];
+    futures::future::join_all(refusals.map(gets_past_a_claim_that_is_refused)).await;
+}
+
+async fn gets_past_a_claim_that_is_refused(refusal: Refusal) {
     let square = Square::open().await;
     let stuck = std::sync::OnceLock::new();
     let server = square.rogue("server", move |deal| {
         let is_stuck = *stuck.get_or_init(|| deal.order.body.nonce) == deal.order.body.nonce;
+        let refusal = refusal.clone();
         async move {
             if is_stuck {
-                return vec![Delivery::Declined(Refusal::WrongRoot.into())];
+                return vec![Delivery::Declined(refusal.into())];
             }
             vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
         }

@@ -114,3 +114,14 @@ fn an_output_that_just_ends_early_or_runs_on_is_rejected_at_purchase() {
         assert_eq!(refusal, Some(Refusal::BadPayload(BadPayload::StopRule)));
     }
 }
+
+#[test]
+fn the_judge_takes_every_claim_of_a_cheater_that_streams_other_tokens() {
+    let mut table = Table::with(32, &[9, 8], Sampling::GREEDY, 4);
+    let truth = table.assignment().truth().output;
+    table.task.stop = vec![truth[2]];
+    for seed in 0..64 {
+        let sale = table.cheat(seed, Plot { lie: Lie::Output, play: Play::Prompt });
+        assert_eq!(sale.err(), None, "seed {seed}");
+    }
+}
