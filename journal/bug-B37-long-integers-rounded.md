@@ -12,6 +12,6 @@
 
 **Cost.** A body with such an integer is parsed twice. Its prompt changed; see [B43](bug-B43-prompts-unlike-the-templates.md) for retries.
 
-A schema's bound beyond 64 bits was read as the nearest float too, so under `maximum: 89885032120040046591` an output could be larger. Such a bound now moves inwards by one float, which is at most 16,384. The test is `no_output_passes_a_bound_that_has_more_digits_than_a_float`. Its first version passed without the fix, since its bound happened to round inwards. A constant of that size was refused already. A fraction reaches the template as a float, as in `transformers`.
+A schema's bound beyond 64 bits was read as the nearest float too, so under `maximum: 89885032120040046591` an output could be larger. Such a bound is now [rounded inwards](bug-B163-large-bound-taken-as-exclusive.md). The first test of that passed without the fix, since its bound happened to round inwards. A constant of that size was refused already. A fraction reaches the template as a float, as in `transformers`.
 
 **Tests.** `a_whole_message_of_anthropics_keeps_the_digits_of_its_calls` and `every_api_gives_the_template_earlier_reasoning_and_all_the_digits_of_a_call`. Both failed before.

@@ -85,8 +85,8 @@ impl Range<'_> {
 }
 
 impl Bound<'_> {
-    /// Whether it may stand for an integer beyond 64 bits, which has been read as the nearest float, and an output
-    /// could fall between the two.
+    /// Whether it may stand for an integer beyond 64 bits. The gateway rounds those inwards, and earlier releases
+    /// rounded them to the nearest float.
     fn may_be_rounded(self) -> bool {
         let sizes = i64::MAX as f64..=10_f64.powi(WHOLE_DIGITS as i32);
         self.value.is_f64() && sizes.contains(&float(self.value).abs())
@@ -97,8 +97,7 @@ impl Bound<'_> {
     fn least(self, sign: i8, places: u32) -> i128 {
         let scale = 10_i128.pow(places);
         let value = f64::from(sign) * float(self.value);
-        let is_inexact =
-            !self.value.is_f64() && value.abs() >= EXACT_FLOATS || self.may_be_rounded();
+        let is_inexact = !self.value.is_f64() && value.abs() >= EXACT_FLOATS;
         if let (Some(whole), 0) = (self.value.as_i128(), places) {
             return i128::from(sign) * whole + i128::from(self.is_exclusive);
         }

@@ -121,18 +121,12 @@ proptest! {
 }
 
 #[test]
-fn no_output_passes_a_bound_that_has_more_digits_than_a_float() {
-    let bounds = r#""minimum": -89885032120040046591, "maximum": 89885032120040046591"#;
-    let words = words(format!(r#"{{"type": "integer", {bounds}}}"#).parse().unwrap());
-    for sign in ["", "-"] {
-        assert!(matches(&words, format!("{sign}89885032120040000000").as_bytes()));
-        assert!(!matches(&words, format!("{sign}89885032120040046592").as_bytes()));
-    }
-}
-
-#[test]
-#[should_panic(expected = "conditions that no value fits")]
 fn a_large_bound_that_a_float_holds_exactly_is_inclusive() {
-    let words = words(json!({"type": "integer", "minimum": 1e19, "maximum": 1e19}));
-    assert!(matches(&words, b"10000000000000000000"));
+    for bound in [10_i128.pow(19), 89_885_032_120_040_046_592, -89_885_032_120_040_046_592] {
+        let float = bound as f64;
+        let words = words(json!({"type": "integer", "minimum": float, "maximum": float}));
+        for output in [bound - 1, bound, bound + 1] {
+            assert_eq!(matches(&words, output.to_string().as_bytes()), output == bound, "{output}");
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! From the bytes of a body to JSON, within bounded memory.
 
+use std::cmp::Ordering;
+
 use axum::http::StatusCode;
 use serde_json::Value;
 use tollgate_model_import::Json;
@@ -62,6 +64,44 @@ impl Room {
             return Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message));
         }
         Ok(())
+    }
+}
+
+/// A whole body or schema, and if it has long integers, a second reading [that keeps them](with_exact_integers).
+///
+/// In the first they are floats, and a schema's bound is never a float beyond what was written.
+pub fn readings(json: &[u8]) -> Result<(Value, Option<Value>), ApiError> {
+    let mut rounded = Room::default().parse(json)?;
+    let exact = with_exact_integers(json).map(|it| Room::default().parse(&it)).transpose()?;
+    if let Some(exact) = &exact {
+        round_bounds_inwards("", &mut rounded, exact);
+    }
+    Ok((rounded, exact))
+}
+
+/// An exclusive bound needs nothing, since no output equals its float.
+fn round_bounds_inwards(key: &str, rounded: &mut Value, exact: &Value) {
+    match rounded {
+        Value::Array(items) => {
+            for (index, item) in items.iter_mut().enumerate() {
+                round_bounds_inwards("", item, &exact[index]);
+            }
+        }
+        Value::Object(members) => {
+            for (key, member) in members {
+                round_bounds_inwards(key, member, &exact[key]);
+            }
+        }
+        _ => {
+            let digits = exact.as_str().and_then(|it| it.strip_prefix(Json::INTEGER_MARK));
+            let written = digits.and_then(|digits| digits.parse::<i128>().ok());
+            let Some((float, written)) = rounded.as_f64().zip(written) else { return };
+            match (key, (float as i128).cmp(&written)) {
+                ("minimum", Ordering::Less) => *rounded = float.next_up().into(),
+                ("maximum", Ordering::Greater) => *rounded = float.next_down().into(),
+                _ => {}
+            }
+        }
     }
 }
 

@@ -141,9 +141,10 @@ impl Request {
 
     /// A chat keeps all the digits of its integers. Settings and schemas take them as numbers.
     fn read(body: &[u8], of: impl Fn(Value) -> Result<Self, ApiError>) -> Result<Self, ApiError> {
-        let mut request = of(Room::default().parse(body)?)?;
-        if let Some(exact) = body::with_exact_integers(body) {
-            request.prompt = of(Room::default().parse(&exact)?)?.prompt;
+        let (rounded, exact) = body::readings(body)?;
+        let mut request = of(rounded)?;
+        if let Some(exact) = exact {
+            request.prompt = of(exact)?.prompt;
         }
         Ok(request)
     }

@@ -301,3 +301,23 @@ fn log_probabilities_that_a_response_would_lack_are_refused() {
     assert!(parse("reasoning.encrypted_content").is_ok());
     assert_eq!(parse("message.output_text.logprobs").unwrap_err().param.unwrap(), "include");
 }
+
+#[test]
+fn a_bound_with_more_digits_than_a_float_is_rounded_inwards_and_an_exact_one_is_kept() {
+    // Floats of this size are 16,384 apart.
+    const FLOAT: i128 = 89_885_032_120_040_046_592;
+    for (written, least, most) in [
+        (FLOAT, FLOAT, FLOAT),
+        (FLOAT - 1, FLOAT, FLOAT - 16_384),
+        (FLOAT + 1, FLOAT + 16_384, FLOAT),
+        (1 - FLOAT, 16_384 - FLOAT, -FLOAT),
+    ] {
+        let schema = format!(r#"{{"anyOf": [{{"minimum": {written}, "maximum": {written}}}]}}"#);
+        let wanted = json!({"anyOf": [{"minimum": least as f64, "maximum": most as f64}]});
+        for field in [json!(schema).to_string(), schema] {
+            let body = format!(r#"{{"model": "m", "prompt": "p", "guided_json": {field}}}"#);
+            let request = Request::parse(Endpoint::Text, body.as_bytes()).unwrap();
+            assert_eq!(request.preferences.constraint, Some(Constraint::Schema(wanted.clone())));
+        }
+    }
+}
