@@ -149,6 +149,12 @@ pub(crate) fn check_meaning(files: &dyn Files, precision: Precision) -> Result<(
     if let Some(cause) = config.misreading.take() {
         return Err(files.refuse(cause));
     }
+    if files.size("adapter_config.json")?.is_some() {
+        return Err(files.refuse(Refusal::Unsupported {
+            what: "an adapter beside the weights".into(),
+            advice: "merge it into them, or remove adapter_config.json, in a copy of the model",
+        }));
+    }
     // This bounds the size of the vocabulary.
     Outline::of_config(&config, config.may_tie_output, precision)
         .map_err(|cause| files.refuse(cause))?;

@@ -130,15 +130,18 @@ impl Client {
 
     /// The length and hash that the hub states for the file at `path`.
     pub(super) fn fingerprint(&self, path: &str) -> Result<Fingerprint, Failure> {
-        let mut path = path.to_owned();
+        let mut url = self.url(path);
+        let origin = self.origin();
         // A redirect to another host is not followed, since a content network has ETags of its own.
         for _ in 0..MAX_REDIRECTS {
-            let head = || self.agent().head(self.url(&path)).config().max_redirects(0).build();
+            let head = || self.agent().head(&url).config().max_redirects(0).build();
             let response = retry(|| 0, || self.send(head()))?;
             let header = |name| response.headers().get(name)?.to_str().ok();
-            let target = header("location").map(|to| to.strip_prefix(&self.endpoint).unwrap_or(to));
-            if let Some(target) = target.filter(|target| target.starts_with('/')) {
-                path = target.to_owned();
+            let target = header("location").map(|to| to.strip_prefix(origin).unwrap_or(to));
+            if let Some(target) =
+                target.filter(|target| target.starts_with('/') && !target.starts_with("//"))
+            {
+                url = format!("{origin}{target}");
                 continue;
             }
             let tag = header("x-linked-etag").or(header("etag")).unwrap_or_default();
@@ -205,6 +208,12 @@ impl Client {
 
     fn get(&self, path: &str) -> RequestBuilder<WithoutBody> {
         self.agent().get(self.url(path))
+    }
+
+    /// The endpoint without any path.
+    fn origin(&self) -> &str {
+        let path = self.endpoint.match_indices('/').nth(2);
+        path.map_or(&self.endpoint, |(start, _)| &self.endpoint[..start])
     }
 
     fn url(&self, path: &str) -> String {

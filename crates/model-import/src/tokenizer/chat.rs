@@ -39,6 +39,7 @@ impl ChatTemplate {
         jinja.set_auto_escape_callback(|_| AutoEscape::None);
         jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         jinja.set_fuel(Some(FUEL));
+        super::printing::install(&mut jinja);
         jinja.add_filter("tojson", json::to_json);
         // Python cannot iterate over `None`, and templates use that to ask whether there are tools.
         jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());

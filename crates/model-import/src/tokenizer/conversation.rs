@@ -7,6 +7,7 @@ use minijinja::{Value, context};
 use serde::{Deserialize, Serialize};
 
 use super::Json;
+use super::printing::PLAIN_FRACTIONS;
 
 /// All that decides a chat's prompt. No clock is read, so a retry has the same prompt on any day and
 /// at any gateway, and is therefore the same purchase.
@@ -23,6 +24,8 @@ pub struct Conversation {
     pub settings: BTreeMap<String, Json>,
     /// Whether the model is to continue the last message, which is then the assistant's.
     pub is_continued: bool,
+    /// Whether fractions are printed as earlier releases printed them.
+    pub has_plain_fractions: bool,
 }
 
 /// One turn of a conversation.
@@ -94,7 +97,14 @@ impl Conversation {
     /// These turns, with no tools, on the default date.
     pub fn new(messages: Vec<Message>) -> Self {
         let (tools, settings) = Default::default();
-        Self { messages, tools, date: Self::DEFAULT_DATE, settings, is_continued: false }
+        Self {
+            messages,
+            tools,
+            date: Self::DEFAULT_DATE,
+            settings,
+            is_continued: false,
+            has_plain_fractions: false,
+        }
     }
 
     /// Whether it has tools, calls or results, and so must be [adapted](super::Tokenizer::adapt_tools).
@@ -116,7 +126,8 @@ impl Conversation {
         let tools: Vec<_> = self.tools.iter().map(Json::value).collect();
         let tools = if tools.is_empty() { Value::from(()) } else { tools.into() };
         let settings = self.settings.iter().map(|(name, value)| (name.clone(), value.value()));
-        let settings = Value::from_pairs(settings);
+        let spelling = (PLAIN_FRACTIONS.to_owned(), self.has_plain_fractions.into());
+        let settings = Value::from_pairs(settings.chain([spelling]));
         context!(messages, tools, documents => (), add_generation_prompt => !self.is_continued, ..settings)
     }
 }

@@ -1,7 +1,7 @@
 //! The prompt that earlier releases made of a chat, by which a retry finds an answer from before an upgrade.
 //!
-//! They left reasoning out, rounded long integers, wrote an unfinished message after the prompt for a new
-//! one, gave every chat a start token, and knew no format of calls that needs control tokens.
+//! They left reasoning out, rounded long integers, printed fractions as Rust does, wrote an unfinished message
+//! after the prompt for a new one, gave every chat a start token, and knew no format of calls that needs control tokens.
 
 use tollgate_vm::Token;
 
@@ -15,11 +15,12 @@ impl Tokenizer {
         prompt: Option<&[Token]>,
     ) -> Result<Vec<Token>, TextError> {
         let mut earlier = Conversation { is_continued: false, ..chat.clone() };
-        for message in &mut earlier.messages {
-            message.reasoning.clear();
-            message.tool_calls.iter_mut().for_each(|call| call.arguments.round());
+        earlier.messages.iter_mut().for_each(|message| message.reasoning.clear());
+        let calls = earlier.messages.iter_mut().flat_map(|message| &mut message.tool_calls);
+        let arguments = calls.map(|call| &mut call.arguments);
+        for json in arguments.chain(&mut earlier.tools).chain(earlier.settings.values_mut()) {
+            earlier.has_plain_fractions |= json.round();
         }
-        earlier.tools.iter_mut().chain(earlier.settings.values_mut()).for_each(|it| it.round());
         let has_marks = chat.speaks_of_tools() && self.tool_support()?.needs_control_tokens();
         if let Some(prompt) = prompt.filter(|_| earlier == *chat && !has_marks) {
             return Ok(self.with_start(prompt.to_vec()));

@@ -9,7 +9,7 @@ use minijinja::{Error, ErrorKind, Value};
 /// The most that a template may write.
 pub(super) const MAX_PROMPT_BYTES: usize = 8 << 20;
 /// As deep as `serde_json` reads. A template can build deeper values, and even circles.
-const MAX_DEPTH: usize = 128;
+pub(super) const MAX_DEPTH: usize = 128;
 const MAX_INDENT: usize = 64;
 /// The characters that mark a control token as text. Unicode keeps them for a program's own use, and no real
 /// text has them. They must reach the encoder as they are.
@@ -36,8 +36,9 @@ impl Json {
         for_template(&self.0)
     }
 
-    /// Rounds its long integers, as `serde_json` would have.
-    pub(super) fn round(&mut self) {
+    /// Rounds its long integers, as `serde_json` would have. Says whether it then has a float.
+    pub(super) fn round(&mut self) -> bool {
+        let mut has_float = false;
         let mut unvisited = vec![&mut self.0];
         while let Some(value) = unvisited.pop() {
             if let Some(rounded) = digits_of(value).and_then(|digits| digits.parse().ok()) {
@@ -46,15 +47,16 @@ impl Json {
             match value {
                 serde_json::Value::Array(items) => unvisited.extend(items),
                 serde_json::Value::Object(members) => unvisited.extend(members.values_mut()),
-                _ => {}
+                other => has_float |= other.is_f64(),
             }
         }
+        has_float
     }
 }
 
 fn for_template(value: &serde_json::Value) -> Value {
     match (value, digits_of(value)) {
-        (_, Some(digits)) => Value::from_object(LongInteger(digits.to_owned())),
+        (_, Some(digits)) => Value::from_object(SpeltNumber(digits.to_owned())),
         (serde_json::Value::Array(items), _) => {
             Vec::from_iter(items.iter().map(for_template)).into()
         }
@@ -72,10 +74,11 @@ fn digits_of(value: &serde_json::Value) -> Option<&str> {
     (!magnitude.is_empty() && magnitude.bytes().all(|it| it.is_ascii_digit())).then_some(digits)
 }
 
+/// A number that is printed as this text.
 #[derive(Debug)]
-struct LongInteger(String);
+pub(super) struct SpeltNumber(pub String);
 
-impl Object for LongInteger {
+impl Object for SpeltNumber {
     fn repr(self: &Arc<Self>) -> ObjectRepr {
         ObjectRepr::Plain
     }
@@ -128,7 +131,7 @@ impl Writer {
             return Err(failure("the value is too large for tojson"));
         }
         match value.kind() {
-            _ if value.downcast_object_ref::<LongInteger>().is_some() => {
+            _ if value.downcast_object_ref::<SpeltNumber>().is_some() => {
                 write!(self.text, "{value}")?
             }
             ValueKind::None => self.text += "null",
@@ -202,7 +205,7 @@ impl Writer {
 
 /// Python gives an exponent where Rust does, but with a sign and at least two digits.
 #[expect(clippy::disallowed_types, reason = "it is only printed, and decides no root")]
-fn fraction(value: &Value) -> Result<String, Error> {
+pub(super) fn fraction(value: &Value) -> Result<String, Error> {
     let shortest = format!("{:?}", f64::try_from(value.clone())?);
     let Some((digits, exponent)) = shortest.split_once('e') else { return Ok(shortest) };
     let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |it| ('-', it));

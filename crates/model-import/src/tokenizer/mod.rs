@@ -15,6 +15,7 @@ mod from_gguf;
 mod json;
 mod merge;
 mod prefill;
+mod printing;
 #[cfg(test)]
 mod references;
 mod scheme;

@@ -284,6 +284,7 @@ fn files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_on
         ("special_tokens_map.json", json!({"additional_special_tokens": ["i"]}), "the token i"),
         (SETTINGS, json!({"pad_token": "</s>", "chat_template": "{{ pad_token }}"}), "pad_token"),
         ("added_tokens.json", json!({"h": 4}), "the token h"),
+        ("adapter_config.json", json!({"peft_type": "LORA"}), "adapter"),
         (CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 16}), ORIGINAL),
         (
             CONFIG,

@@ -60,6 +60,13 @@ fn a_name_stays_on_its_first_commit_and_then_needs_no_hub() {
 }
 
 #[test]
+fn a_hub_that_is_served_under_a_path_may_redirect_to_itself() {
+    let hub = hub();
+    hub.state().prefix = "/proxy/hub";
+    assert_imports(&hub);
+}
+
+#[test]
 fn a_download_that_is_cut_off_resumes_where_it_was_however_often() {
     let hub = hub();
     hub.state().faults.extend([CutAfter(1000); 6].into_iter().chain([Status(503)]));

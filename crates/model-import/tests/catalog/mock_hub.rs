@@ -28,6 +28,8 @@ pub struct State {
     pub commits: Vec<(String, Files)>,
     /// What a request for a file must bear, if the model is gated.
     pub token: Option<&'static str>,
+    /// The path under which the hub is served, as in a company's proxy.
+    pub prefix: &'static str,
     pub faults: VecDeque<Fault>,
     pub requests: Vec<String>,
     /// Where each download of weights was asked to begin. A read of a header is none.
@@ -69,7 +71,9 @@ impl Hub {
     /// A catalog whose environment has only this hub and `more`.
     pub fn catalog(&self, more: &[(&str, &str)]) -> Catalog {
         Catalog::from_variables(|name| match name {
-            "HF_ENDPOINT" => Some(format!("http://127.0.0.1:{}/", self.port).into()),
+            "HF_ENDPOINT" => {
+                Some(format!("http://127.0.0.1:{}{}/", self.port, self.state().prefix).into())
+            }
             "HF_HOME" | "TOLLGATE_CACHE" => Some(self.home.path().into()),
             _ => more.iter().find(|(key, _)| *key == name).map(|(_, value)| value.into()),
         })
@@ -102,6 +106,8 @@ impl State {
         let bearer = headers.get("authorization").and_then(|it| it.strip_prefix("Bearer "));
         let file =
             |commit, name| self.commits.iter().find(|it| it.0 == commit).unwrap().1[name].clone();
+        let prefix = self.prefix;
+        let Some(path) = path.strip_prefix(prefix) else { return reply(404, "", b"") };
         match Vec::from_iter(path.split('/').skip(1))[..] {
             ["api", "models", _, _, "revision", revision] => {
                 let found = self.commits.iter().rfind(|it| revision == "main" || it.0 == revision);
@@ -124,7 +130,7 @@ impl State {
             [_, _, "resolve", commit, name] if name.ends_with(".safetensors") => {
                 let bytes = file(commit, name);
                 let headers = format!(
-                    "Location: http://localhost:{port}/large/{commit}/{name}\r\n\
+                    "Location: http://localhost:{port}{prefix}/large/{commit}/{name}\r\n\
                      X-Linked-ETag: \"{}\"\r\nX-Linked-Size: {}\r\n",
                     hex::encode(digest(&SHA256, &bytes)),
                     bytes.len()
@@ -132,7 +138,7 @@ impl State {
                 reply(302, &headers, b"")
             }
             [_, _, "resolve", commit, name] => {
-                reply(307, &format!("Location: /small/{commit}/{name}\r\n"), b"")
+                reply(307, &format!("Location: {prefix}/small/{commit}/{name}\r\n"), b"")
             }
             _ => reply(404, "", b""),
         }

@@ -35,6 +35,7 @@ pub fn conversation(fields: &mut Fields) -> Result<Conversation, ApiError> {
         date,
         settings: settings(fields)?,
         is_continued,
+        has_plain_fractions: false,
         ..Conversation::new(messages)
     })
 }

@@ -12,15 +12,6 @@ use crate::tokenizer::trained::Description;
 use crate::tokenizer::vocabulary::{Kind, Vocabulary};
 use crate::{CallFormat, Conversation, Json, Message, TextError, Tokenizer, ToolCall};
 
-/// They print a number without `tojson`, and Python writes `1e-07` where minijinja does not.
-const PRINT_NUMBERS: [&str; 6] = [
-    "ByteDance-Seed-OSS.jinja",
-    "LFM2.5-8B-A1B.jinja",
-    "LFM2.5-VL.jinja",
-    "MiniMax-M3.jinja",
-    "google-gemma-4-31B-it.jinja",
-    "openbmb-MiniCPM5-1B.jinja",
-];
 /// It adds a tool's description to a `safe` string, and Python then escapes it as HTML.
 const ESCAPES_TOOLS: &str = "meetkai-functionary-medium-v3.1.jinja";
 
@@ -95,8 +86,7 @@ fn real_templates_render_and_refuse_as_they_do_in_transformers() {
                 Ok(Err(TextError::NoTools)) => continue,
                 _ => "failed".into(),
             };
-            let is_known_to_differ = title == "exponents" && PRINT_NUMBERS.contains(&name)
-                || case.has_tools && name == ESCAPES_TOOLS;
+            let is_known_to_differ = case.has_tools && name == ESCAPES_TOOLS;
             if (outcome != expected) != is_known_to_differ {
                 differing.push(format!("{name}, {title}: recorded {expected}, got {rendered:?}"));
             }
@@ -196,18 +186,16 @@ fn real_templates_are_refused_for_forgery_only_where_they_would_make_a_control_t
 }
 
 #[test]
-#[should_panic(expected = "a bare fraction is not printed as Python prints it")]
-fn a_template_prints_a_fraction_as_python_does() {
-    let template = ChatTemplate::new("{{ tools[0] }}", "", "").unwrap();
-    let chat = Conversation {
-        tools: vec![serde_json::from_str("1e-7").unwrap()],
-        ..Conversation::new(vec![])
-    };
-    assert_eq!(
-        template.render(&chat).unwrap(),
-        "1e-07",
-        "a bare fraction is not printed as Python prints it"
-    );
+fn a_template_prints_a_fraction_as_python_does_and_not_as_earlier_releases_did() {
+    let source = "{{ x }} {{ x | string }} {{ [x] }} {{ x | tojson }} {{ x < 1 }} {{ x * 0 }}";
+    let tokenizer = tokenizer_for(source.to_owned());
+    let settings = [("x".to_owned(), serde_json::from_str("1e-7").unwrap())].into();
+    let chat = Conversation { settings, ..Conversation::new(vec![]) };
+    let text =
+        |prompt: Result<Vec<_>, _>| tokenizer.decode(&prompt.unwrap()).unwrap().replace('▁', " ");
+    assert_eq!(text(tokenizer.encode_conversation(&chat)), "1e-07 1e-07 [1e-07] 1e-07 True 0.0");
+    let earlier = text(tokenizer.earlier_prompt(&chat, None));
+    assert_eq!(earlier, "0.0000001 0.0000001 [1e-7] 1e-07 True 0.0");
 }
 
 #[test]
