@@ -86,6 +86,7 @@ and [rejoining](rejoining.md).
 | [upgrade-onto-the-tree](upgrade-onto-the-tree.md) | Old games as dead assertions, open ones started again through the rules, and old parties refused |
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
 | [storm-pipeline](storm-pipeline.md) | A wider pipeline, why receipts queued in a storm, and why the rules now bind |
+| [real-traffic](real-traffic.md) | The goals at realistic sizes and rates, with every run |
 | [real-fleet](real-fleet.md) | The whole target on separate machines, a region cut off, and a power cut: nothing lost, and the rate missed |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
@@ -140,6 +141,7 @@ and [rejoining](rejoining.md).
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
 | [lineage](lineage.md) | One signed answer to whether an entry was kept |
+| [limits-and-why-they-stay](limits-and-why-they-stay.md) | Each limit of the manual: removed, shown to be needed, or still open |
 | [missed-planted-bugs](missed-planted-bugs.md) | What the simulator lacked. Loosened checks were restored too: of [money and moves](loosened-checks-money-and-moves.md), [disputes](loosened-checks-disputes.md), [selling](loosened-checks-selling.md), [the books](loosened-checks-books.md), [the clock](loosened-checks-clock.md) and [lost disks](loosened-checks-history.md) |
 | [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |
@@ -197,7 +199,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 |---|---|---|
 | [L1](bug-L1-same-name.md) | A replica that was replaced under the same host name was never shut out | No |
 | [L2](bug-L2-move-taken-back.md) | Taking a move back let the old process vote with its old log | No |
-| [L3](bug-L3-advice-that-loses-data.md) | The tools' own advice rolled back acknowledged writes | [Yes](known-issues.md) |
+| [L3](bug-L3-advice-that-loses-data.md) | The tools' own advice rolled back acknowledged writes | [Yes](../README.md#known-issues) |
 | [L4](bug-L4-journal-rot.md) | One flipped bit in the state's journal gave other verdicts and balances | No |
 | [L5](bug-L5-list-of-files.md) | A damaged list of files, or a missing file, made a replica deny acknowledged claims | No |
 | [L6](bug-L6-undone-entries.md) | A replica whose applied entries were undone went on serving them | No |
@@ -217,10 +219,10 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [L20](bug-L20-whole-before-installed.md) | An empty disk was marked whole before its snapshot was installed | No |
 | [L21](bug-L21-stalled-backup.md) | A stalled backup replaced a later one | No |
 | [L22](bug-L22-vouch-for-a-restore.md) | A `vouch` for restored disks took the epoch back | No |
-| [L23](bug-L23-second-vouch.md) | A `vouch` with an old image could take a used epoch, or a lower one | [Yes](known-issues.md) |
+| [L23](bug-L23-second-vouch.md) | A `vouch` with an old image could take a used epoch, or a lower one | [Yes](../README.md#known-issues) |
 | [L24](bug-L24-amended-twice.md) | A paused `operator audits` amended twice, and undid a later command | No |
 | [L25](bug-L25-backup-over-a-key.md) | A backup replaced a key file | No |
-| [L26](bug-L26-three-that-wake.md) | Three replicas that were given up woke, and confirmed a write | [Yes](known-issues.md) |
+| [L26](bug-L26-three-that-wake.md) | Three replicas that were given up woke, and confirmed a write | [Yes](../README.md#known-issues) |
 | [L27](bug-L27-backup-of-an-accident.md) | A judge that was founded by accident replaced the lost one's backup | No |
 | [L28](bug-L28-restored-and-whole.md) | A restored disk that joined a living judge was whole before it had caught up | No |
 | [L29](bug-L29-outdated-source.md) | The source of a restore was whole again after another disk had stood in for it | No |
@@ -247,7 +249,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W19](bug-W19-late-claims.md) | Three ways to lose an answer or its price, found by reasoning | No |
 | [W20](bug-W20-wrong-tokenizer.md) | A gateway sold nonsense under another model's tokenizer | No |
 | [W21](bug-W21-false-auditor.md) | A false auditor made a buyer pay for twelve answers | No |
-| [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [Yes](known-issues.md) |
+| [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [Yes](../README.md#known-issues) |
 | [W23](bug-W23-small-wrong-answers.md) | Answers that did not fit, settings that were ignored, and a wrong server's name | No |
 | [W24](bug-W24-narrow-ways-to-all-five.md) | The clock ran while no large packet got between the parties and any replica | No |
 | [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | It costs the game, and [not the answer](bugs.md#closed-by-the-game-tree) |
@@ -267,7 +269,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W39](bug-W39-pause-counted-against-a-retry.md) | A gateway's pause counted against a retry's five minutes | No |
 | [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | No |
 | [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
-| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](known-issues.md) |
+| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](../README.md#known-issues) |
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
 | [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
 | [W45](bug-W45-retry-after-pruning.md) | The retry of an audited purchase got 422 once an answer's tokens were pruned | No |
@@ -287,14 +289,14 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W59](bug-W59-audit-taken-at-its-end.md) | A lie was dropped if its audit was taken away just as it ended | No |
 | [W60](bug-W60-moves-after-the-fall.md) | A watcher's moves on fallen answers held up its other moves | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
-| [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](known-issues.md) |
+| [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
 | [C4](bug-C4-narrow-leader.md) | Large packets were lost, and the judge stopped or ran on; with the judge's side of W2 | No |
 | [C5](bug-C5-journals-pile-up.md) | The state's journals piled up after the last dispute | No |
 | [C5](bug-C5-hung-follower-holds-the-log.md) | One hung follower stopped every leader from purging its log | No |
 | [C6](bug-C6-parties-memory.md) | Cheap lies filled a watcher's memory, and steered orders a server's | No |
 | [C7](bug-C7-refused-acts.md) | A key with no account filled the log | No |
-| [C8](bug-C8-gateway-places.md) | One server or one API key took every place of a gateway | [Yes](known-issues.md) |
+| [C8](bug-C8-gateway-places.md) | One server or one API key took every place of a gateway | [Yes](../README.md#known-issues) |
 | [C9](bug-C9-lying-upstream.md) | A lying upstream took a mirror's or a watcher's memory, or filled a mirror's disk | No |
 | [C10](bug-C10-hostile-model-files.md) | A model file aborted any role that opened it | No |
 | [C11](bug-C11-unreadable-row.md) | A replica panicked on an unreadable row | No |
@@ -321,12 +323,12 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X5](bug-X5-documents-disagree.md) | The documents disagreed with each other, and with the code | No |
 | [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels had never run on a GPU | No |
 | [X7](bug-X7-slow-start-in-a-flood.md) | A start was slow in a flood of queries | No |
-| [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](known-issues.md) |
+| [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](../README.md#known-issues) |
 | [X9](bug-X9-held-for-ever.md) | A seat holds an answer that it can never audit | No |
-| [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](known-issues.md) |
+| [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../README.md#known-issues) |
 | [X11](bug-X11-counted-twice.md) | One replica counted twice, and two could be given one address | No |
 | [X12](bug-X12-judge-of-another-release.md) | Nothing said that the judge ran another release | No |
-| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](known-issues.md) |
+| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](../README.md#known-issues) |
 | [X14](bug-X14-receipt-with-other-tokens.md) | A saved receipt passed with other tokens | No |
 | [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
@@ -339,11 +341,11 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X23](bug-X23-error-names-the-lie.md) | The 503 of an audited purchase named the wrong answer | No |
 | [X24](bug-X24-no-auditor-called-unsound.md) | A server that saw no auditor was said to have made an unsound claim | No |
 | [X25](bug-X25-no-ruling-after-a-gap.md) | After a gap, the explorer could have a step proof and show no ruling | No |
-| [X26](bug-X26-undone-after-a-restart.md) | A restarted replica wrote over its undone entries, and did not stop | [Yes](known-issues.md) |
+| [X26](bug-X26-undone-after-a-restart.md) | A restarted replica wrote over its undone entries, and did not stop | No |
 | [X27](bug-X27-killed-init.md) | A killed `init` left keys on which the next failed | No |
 | [X28](bug-X28-signatures-that-never-come.md) | A mirror waited two minutes for signatures that nobody could give | No |
 | [X29](bug-X29-far-replicas.md) | Replicas that are 150 ms apart lose their leader again and again | No |
-| [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | [Yes](known-issues.md) |
+| [X30](bug-X30-undone-or-outvoted.md) | A replica with undone entries said that its state was not the quorum's | No |
 | [X31](bug-X31-unstaking-overtaken-by-a-fee.md) | `unstake --all` failed among open games, and asked for more stake | No |
 | [X32](bug-X32-threads-on-a-busy-machine.md) | On a busy machine, a server on several threads was ten times slower than on one | No |
 | [X33](bug-X33-restored-on-three-hosts.md) | A restore on three or more hosts stopped a sound replica | No |
@@ -491,12 +493,12 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B89](bug-retry-of-a-changed-request.md) | A retry across the upgrade misreported its usage, or is refused | No |
 | [Watchers](bug-watchers-unfit-or-on-another-model.md) | Three faults of a watcher that is unfit, or is on another model | No |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |
-| [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](known-issues.md) |
+| [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
 | [T4](bug-T4-overtaken-batches.md) | `answered` could fail a flooder whose batches waited behind its own | No |
-| [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | [Yes](known-issues.md) |
-| [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](known-issues.md) |
+| [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | No |
+| [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](../README.md#known-issues) |
 | [T7](bug-T7-false-alarms-of-the-outside-check.md) | The outside check raised false alarms | No |
 | [T8](bug-T8-parties-that-fell-silent.md) | A test's parties could fall silent before their replicas stopped | No |
 | [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |
