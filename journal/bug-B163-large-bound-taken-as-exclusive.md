@@ -8,6 +8,8 @@
 
 **Fix.** The gateway has the digits. It rounds a `minimum` up and a `maximum` down, and the compiler takes each float as exact.
 
+My first version left out `--schema`, which has its own parser, and so brought B37 back there. An independent review of the replaced test saw that. Both now use one reader, and `a_bound_with_more_digits_than_a_float_is_rounded_inwards` tests the flag.
+
 **Cost.** None for a body with no integer beyond 64 bits. A bound of that size that is no float still loses up to 16,384 of its range.
 
 **Tests.** `a_large_bound_that_a_float_holds_exactly_is_inclusive` and gateway `a_bound_with_more_digits_than_a_float_is_rounded_inwards_and_an_exact_one_is_kept`. Both failed before. Together they replace `no_output_passes_a_bound_that_has_more_digits_than_a_float`.

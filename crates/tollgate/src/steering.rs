@@ -64,6 +64,13 @@ fn bias(text: &str) -> Result<(Token, f64), &'static str> {
     text.split_once('=').and_then(parse).ok_or("give a token's id and a number, as in 42=-100")
 }
 
-fn json(text: &str) -> serde_json::Result<Value> {
-    serde_json::from_str(text)
+fn json(text: &str) -> Result<Value, String> {
+    tollgate_gateway::openai::read_schema(text).map_err(|why| why.replacen("the body", "it", 1))
+}
+
+#[test]
+fn a_bound_with_more_digits_than_a_float_is_rounded_inwards() {
+    const MOST: i128 = 89_885_032_120_040_046_591;
+    let schema = json(&format!(r#"{{"maximum": {MOST}}}"#)).unwrap();
+    assert_eq!(schema["maximum"].as_f64().unwrap() as i128, MOST + 1 - 16_384);
 }

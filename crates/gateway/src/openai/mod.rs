@@ -61,6 +61,7 @@ use self::models::Models;
 use self::payer::Payer;
 use self::purchasing::{find, purchase, purchase_each};
 use self::request::Endpoint;
+pub use self::request::read_schema;
 use self::steering_cache::SteeringCache;
 use crate::api_keys::ApiKeys;
 use crate::buyer::{Bought, Buyer, Failure};

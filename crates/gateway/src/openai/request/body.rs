@@ -79,6 +79,11 @@ pub fn readings(json: &[u8]) -> Result<(Value, Option<Value>), ApiError> {
     Ok((rounded, exact))
 }
 
+/// A schema that stands alone, read as one in a request is.
+pub fn read_schema(text: &str) -> Result<Value, String> {
+    readings(text.as_bytes()).map(|(rounded, _)| rounded).map_err(|error| error.message)
+}
+
 /// An exclusive bound needs nothing, since no output equals its float.
 fn round_bounds_inwards(key: &str, rounded: &mut Value, exact: &Value) {
     match rounded {

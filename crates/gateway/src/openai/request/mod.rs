@@ -18,6 +18,7 @@ use tollgate_model_import::{CallFormat, Conversation};
 use tollgate_protocol::{Token, WantedLogprobs};
 
 use self::body::Room;
+pub use self::body::read_schema;
 use self::fields::Fields;
 pub use self::messages::day_before_now;
 pub use self::responses::with_turns_joined;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use tollgate_constraints::{Constraint, Preferences};
 
-use super::body::readings;
+use super::body::read_schema;
 use super::fields::Fields;
 use crate::openai::error::ApiError;
 
@@ -65,8 +65,7 @@ fn vllm_constraints(
     let schema = match fields.take(json, "a JSON schema")? {
         Some(Value::String(text)) if text.is_empty() => None,
         Some(Value::String(text)) => {
-            let schema = readings(text.as_bytes()).map(|(rounded, _)| rounded);
-            Some(schema.map_err(|_| fields.invalid(json, "a JSON schema"))?)
+            Some(read_schema(&text).map_err(|_| fields.invalid(json, "a JSON schema"))?)
         }
         schema => schema,
     };
