@@ -240,7 +240,9 @@ impl Judge for FarJudge {
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
         let judge = self.clone();
-        submissions.then(move |it| judge.clone().carry(judge.trip, judge.accept(it))).boxed()
+        // A batch need not wait for the outcome of the one before it.
+        let acks = submissions.map(move |it| judge.clone().carry(judge.trip, judge.accept(it)));
+        acks.buffered(16).boxed()
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {

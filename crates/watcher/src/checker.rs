@@ -16,6 +16,7 @@ use tollgate_protocol::{
 };
 
 use crate::handful::Handful;
+use crate::head_start::HeadStart;
 use crate::prefetch::{Fetch, Prefetch};
 use crate::reporting::Marks;
 use crate::worklist::{Read, Worklist};
@@ -54,6 +55,7 @@ pub(crate) struct Checker {
     config: Config,
     worklist: Worklist,
     prefetch: Prefetch,
+    head_start: Option<HeadStart>,
     marks: Arc<Marks>,
     /// Each handful that a worker has, by its oldest answer.
     in_hand: BTreeMap<AnswerNo, InHand>,
@@ -93,6 +95,7 @@ impl Checker {
             config,
             worklist,
             prefetch,
+            head_start: None,
             marks,
             in_hand,
             in_audit,
@@ -102,7 +105,7 @@ impl Checker {
         }
     }
 
-    pub async fn run(mut self, publisher: watch::Sender<Progress>) {
+    pub async fn run(mut self, publisher: watch::Sender<Progress>, overview: Option<Overview>) {
         let topics = Topics { claim_notes: true, overturnings: true, ..Topics::default() };
         let mut feed = match self.config.mirror.clone() {
             Some(mirror) => self.client.claims_via(mirror),
@@ -112,6 +115,13 @@ impl Checker {
         let mut fetches = JoinSet::new();
         let mut rereads = JoinSet::new();
         let (sender, mut findings) = mpsc::unbounded_channel();
+        let mut reading_ahead = JoinSet::new();
+        if let Some(overview) = overview {
+            let head_start =
+                HeadStart::new(self.client.clone(), self.config.from.max(overview.first_open));
+            reading_ahead.spawn(self.head_start.insert(head_start).clone().arrived());
+            reads.spawn(catch_up(self.client.clone(), overview, self.worklist.sweep_start()));
+        }
         loop {
             tokio::select! {
                 biased;
@@ -162,6 +172,7 @@ impl Checker {
                 ));
             }
             self.update_progress();
+            self.head_start.take_if(|it| !it.reaches(self.progress.frontier));
             publisher.send_replace(self.progress);
             // Only now, so that whoever reads the set and then the frontier misses nothing.
             self.config.checked.forget_before(self.progress.frontier);
@@ -181,9 +192,14 @@ impl Checker {
     fn fetch(&self, fetch: Fetch) -> impl Future<Output = (Fetch, Vec<Transcript>)> + use<> {
         let client = self.client.clone();
         let player_runtime = self.player_runtime.clone();
+        let head_start = self.head_start.clone();
         async move {
-            let image = &player_runtime.setup().manifest.image;
-            let found = client.noted_transcripts(&fetch.notes, image).await;
+            let manifest = &player_runtime.setup().manifest;
+            let early = head_start.map(|it| it.transcripts_of(&fetch.notes, manifest));
+            let found = match OptionFuture::from(early).await.flatten() {
+                Some(found) => found,
+                None => client.noted_transcripts(&fetch.notes, &manifest.image).await,
+            };
             (fetch, found)
         }
     }
@@ -312,22 +328,27 @@ async fn ask_judge(
     sweep_start: Option<AnswerNo>,
 ) -> Update {
     match read {
-        Read::Overview => {
-            let Overview { first_open, counts, .. } = client.overview().await;
-            let claimed = AnswerNo(counts.claimed);
-            // It passes over the closed answers unread, so it must learn which those were.
-            let landmark = first_open.0.checked_sub(1).map(|it| client.landmark_at(AnswerNo(it)));
-            // The sweep's first page shares that round trip.
-            let from = sweep_start.map(|it| it.max(first_open)).filter(|&it| it < claimed);
-            let page = from.map(|from| read_page(&client, Read::Sweep(from), from, claimed));
-            let (_, page) = tokio::join!(OptionFuture::from(landmark), OptionFuture::from(page));
-            Box::new(move |worklist| {
-                worklist.handle_overview(first_open, claimed);
-                page.into_iter().for_each(|update| update(worklist));
-            })
-        }
+        Read::Overview => catch_up(client.clone(), client.overview().await, sweep_start).await,
         Read::Sweep(from) | Read::Search(from) => read_page(&client, read, from, claimed).await,
     }
+}
+
+async fn catch_up(
+    client: Client,
+    Overview { first_open, counts, .. }: Overview,
+    sweep_start: Option<AnswerNo>,
+) -> Update {
+    let claimed = AnswerNo(counts.claimed);
+    // It passes over the closed answers unread, so it must learn which those were.
+    let landmark = first_open.0.checked_sub(1).map(|it| client.landmark_at(AnswerNo(it)));
+    // The sweep's first page shares that round trip.
+    let from = sweep_start.map(|it| it.max(first_open)).filter(|&it| it < claimed);
+    let page = from.map(|from| read_page(&client, Read::Sweep(from), from, claimed));
+    let (_, page) = tokio::join!(OptionFuture::from(landmark), OptionFuture::from(page));
+    Box::new(move |worklist| {
+        worklist.handle_overview(first_open, claimed);
+        page.into_iter().for_each(|update| update(worklist));
+    })
 }
 
 async fn read_page(client: &Client, read: Read, from: AnswerNo, claimed: AnswerNo) -> Update {

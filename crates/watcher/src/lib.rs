@@ -15,6 +15,7 @@
 mod checked;
 mod checker;
 mod handful;
+mod head_start;
 mod prefetch;
 mod reporting;
 mod reports;
@@ -30,7 +31,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 use tollgate_client::{Client, Party, Relay};
 use tollgate_player_runtime::{Challenger, PlayerRuntime};
-use tollgate_protocol::{AnswerNo, ClaimNote, Identity, LogTime, Transcript};
+use tollgate_protocol::{AnswerNo, ClaimNote, Identity, LogTime, Overview, Transcript};
 
 pub use crate::checked::{Checked, Words};
 use crate::checker::Checker;
@@ -101,16 +102,18 @@ impl Watcher {
         player_runtime: PlayerRuntime<Challenger>,
         config: Config,
     ) -> Self {
-        let mut watcher = Self::start_muted(client, player_runtime, config);
+        let mut watcher = Self::start_muted(client, player_runtime, config, None);
         watcher.unmute();
         watcher
     }
 
-    /// Starts the checks alone, for a caller that has yet to confirm what `config` passes over.
+    /// Starts the checks alone, for a caller that has yet to confirm what `config` passes over. With a
+    /// recent `overview` they do not wait for the feed.
     pub(crate) fn start_muted(
         client: &Client,
         player_runtime: PlayerRuntime<Challenger>,
         config: Config,
+        overview: Option<Overview>,
     ) -> Self {
         let (publisher, progress) = watch::channel(Progress::default());
         let (mute, unmuted) = oneshot::channel();
@@ -125,7 +128,7 @@ impl Watcher {
             _ = unmuted.await;
             reporting::run(&client, &player_runtime, &seats, &marks).await;
         };
-        let task = tokio::spawn(futures::future::join(checker.run(publisher), reports));
+        let task = tokio::spawn(futures::future::join(checker.run(publisher, overview), reports));
         Self { progress, task: task.abort_handle(), mute: Some(mute) }
     }
 

@@ -30,7 +30,7 @@ use tollgate_party::startup::{RETRY, admitted, fitness, registered, stake, weigh
 use tollgate_party::{NoHooks, link};
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{
-    AccountView, AnswerNo, Credits, Identity, Manifest, Root, Side, Speed, Transcript,
+    AccountView, AnswerNo, Credits, Identity, Manifest, Overview, Root, Side, Speed, Transcript,
 };
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
@@ -253,22 +253,14 @@ async fn start(
 
     let (accuse, challenge_lies) =
         accuser(player_runtime.clone(), bookmark.clone(), soundness.clone(), probes);
+    let mut challenge_lies = Some(challenge_lies);
     let mirror = link::relay(probes, args.mirror);
     let config = checks(&party, &bookmark, args.share, mirror, accuse);
 
     fitness(&model, &manifest, probes).await.inspect_err(|_| disown_finds_now(&bookmark))?;
     player_runtime.hold_new_games(false);
     // Windows close during each round trip, so these two and the checks go on side by side.
-    let inheriting = async {
-        let is_kept = bookmark.hold_to(&client).await;
-        // A key with no game may have to lower its speed, which a challenge would prevent. One with games is
-        // held to its speed anyway, so its finds need not wait for the trial.
-        let is_early = !bookmark.earlier_finds().is_empty() && has_pending_moves().await;
-        if is_early {
-            challenge_finds(&client, &player_runtime, &bookmark).await;
-        }
-        (is_kept, is_early)
-    };
+    let inheriting = inherit(&client, &player_runtime, &bookmark, &obligations);
     let preparing = async {
         let staking = || stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes);
         // It may wait for credits for hours, in which a trial would go stale and lies would pile up.
@@ -283,7 +275,14 @@ async fn start(
         let speeds =
             spawn_blocking(trial(&engine, &player_runtime)).await.expect("it does not panic");
         let config = hooks.adapt_checks(&player_runtime, config);
-        let watcher = Watcher::start_muted(&client, player_runtime.clone(), config.clone());
+        // The first reads are stale after a wait. And with no bookmark, what has closed since was not missed.
+        let has_waited = !is_bonded || !access.reads_all();
+        let recent = (!has_waited && config.first_unseen > AnswerNo(0)).then(|| overview.clone());
+        let watcher = Watcher::start_muted(&client, player_runtime.clone(), config.clone(), recent);
+        let wanted_seat = (!args.no_seat).then(|| manifest.root());
+        if !has_waited && view.is_some_and(|it| is_set_up(&it, &overview, speeds, wanted_seat)) {
+            _ = challenge_lies.take().map(tokio::spawn);
+        }
         if is_bonded {
             staking().await;
         }
@@ -310,7 +309,7 @@ async fn start(
     if !is_early {
         challenge_finds(&client, &player_runtime, &bookmark).await;
     }
-    tokio::spawn(challenge_lies);
+    _ = challenge_lies.map(tokio::spawn);
     tokio::spawn(take_process_number(party.clone()));
     publish(probes, account, &watcher, &player_runtime, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
@@ -409,6 +408,36 @@ fn mind_speed_and_seat(
     });
 }
 
+/// Whether a start has no speed to declare and no seat to take, either of which a challenge could prevent.
+fn is_set_up(
+    account: &AccountView,
+    overview: &Overview,
+    speeds: Speeds,
+    wanted_seat: Option<Root>,
+) -> bool {
+    let may_sit = account.permit.map_or(overview.terms.seat_ration > 0, |it| it.is_granted);
+    let has_seat = |model| account.seats.iter().any(|seat| seat.is_taken && seat.model == model);
+    let speed = speeds.choose(account, overview.settings.least_speed(account.load));
+    speed == account.speed && (!may_sit || wanted_seat.is_none_or(has_seat))
+}
+
+/// Holds the bookmark to the judge's log. Says whether it is kept, and whether its finds have been challenged.
+async fn inherit(
+    client: &Client,
+    player_runtime: &PlayerRuntime<Challenger>,
+    bookmark: &Bookmark,
+    obligations: &Obligations,
+) -> (bool, bool) {
+    let is_kept = bookmark.hold_to(client).await;
+    // A key with no game may have to lower its speed, which a challenge would prevent. One with games is
+    // held to its speed anyway, so its finds need not wait for the trial.
+    let is_early = !bookmark.earlier_finds().is_empty() && obligations.is_any_open().await;
+    if is_early {
+        challenge_finds(client, player_runtime, bookmark).await;
+    }
+    (is_kept, is_early)
+}
+
 /// Whether a start with `model` may have a seat to leave, or games that it would abandon.
 fn has_other_models(account: &AccountView, model: Root) -> bool {
     account.seats.iter().any(|seat| seat.is_held() && seat.model != model)
@@ -487,7 +516,7 @@ fn disown_finds_now(bookmark: &Bookmark) {
 /// Challenges each wrong answer, unless this machine has been shown to be wrong.
 ///
 /// The function takes the answers, and the future challenges them. So they wait until a start has seen to the
-/// stake, the speed and the seat, and runs that future.
+/// speed and the seat, and runs that future.
 fn accuser(
     player_runtime: PlayerRuntime<Challenger>,
     bookmark: Arc<Bookmark>,

@@ -357,13 +357,12 @@ async fn a_start_on_a_slow_link_keeps_its_checks_waiting_for_one_round_trip_at_m
     let Restart { checks_waited, challenge_waited, .. } =
         restart_until_it_challenges(FRONTIER, 1, true).await;
     assert!(checks_waited <= 1, "its checks have waited for {checks_waited} round trips");
-    // The checks' own are for the feed, the overview, the last closed answer and the claims.
-    assert_eq!(challenge_waited, 5);
+    // The checks' own is for the notes and the tokens together.
+    assert_eq!(challenge_waited, 2);
 }
 
 /// The wait spends its allowance, and finality does not wait for a watcher with no seat.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its challenge has waited")]
 async fn a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most() {
     let trips = restart_until_it_challenges(FRONTIER, 1, true).await.challenge_waited;
     assert!(trips <= 2, "its challenge has waited for {trips} round trips");
