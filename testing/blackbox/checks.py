@@ -129,6 +129,12 @@ class Record:
     def full_limit(self, claim):
         return self.purchases[claim["n"]]["body"]["max_tokens"]
 
+    def stop_length(self, claim: dict) -> int | None:
+        """The length at which its run meets a stop string. Such a run is all digits, and each of those is a token."""
+        whole = self.whole_run(claim)
+        stops = self.purchases[claim["n"]]["body"].get("stop", []) if whole else []
+        return min((whole["text"].index(stop) + len(stop) for stop in stops if stop in whole["text"]), default=None)
+
     def closed_streams(self, claim):
         """The attempts at which this claim's buyer closed a stream with no key that had delivered its tokens, or may have."""
         purchase, end = self.purchases[claim["n"]], self.ends.get(claim["id"])
@@ -139,11 +145,11 @@ class Record:
 
     def is_ended_early(self, claim):
         """Whether its limit is lower than the request's, where the manual allows that."""
-        return bool(self.whole_run(claim)) and claim["limit"] < self.full_limit(claim) and bool(self.closed_streams(claim))
+        return bool(self.whole_run(claim)) and claim["limit"] < (self.stop_length(claim) or self.full_limit(claim)) and bool(self.closed_streams(claim))
 
     def reference(self, id):
         claim = self.claims.get(id)
-        if claim and self.is_ended_early(claim):
+        if claim and (self.is_ended_early(claim) or self.stop_length(claim) == claim["limit"]):
             return self.references.get((claim["n"], claim["seed"], claim["salt"], claim["limit"]))
         return claim and self.whole_run(claim)
 
@@ -590,6 +596,7 @@ def delivery(r):
         if r.is_right(claim):
             reference = r.reference(claim["id"])
             text = purchase["prompt"] * bool(body.get("echo")) + reference["text"]
+            text = text[:-len(body["stop"][0])] if r.stop_length(claim) else text
             usage = a["usage"] and (a["usage"]["prompt_tokens"], a["usage"]["completion_tokens"])
             yield unless(a["text"] == text and claim["output"] == reference["tokens"] and usage in (None, (reference["prompt_tokens"], len(reference["tokens"]))),
                          lambda: f"purchase {a['n']} ({purchase['steering']}, {purchase['habit']}) got {a['text'][-80:]!r} and {usage}, and `tollgate run` gives {text[-80:]!r}")
@@ -607,15 +614,17 @@ def delivery(r):
 
 @check("74")
 def early_ends(r):
-    """A claim has its request's limit, unless its buyer closed a stream with no key that had delivered tokens.
+    """A claim ends at its first stop string or has its request's limit, unless its buyer closed a stream with no key that had delivered tokens.
 
     A right one is then the start of the whole run, and holds all that was delivered. If tokens are missing, no response passes it off as whole."""
     for claim in r.claims.values():
         if not (whole := r.whole_run(claim)):
             continue
         about = f"purchase {claim['n']} asked for {r.full_limit(claim)} tokens, and claim {claim['id'][:8]} has the limit {claim['limit']}"
+        if "stop" in r.purchases[claim["n"]]["body"] and r.role(claim["server"]) == "cheater" and not r.is_right(claim):
+            continue  # A lie can meet a stop string anywhere.
         if not r.is_ended_early(claim):
-            yield unless(claim["limit"] == r.full_limit(claim), lambda: f"{about}, though it was not ended early")
+            yield unless(claim["limit"] == (r.stop_length(claim) or r.full_limit(claim)), lambda: f"{about}, though it was not ended early")
             continue
         short = r.reference(claim["id"])
         yield unless(short, lambda: f"{about}, at which there is no run")
@@ -691,6 +700,22 @@ def held_for_refunds(r: Record, server: str) -> tuple[int, int]:
     return least, most
 
 
+def accomplices_losses(r: Record) -> tuple[int, int]:
+    """The bonds that accomplices have lost on cheaters' right claims, and what volunteers have earned by saving those."""
+    terms, bonds, earned = r.ledger["terms"], 0, 0
+    for end in r.ends.values():
+        if end["status"] == "final" and r.role(end["server"]) == "cheater":
+            audit = end["audit"] or {"price": 0, "ordered": False}
+            # Beyond the price's multiple, the collateral leaves two reserves after the burn, and pays for a drawn audit.
+            spare = end["collateral"] - terms["collateral_multiple"] * end["price"] - audit["price"] * bool(audit["ordered"] or audit.get("forced_by"))
+            bond = terms["bond"] + spare * (100 - terms["burn_percent"]) // 200
+            games = sum(r.role(game["party"]) == "accomplice" for game in end["games"])
+            bonds += games * bond
+            if any(game["moves"] and game["party"] != end["server"] for game in end["defences"]):
+                earned += games * (bond - bond * terms["burn_percent"] // 100) + audit["price"]
+    return bonds, earned
+
+
 @check("27, 28")
 def money(r):
     """At the end, each account holds what the answers and their verdicts come to, to the credit, and nothing stays locked."""
@@ -755,11 +780,14 @@ def money(r):
     terms, kept = r.ledger["terms"], 100 - r.ledger["terms"]["burn_percent"]
     # A volunteer is paid by its server, and gets the bonds that it wins. So the two are counted together.
     players = [name for name, party in r.parties.items() if party["role"] not in ("user", "server", "cheater", "pest")]
-    volunteers_gain = sum(gain[name] - due[name] for name in players) - rewards if volunteers_pay else 0
+    # Accomplices share the rewards, so their own losses must be taken out of that sum.
+    lost_bonds, from_cheaters = accomplices_losses(r)
+    losses = lost_bonds + sum(fees[name] for name in players if r.parties[name]["role"] == "accomplice")
+    volunteers_gain = sum(gain[name] - due[name] for name in players) - rewards + losses if volunteers_pay else 0
     if not has_auditor:
         yield unless(volunteers_gain >= 0, lambda: f"the watchers are {-volunteers_gain} short of their rewards")
         bonds, games = due["pest"] - gain["pest"] - fees["pest"], sum(lost_games[name] for name in honest)
-        damages = sum(gain[name] - due[name] for name in honest) + volunteers_gain
+        damages = sum(gain[name] - due[name] for name in honest) + volunteers_gain - from_cheaters
         yield unless(bonds >= games * terms["bond"] and abs(damages - bonds * kept / 100) <= games / 2,
                      lambda: f"the pest lost {bonds} in bonds over {games} games, and its opponents got {damages}")
     damages = sum(gain[name] - due[name] for name, party in r.parties.items() if party["role"] in ("server", "cheater")) + volunteers_gain

@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Callable
 
+import dialects
 import wire
 from bisection import Bisection
 from market import get, now, until
@@ -70,8 +71,21 @@ def draw_purchase(seed, n, sellers, honest, shape, model):
     body |= {"provider": {"only": only}} if only else {}
     habits = ["patient"] * 6 + ["impatient", "hangs-up", "leaves", "repeats", "twice-at-once"]
     key, habit = f"key-{seed}-{n}" if r.random() < 0.6 else None, r.choice(shape.get("habits", habits))
-    return {"n": n, "user": f"user-{r.randrange(4)}", "prompt": prompt, "steering": steering, "body": body, "key": key, "patience": shape.get("patience", PATIENCE),
+    route = vary(r, body, steering) if shape.get("is_varied") else None
+    return {"n": n, "route": route, "user": f"user-{r.randrange(4)}", "prompt": prompt, "steering": steering, "body": body, "key": key, "patience": shape.get("patience", PATIENCE),
             "habit": habit if key or habit not in ("repeats", "twice-at-once") else "patient", "key_name": r.choice(shape.get("key_names", [None]))}
+
+
+def vary(r: random.Random, body: dict, steering: str) -> str | None:
+    """Gives some requests stop strings, and says which chats go by another route."""
+    is_plain_chat = "messages" in body and steering in ("plain", "cutoffs") and "logprobs" not in body
+    route = r.choice([None, "responses", "messages"]) if is_plain_chat else None
+    if route != "responses" and steering not in ("schema", "regex", "penalties") and "logprobs" not in body and r.random() < 0.6:
+        # A string that is one token would become a stop token, which `tollgate run` cannot be given.
+        digits = "012345"
+        body["stop"] = r.sample([a + b for a in digits for b in digits], r.choice([1, 4]))
+        body["logit_bias"] = {str(ord(digit)): 100 for digit in digits}
+    return route
 
 
 def holder(purchase: dict) -> str:
@@ -176,6 +190,7 @@ class Clients:
     def __init__(self, market, seed, note):
         self.market, self.seed, self.note = market, seed, note
         self.is_buying, self.is_over, self.flying, self.count, self.lock = True, False, set(), 0, threading.Lock()
+        self.published: set[str] = set()  # The answers that their buyers have asked to publish.
         self.sold_at: dict[str, str] = {}
         self.statuses: dict[str, str] = {}  # Of each answer, when it was last read whole.
         self.last_reads: list[Callable[[], None]] = []
@@ -270,21 +285,22 @@ class Clients:
         headers = {"Authorization": "Bearer sk-" + holder(purchase), **({"Idempotency-Key": purchase["key"]} if purchase["key"] else {})}
         response, outcome = None, "broken"
         try:
-            connection.request("POST", "/v1/chat/completions" if "messages" in body else "/v1/completions", json.dumps(body).encode(), headers)
+            path, said = dialects.request(route := purchase.get("route"), body)
+            connection.request("POST", path, json.dumps(said).encode(), headers)
             if hangs_up and not (body.get("stream") and r.random() < 0.7):
                 time.sleep(r.choice([0, 0.002, 0.005, 0.02]))
                 raise InterruptedError
             response = connection.getresponse()
             status = response.status
             if "event-stream" not in response.getheader("content-type", ""):
-                parts.append(json.loads(response.read()))
+                parts.append(dialects.as_chat(route, json.loads(response.read())))
                 outcome = "ok" if status == 200 else "error"
             for line in response:
                 if line.strip() == b"data: [DONE]":
                     outcome = "ok"
                 elif line.startswith(b"data: ") and line.endswith(b"\n"):
-                    parts.append(json.loads(line[6:]))
-                    outcome = "error" if "error" in parts[-1] else outcome
+                    parts.append(dialects.as_chat(route, json.loads(line[6:])))
+                    outcome = "error" if "error" in parts[-1] else "ok" if parts[-1].get("is_last") else outcome
                     if hangs_up and outcome != "error":
                         raise InterruptedError
         except InterruptedError:
@@ -363,10 +379,11 @@ class Clients:
     def read_allowances(self):
         judge = Judge(self.market)
         while not self.is_over:
-            for node in self.market.of("server", "watcher"):
-                account = judge.account(node.key)
+            for node in [node for node in self.market.of("server", "watcher") if node.key]:
+                if not (account := judge.account(node.key)) and judge.sent < node.seated_from:
+                    continue
                 self.note("allowance", of=node.name, sent=judge.sent, back=now(), left=account["allowance"], owed=account["owed_moves"])
-                for seat in account["seats"]:
+                for seat in account["seats"] if judge.sent >= node.seated_from else []:
                     self.note("seat", of=node.name, sent=judge.sent, back=now(), reported=seat["reports"] and seat["reports"]["checked_before"])
             time.sleep(0.5)
 

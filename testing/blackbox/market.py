@@ -64,6 +64,7 @@ class Node:
         self.http = host, 8412
         self.argv, self.key, self.process, self.is_ending, self.is_lost = [], None, None, False, False
         self.program = [BINARY]
+        self.seated_from = 0.0  # A watcher's seat is read from then on. That is later if the operator has kept it out.
         self.may_stop = False  # Its disk has been damaged, so it is right to end unasked.
 
 
@@ -174,23 +175,31 @@ class Market:
         with self.dropping([f"from {a.host} to {b.host} ipproto tcp dport 8412"]):
             assert not dials(a, b) and until("a way round the cut", lambda: dials(b, a), 10), "this kernel does not make cuts"
 
-    def account(self, name, role, key=None, **more):
+    def operate(self, later: list | None, *args: object) -> None:
+        """Runs a command of the operator's, or adds it to the steps for `later`. Such a step says whether it was taken."""
+        if later is None:
+            self.cli("operator", *args)
+        else:
+            later.append(lambda: self.cli("operator", *args, must=False) is not None)
+
+    def account(self, name, role, key=None, later=None, **more):
         key = key or self.cli("key", "new", self.dir / f"keys/{name}.key")["key"]
-        self.cli("operator", "issue", key, "--total", CREDITS)
+        self.operate(later, "issue", key, "--total", CREDITS)
         self.parties[name] = {"key": key, "role": role, **more}
         return key
 
-    def add(self, role, *flags, stake=None, **more):
+    def add(self, role, *flags, stake=None, later=None, **more):
         node = self.host(f"{role}-{len(self.of(role))}", role)
+        node.seated_from = 0.0 if later is None else float("inf")
         node.argv = [role, "--cluster", self.cluster_file(node), "--http", f"{node.host}:8412", *flags]
         if role in ("server", "cheater", "watcher", "standby"):
-            node.key = self.account(node.name, role, **more)
+            node.key = self.account(node.name, role, later=later, **more)
             node.argv += ["--key", self.dir / f"keys/{node.name}.key", "--threads", 2, "--cache-mib", self.cache_mib if role == "server" else CACHE_MIB]
         if role in ("server", "cheater"):
             node.argv += ["--name", node.name, "--listen", f"{node.host}:8420", "--stake", stake or CREDITS // 2]
         if role == "watcher":
             node.argv += ["--stake", stake] if stake else []
-            self.cli("operator", "permit", node.key)
+            self.operate(later, "permit", node.key)
         if role == "gateway":
             node.argv += ["--api-keys", self.dir / "keys/api-keys.json", "--listen", f"{node.host}:8400", "--allow-network", "10.0.0.0/8"]
             node.argv += ["--data", self.dir / "books" / node.name]  # As under `up`, they are apart from the disk that is wiped.

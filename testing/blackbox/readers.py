@@ -52,7 +52,7 @@ class Readers:
         while not self.clients.is_over:
             id, user = self.clients.some_receipt()
             status, _ = self.content(id, "user-1" if user == "user-0" else "user-0", 1)
-            if status:
+            if status and id not in self.clients.published:
                 self.note("pry", way="another user's API key", back=now(), got=status == 200)
             no = max(0, len(self.clients.claims) - random.choice([0, 1, 2, 10, 300]))
             ways = {"no key, by number": (stranger, transcripts_of([no])),
@@ -64,7 +64,8 @@ class Readers:
                 judge.move_on()
                 with contextlib.suppress(OSError):
                     page = judge.line().ask(query, 1)["transcripts"]
-                    self.note("pry", way=way, at=judge.name, back=now(), got=bool(page and page["items"]))
+                    ids = {item["id"] for item in page["items"]} if page else set()
+                    self.note("pry", way=way, at=judge.name, back=now(), got=bool(ids - self.clients.published))
             time.sleep(0.3)
 
     def read_back(self, judges: list[Any], when: str) -> None:

@@ -25,6 +25,8 @@ import crowds  # noqa: F401 (it registers scenarios)
 import doctor
 import judge_faults  # noqa: F401 (it registers scenarios)
 import sdks  # noqa: F401 (it registers a scenario)
+import set_up  # noqa: F401 (it registers scenarios)
+import surface  # noqa: F401 (it registers a scenario and checks)
 import token_faults  # noqa: F401 (it registers scenarios)
 from clients import Judge
 from market import BINARY, CREDITS, Market, Stuck, get, now, until
@@ -56,8 +58,8 @@ def record(name, seed, directory):
             out.write(line)
             if kind == "purchase":
                 purchases[fields["n"]] = fields
-            # `tollgate run` takes no token ids.
-            if kind == "claim" and fields["n"] and not isinstance(purchases[fields["n"]]["body"].get("prompt"), list):
+            # `tollgate run` takes no token ids, and no tools.
+            if kind == "claim" and fields["n"] and "tools" not in purchases[fields["n"]]["body"] and not isinstance(purchases[fields["n"]]["body"].get("prompt"), list):
                 asked = purchases[fields["n"]]["body"]["max_tokens"]
                 runs.update((fields["n"], fields["seed"], fields["salt"], limit) for limit in (asked, min(asked, max(fields["limit"], 1))))
 

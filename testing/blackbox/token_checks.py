@@ -47,6 +47,8 @@ def tokens_as_sent(r: Any) -> Cases:
     """Each claim has the very prompt that was sent, and each receipt the very output and salt of its claim."""
     for claim in r.of["claim"]:
         purchase = r.purchases.get(claim["n"])
+        if purchase and "tools" in purchase["body"]:
+            continue  # The gateway words a system message about them.
         is_same = purchase and claim["prompt_hash"] == short_hash(sent_prompt(r, purchase))
         yield None if is_same else f"answer {claim['no']} has another prompt than purchase {claim['n']} sent"
     for receipt in r.receipts if r.ledger else []:
@@ -122,8 +124,12 @@ def private(r: Any) -> Cases:
             yield f"{r.when(bulletin)}: the feed had the tokens of {bulletin['with_tokens']}"
     # A step proof shows its prompt's root, which is also that of an answer that was bought in its place.
     proved = {r.claims[id]["n"] for id, end in r.ends.items() if end["by"] == "step" and id in r.claims}
+    published = {publish["id"] for publish in r.of["publish"]}
     for search in r.of["search"]:
         end = r.by_number[search["no"]]
+        # All prompts with tools begin alike, and one of them may have been published.
+        if end["id"] in published or published and "tools" in r.purchases[r.claims[end["id"]]["n"]]["body"]:
+            continue
         found = [name for name in search["found"] if name != "prompt's root" or r.claims[end["id"]]["n"] not in proved]
         # A place that lacks even the public root has shown nothing.
         if end["status"] == "final" and not end["games"] and (search["has_root"] or found):
