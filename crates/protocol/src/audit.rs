@@ -112,6 +112,8 @@ pub struct Staffing {
     /// Answers that were claimed before this log time no longer wait for the seats'
     /// [reports](crate::Transaction::Report). With no seat, it is the present.
     pub frontier: LogTime,
+    /// Who holds the model's seat, if just one is taken or suspended.
+    pub only_seat: Option<PartyKey>,
 }
 
 /// One party's seat for one model, held now or earlier.

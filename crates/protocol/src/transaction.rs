@@ -229,6 +229,14 @@ pub enum Transaction {
         /// As for a volunteer.
         contest: AssertionNo,
     },
+    /// A [`Volunteer`](Self::Volunteer) that always starts a game of the signer's own. Any server can name a
+    /// watcher as its standby, so one that plays no standby's games must send this.
+    Defend {
+        /// The answer.
+        answer: AnswerNo,
+        /// As for a volunteer.
+        contest: AssertionNo,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -304,6 +312,7 @@ impl Transaction {
             Self::Move(_)
             | Self::Volunteer { .. }
             | Self::StandBy { .. }
+            | Self::Defend { .. }
             | Self::Prove { .. }
             | Self::Pass { .. }
             | Self::Report { .. } => TrafficClass::Moves,
@@ -343,6 +352,7 @@ impl Transaction {
             | Self::Move(_)
             | Self::Volunteer { .. }
             | Self::StandBy { .. }
+            | Self::Defend { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
@@ -386,6 +396,7 @@ impl Transaction {
             | Self::Move(Move { answer, .. })
             | Self::Volunteer { answer, .. }
             | Self::StandBy { answer, .. }
+            | Self::Defend { answer, .. }
             | Self::Pass { answer, .. }
             | Self::Prove { answer, .. } => Some(*answer),
             Self::Contradict(contradiction) => Some(contradiction.answer),
@@ -459,6 +470,7 @@ impl Transaction {
             | Self::Move(_)
             | Self::Volunteer { .. }
             | Self::StandBy { .. }
+            | Self::Defend { .. }
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }

@@ -55,7 +55,7 @@ pub(crate) struct Forfeit {
     pub claimant: Claimant,
     /// The winner's share.
     pub award: Credits,
-    /// The share to be burned, if it is a challenger that has timed out. It gets both back if the answer falls.
+    /// The share to be burned, if the loser has timed out. It gets both back if its side wins.
     pub unburned: Option<Credits>,
 }
 

@@ -156,7 +156,8 @@ impl State {
         contest: AssertionNo,
     ) -> Result<(), Refusal> {
         let party = self.account_of(signer)?;
-        // A standby of an earlier release enrols in this way, and must lock no bond. A watcher plays only games of its own.
+        // Standbys and watchers of earlier releases both enrol in this way. A standby must lock no bond, and a
+        // watcher plays only games of its own.
         let is_watcher = self.has_seat(party, dispute.answer.model);
         let is_standby = self.is_standby(&dispute.answer, party) && !is_watcher;
         self.enrol(dispute, party, contest, is_standby)
@@ -237,6 +238,16 @@ impl State {
             return Err(Refusal::NotStandby);
         }
         self.enrol(dispute, party, contest, true)
+    }
+
+    /// The same, but never as the server's standby.
+    pub fn defend(
+        &mut self,
+        dispute: &mut Dispute,
+        signer: Option<AccountNo>,
+        contest: AssertionNo,
+    ) -> Result<(), Refusal> {
+        self.enrol(dispute, self.account_of(signer)?, contest, false)
     }
 
     /// A volunteer has room for [more horizons](VOLUNTEER_HORIZONS) than a server.

@@ -1,7 +1,7 @@
 //! Lost bonds that wait for the answer's verdict.
 //!
-//! A timeout says nothing of an answer. So a challenger that has timed out has its bond back if the answer
-//! falls, and loses it only if the answer becomes final.
+//! A timeout says nothing of an answer. So a player that has timed out has its bond back if its side wins: a
+//! challenger if the answer falls, and a volunteer if it becomes final.
 //!
 //! The tree knows only who was the first to make a winning move, and that player may be out. So unless that
 //! is the server, the winner's share waits too. It goes to that player if it has not lost, or if its whole
@@ -44,7 +44,9 @@ impl State {
             return dispute.forfeits.refill(&mut self.rows, dispute.answer.no);
         };
         let Forfeit { loser, claimant, award, unburned } = forfeit;
-        if let Some(unburned) = unburned.filter(|_| dispute.has_fallen()) {
+        let (Claimant::Poster(opponent) | Claimant::Heir(opponent)) = claimant;
+        let has_losers_side_won = dispute.has_fallen() == (opponent.side == Side::Server);
+        if let Some(unburned) = unburned.filter(|_| has_losers_side_won) {
             self.ledger.unlock(loser, award + unburned);
             return Ok(());
         }
@@ -55,8 +57,7 @@ impl State {
             }
             Ruling::Pay(winner) => {
                 self.ledger.burn(loser, unburned.unwrap_or(Credits::ZERO));
-                let (Claimant::Poster(id) | Claimant::Heir(id)) = claimant;
-                match id.side {
+                match opponent.side {
                     Side::Server => self.ledger.award(loser, winner, award),
                     Side::Challenger => self.ledger.reward(loser, winner, award),
                 }

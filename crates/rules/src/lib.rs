@@ -228,6 +228,9 @@ impl<S: Store> Rules<S> {
             Transaction::Volunteer { answer, contest } => {
                 self.play(*answer, observer, |state, d| state.volunteer(d, party, *contest))
             }
+            Transaction::Defend { answer, contest } => {
+                self.play(*answer, observer, |state, d| state.defend(d, party, *contest))
+            }
             Transaction::StandBy { answer, contest } => {
                 self.play(*answer, observer, |state, d| state.stand_by(d, party, *contest))
             }

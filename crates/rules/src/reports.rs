@@ -71,6 +71,12 @@ impl Frontiers {
         self.counts.get(&model).copied().unwrap_or(0)
     }
 
+    /// Who holds a model's seat, if just one is taken or suspended.
+    pub fn only_seat(&self, model: ModelNo) -> Option<AccountNo> {
+        let (&(_, party), _) = self.reporters.range((model, AccountNo(0))..).next()?;
+        (self.seats_held(model) == 1).then_some(party)
+    }
+
     pub fn view(&self, model: ModelNo, reports: Reports, now: LogTime) -> Option<ReportView> {
         let Reports::Owed(reporter) = reports else { return None };
         Some(ReportView {

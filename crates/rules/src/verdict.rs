@@ -77,12 +77,15 @@ impl State {
             Risk::Defence(defence) | Risk::SeatDefence(defence) => {
                 let burned = defence.bond.percent(self.head.terms.burn_percent);
                 let mut award = defence.bond - burned;
+                let mut unburned = None;
                 if matches!(player.deposit, Risk::SeatDefence(_)) {
                     award = self.lose_seat_defence(party, dispute.answer.model, award);
+                } else if by == By::Timeout {
+                    unburned = Some(burned);
                 } else {
                     self.ledger.burn(party, burned);
                 }
-                self.forfeit(dispute, party, winner, award, None);
+                self.forfeit(dispute, party, winner, award, unburned);
                 self.ledger[party].volunteer_bonds -= defence.bond;
                 self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
             }

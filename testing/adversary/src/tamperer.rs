@@ -39,6 +39,7 @@ impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Tamperer<F> {
                     Transaction::Challenge { .. }
                         | Transaction::Volunteer { .. }
                         | Transaction::StandBy { .. }
+                        | Transaction::Defend { .. }
                 )
             });
             moved_in.map_or(Play::Prompt, |answer| (self.play)(party.key(), answer))

@@ -53,6 +53,8 @@ pub enum GameFact {
     /// A party's latest game on one side has backed an assertion, or must answer it.
     Reached {
         party: PartyKey,
+        /// The server that names the party as its standby. The game is that one's, unless the party's own is open.
+        standby_for: Option<PartyKey>,
         side: Side,
         assertion: AssertionNo,
         moves: u8,

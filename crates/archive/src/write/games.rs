@@ -4,7 +4,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, AssertionNo, Effect, Event, PartyKey, Query, Side, Transaction};
+use tollgate_protocol::{
+    AnswerNo, AnswerView, AssertionNo, Effect, Event, PartyKey, Query, Side, Transaction,
+};
 use tollgate_rules::AssertionCopy;
 
 use super::changes::{Batch, GameFact};
@@ -37,7 +39,13 @@ pub fn gather(batches: &[Batch], events: &[Event], state: &dyn State) -> Vec<(An
                 if party != server || side == Side::Challenger || is_standbys =>
             {
                 let moves = entry.assertion(answer, assertion).map(|it| it.moves);
-                moves.map(|moves| GameFact::Reached { party, side, assertion, moves })
+                moves.map(|moves| GameFact::Reached {
+                    party,
+                    standby_for: None,
+                    side,
+                    assertion,
+                    moves,
+                })
             }
             Event::Dismissed { party, side, serial, by, .. } => {
                 last_loss = Some(by);
@@ -83,9 +91,18 @@ impl Entry<'_> {
                 return;
             }
             Transaction::Volunteer { answer, contest }
-            | Transaction::StandBy { answer, contest } => {
+            | Transaction::StandBy { answer, contest }
+            | Transaction::Defend { answer, contest } => {
                 let challenge = AssertionNo(contest.0 + 1);
-                let (party, serial) = match self.server_of_standby(answer, signer) {
+                let standby_for = match transaction {
+                    // The server may have dropped it later in this entry.
+                    Transaction::StandBy { .. } => self.answer(answer).map(|it| it.server),
+                    Transaction::Volunteer { .. } if !self.has_seat(answer, signer) => {
+                        self.server_of_standby(answer, signer)
+                    }
+                    _ => None,
+                };
+                let (party, serial) = match standby_for {
                     Some(server) => (server, challenge.0),
                     None => (signer, contest.0),
                 };
@@ -108,11 +125,11 @@ impl Entry<'_> {
         let backed =
             self.assertion(answer, assertion).filter(|it| ahead > 0 || !it.is_servers_own)?;
         let side = backed.round.side;
-        let party = match side {
-            Side::Server => self.server_of_standby(answer, signer).unwrap_or(signer),
-            Side::Challenger => signer,
+        let standby_for = match side {
+            Side::Server => self.server_of_standby(answer, signer),
+            Side::Challenger => None,
         };
-        Some(GameFact::Reached { party, side, assertion, moves: backed.moves })
+        Some(GameFact::Reached { party: signer, standby_for, side, assertion, moves: backed.moves })
     }
 
     fn assertion(&mut self, answer: AnswerNo, no: AssertionNo) -> Option<Arc<AssertionCopy>> {
@@ -120,9 +137,20 @@ impl Entry<'_> {
         self.assertions.entry((answer, no)).or_insert_with(read).clone()
     }
 
+    fn answer(&self, answer: AnswerNo) -> Option<AnswerView> {
+        state::answer(self.state, answer, Query::NO_GAMES)
+    }
+
+    /// Whether `party` holds a seat for the answer's model.
+    fn has_seat(&self, answer: AnswerNo, party: PartyKey) -> bool {
+        let model = self.answer(answer).map(|it| it.model);
+        let mut seats = state::account(self.state, party).into_iter().flat_map(|it| it.seats);
+        seats.any(|seat| seat.is_held() && Some(seat.model) == model)
+    }
+
     /// The answer's server, if `signer` is its standby.
     fn server_of_standby(&self, answer: AnswerNo, signer: PartyKey) -> Option<PartyKey> {
-        let server = state::answer(self.state, answer, Query::NO_GAMES)?.server;
+        let server = self.answer(answer)?.server;
         (state::account(self.state, server)?.standby == Some(signer)).then_some(server)
     }
 }

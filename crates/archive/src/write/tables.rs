@@ -247,14 +247,20 @@ impl<'a> Tables<'a> {
                     game,
                 )
             }
-            GameFact::Reached { party, side, assertion, moves } => {
-                let game = (answer, side == Side::Server, self.party(party)?, assertion.0, moves);
+            GameFact::Reached { party, standby_for, side, assertion, moves } => {
+                let signer = self.party(party)?;
+                let fallback = standby_for.map_or(Ok(signer), |server| self.party(server))?;
+                let game = (answer, side == Side::Server, signer, assertion.0, moves, fallback);
                 // With no open game here, it began in a gap, and a copy will bring it.
                 self.run(
-                    "UPDATE games SET newest = ?4, moves = ?5
-                     WHERE (answer, defends, party) = (?1, ?2, ?3) AND coalesce(newest, -1) < ?4
-                         AND coalesce(lost_by, won_by) IS NULL AND serial = (SELECT max(serial)
-                             FROM games WHERE (answer, defends, party) = (?1, ?2, ?3))",
+                    "WITH owner(party) AS (SELECT iif(?3 = ?6 OR EXISTS (SELECT 1 FROM games
+                         WHERE (answer, defends, party) = (?1, ?2, ?3)
+                             AND coalesce(lost_by, won_by) IS NULL), ?3, ?6))
+                     UPDATE games SET newest = ?4, moves = ?5
+                     WHERE (answer, defends, party) = (?1, ?2, (SELECT party FROM owner))
+                         AND coalesce(newest, -1) < ?4 AND coalesce(lost_by, won_by) IS NULL
+                         AND serial = (SELECT max(serial) FROM games
+                             WHERE (answer, defends, party) = (?1, ?2, (SELECT party FROM owner)))",
                     game,
                 )
             }

@@ -104,7 +104,11 @@ fn it_keeps_the_tokens_and_dissections_that_the_rules_have_dropped() {
 
 #[test]
 fn it_follows_volunteers_and_a_standby_that_win_lose_or_are_excused() {
-    for script in [Script::with_volunteers(), Script::with_an_excused_volunteer()] {
+    let named_watchers = [true, false].map(Script::with_a_named_watcher);
+    for script in [Script::with_volunteers(), Script::with_an_excused_volunteer()]
+        .into_iter()
+        .chain(named_watchers)
+    {
         let mut mirror = Mirror::new(&script);
         for end in 0..=script.entries.len() {
             mirror.run_to(end);

@@ -172,6 +172,26 @@ impl Script {
         script
     }
 
+    /// One right answer, whose server is lost. The key that it names as its standby runs a watcher, which saves
+    /// the answer in a game of its own. With a seat, that may be a watcher of an earlier release.
+    pub fn with_a_named_watcher(has_seat: bool) -> Self {
+        let honest = Run::honest();
+        let (mut script, answer) = Self::challenged(&honest);
+        let contest = AssertionNo(0);
+        let seat =
+            |version, is_taken| Transaction::Seat { version, model: TOY.manifest.root(), is_taken };
+        if has_seat {
+            script.transact(STANDBY, seat(1, true));
+            script.transact(STANDBY, Transaction::Volunteer { answer, contest });
+            script.transact(STANDBY, seat(2, false));
+        } else {
+            script.transact(STANDBY, Transaction::Defend { answer, contest });
+        }
+        script.time_out(SERVER, answer);
+        script.play_out(answer, &[(STANDBY, &honest), (RIVAL, &Run::lying(9, 20))]);
+        script
+    }
+
     /// One lie, which its server loses by a step while a volunteer stands by.
     pub fn with_an_excused_volunteer() -> Self {
         let lie = Run::lying(9, 20);

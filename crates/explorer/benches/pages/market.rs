@@ -249,6 +249,7 @@ impl State for Market {
                 waiting: 0,
                 seat_bond: Credits(0),
                 frontier: self.now,
+                only_seat: None,
             }]),
             Query::Overview => Reply::Overview(Overview {
                 now: self.now,

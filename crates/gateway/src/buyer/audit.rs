@@ -169,8 +169,11 @@ impl Buyer {
         let claimed_at = view.receipt.claimed_at;
         let replay_ms = self.manifest.floor.work(Side::Challenger, view.lengths, 0).ms();
         let needed_ms = self.client.genesis().settings.response_window_ms.saturating_add(replay_ms);
-        let is_awaited =
-            |it: &Staffing| it.model == view.model && it.seats > 1 && it.frontier <= claimed_at;
+        // To count the seats would not do: an accomplice can leave its own, and still pass.
+        let auditor = view.audit.and_then(|audit| audit.auditor);
+        let is_awaited = |it: &Staffing| {
+            it.model == view.model && it.only_seat != auditor && it.frontier <= claimed_at
+        };
         view.now.since(claimed_at) >= needed_ms
             || !self.client.staffing().await.iter().any(is_awaited)
     }

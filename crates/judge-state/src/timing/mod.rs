@@ -78,7 +78,9 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::ChallengeMany { .. }
         | Transaction::ChallengeAgain { .. } => "a challenge",
         Transaction::Move(_) => "a move",
-        Transaction::Volunteer { .. } | Transaction::StandBy { .. } => "a volunteer's enrolment",
+        Transaction::Volunteer { .. }
+        | Transaction::StandBy { .. }
+        | Transaction::Defend { .. } => "a volunteer's enrolment",
         Transaction::Prove { .. } => "a step proof",
         Transaction::Contradict(_) => "a contradiction",
         Transaction::Stake { .. }

@@ -305,7 +305,8 @@ impl GameTracker {
                 self.moved(party, answer, at, outcome)
             }
             Transaction::Volunteer { answer, contest }
-            | Transaction::StandBy { answer, contest } => {
+            | Transaction::StandBy { answer, contest }
+            | Transaction::Defend { answer, contest } => {
                 self.enrolled(party, answer, contest, outcome)
             }
             Transaction::Pass { answer, .. } => self.passed(party, answer, outcome),

@@ -143,7 +143,7 @@ impl GameTracker {
                 orphan.is_sent = true;
                 let contest = orphan.contest;
                 transactions.push(match is_watching {
-                    true => Transaction::Volunteer { answer, contest },
+                    true => Transaction::Defend { answer, contest },
                     false => Transaction::StandBy { answer, contest },
                 });
             }

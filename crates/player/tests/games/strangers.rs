@@ -31,7 +31,7 @@ fn a_watcher_that_a_cheater_names_as_its_standby_still_challenges_the_lie() {
 /// No deadline of its own would allow for that work.
 #[test]
 fn no_party_makes_a_move_for_a_stranger_that_names_it_as_its_standby() {
-    for role in [Role::Servers, Role::Standby([key(9)].into()), VOLUNTEERS] {
+    for role in [Role::Servers, Role::Standby([key(9)].into()), crate::CHALLENGERS] {
         let mut world = World::new(0);
         let answer = with_an_unwilling_standby(&mut world, true);
         let victim = world.add(role.clone(), &[WATCHER], HONEST.clone());
@@ -42,6 +42,21 @@ fn no_party_makes_a_move_for_a_stranger_that_names_it_as_its_standby() {
         assert_eq!(world.processes[victim].sent.len(), 0, "{role:?}");
         assert_eq!(world.answer(answer).status, Status::Overturned(By::Timeout));
     }
+}
+
+#[test]
+fn a_watcher_that_is_handed_a_standbys_game_moves_only_in_a_game_of_its_own() {
+    let mut world = World::new(0);
+    let answer = with_an_unwilling_standby(&mut world, true);
+    let watcher = world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
+    while world.answer(answer).status == Status::Pending {
+        world.restart(watcher);
+        world.run_for(1000);
+    }
+    let sent = &world.processes[watcher].sent;
+    assert!(matches!(sent[..], [Transaction::Defend { .. }, Transaction::Move(_)]), "{sent:?}");
+    assert_eq!([SERVER, WATCHER].map(|it| crate::games(&world, answer, it)[0].moves), [0, 1]);
+    assert_eq!(world.answer(answer).status, Status::Final);
 }
 
 #[test]
@@ -74,9 +89,7 @@ fn a_seat_that_a_lost_server_names_as_its_standby_still_saves_its_answer() {
     assert_eq!(beside_a_named_watcher(true), Status::Final);
 }
 
-/// The judge cannot tell it from a standby of an earlier release.
 #[test]
-#[should_panic(expected = "the watcher has enrolled in vain")]
 fn a_watcher_with_no_seat_that_is_named_as_a_standby_saves_an_answer() {
     assert_eq!(beside_a_named_watcher(false), Status::Final, "the watcher has enrolled in vain");
 }

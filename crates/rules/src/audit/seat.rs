@@ -411,6 +411,7 @@ impl State {
             waiting: self.open_audits.count_waiting(model),
             seat_bond: seat_bond(self.head.terms, self.manifest(model)),
             frontier: self.finality.frontiers.position(model, self.head.now),
+            only_seat: self.finality.frontiers.only_seat(model).map(|party| self.ledger[party].key),
         };
         self.models().map(staffing).collect()
     }

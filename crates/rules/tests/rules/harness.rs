@@ -93,6 +93,12 @@ impl<S: Store + Clone> Harness<S> {
         self.rules.store().clone()
     }
 
+    /// Another judge in the same state.
+    pub fn fork(&mut self) -> Self {
+        let rules = Rules::open(self.rows(), &self.genesis).unwrap();
+        Self { rules, genesis: self.genesis.clone(), reporting: self.reporting.clone(), ..*self }
+    }
+
     pub fn restart(&mut self) {
         self.rules = Rules::open(self.rows(), &self.genesis).unwrap();
     }
@@ -204,7 +210,12 @@ impl<S: Store> Harness<S> {
 
     /// The server misses its deadline, and the seats have reported by then.
     pub fn time_server_out(&mut self, answer: AnswerNo) {
-        self.wait_until(self.deadline(SERVER, answer));
+        self.pass_deadline(self.deadline(SERVER, answer));
+    }
+
+    /// Waits until just after `deadline`, by when the seats have reported.
+    pub fn pass_deadline(&mut self, deadline: LogTime) {
+        self.wait_until(deadline);
         self.report_all();
         self.wait(0);
         self.wait(1);

@@ -34,6 +34,7 @@ mod obligations;
 mod offers;
 mod operator;
 mod payloads;
+mod payout_model;
 mod portions;
 mod properties;
 mod pruning;

@@ -413,7 +413,7 @@ fn a_volunteer_is_paid_though_one_that_is_out_made_the_same_move_first() {
     assert_eq!(room.status(answer), Status::Final);
     let quote = room.quote();
     let replay = audit_price(room.overview().terms, &TOY.manifest, LENGTHS);
-    assert_eq!(room.gain(OTHER), -(quote.volunteer_bond().0 as i64));
+    assert_eq!(room.gain(OTHER), 0, "it has its bond back, and nothing more");
     assert_eq!(
         room.gain(VOLUNTEER),
         (replay + (quote.bond - quote.bond.percent(50)).times(2)).0 as i64

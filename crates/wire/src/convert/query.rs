@@ -86,7 +86,7 @@ messages! {
     AuditView => AuditView {
         status, is_ordered, price, auditor, deadline, sequence, refunded_by, forced_by
     }
-    Staffing => Staffing { model, seats, waiting, seat_bond, frontier }
+    Staffing => Staffing { model, seats, waiting, seat_bond, frontier, only_seat }
     SeatView => SeatView { model, version, is_taken, bond, audits, reports }
     ReportView => ReportView { checked_before, deadline, frontier }
     Permit => Permit { version, is_granted }

@@ -72,7 +72,9 @@ fn transaction(transaction: &Transaction) -> Value {
         Transaction::ChallengeAgain { answer, refunds, serial } => {
             json!({ "act": "challenge", "answer": answer, "refunds": refunds, "serial": serial })
         }
-        Transaction::Volunteer { answer, contest } | Transaction::StandBy { answer, contest } => {
+        Transaction::Volunteer { answer, contest }
+        | Transaction::StandBy { answer, contest }
+        | Transaction::Defend { answer, contest } => {
             json!({ "act": "volunteer", "answer": answer, "contest": contest.0 })
         }
         Transaction::Move(Move { answer, reply_to, segment, dissection }) => json!({

@@ -45,7 +45,9 @@ impl Games {
             (Transaction::Challenge { .. }, Ok(_)) => enter(Side::Challenger, 0),
             (Transaction::ChallengeAgain { serial, .. }, Ok(_)) => enter(Side::Challenger, *serial),
             (
-                Transaction::Volunteer { contest, .. } | Transaction::StandBy { contest, .. },
+                Transaction::Volunteer { contest, .. }
+                | Transaction::StandBy { contest, .. }
+                | Transaction::Defend { contest, .. },
                 Ok(_),
             ) => enter(Side::Server, contest.0),
             (Transaction::Move(made), &Ok(Effect::Backed { assertion, .. })) => {

@@ -286,9 +286,9 @@ impl History {
         let (deed, tally) = match transaction {
             Transaction::Challenge { .. } => ("challenged", "challenges"),
             Transaction::ChallengeAgain { .. } => ("again challenged", "second games"),
-            Transaction::Volunteer { .. } | Transaction::StandBy { .. } => {
-                ("volunteered for", "volunteers")
-            }
+            Transaction::Volunteer { .. }
+            | Transaction::StandBy { .. }
+            | Transaction::Defend { .. } => ("volunteered for", "volunteers"),
             Transaction::Move(_) if party == Node::STANDBY => {
                 return story.count("standby's moves");
             }
