@@ -106,3 +106,14 @@ def late_contradictions(s: Any) -> None:
                 with m.down(s.gateways):
                     pass
         s.recover()
+
+
+@scenario(**{**BESIEGED, "window": 60, "pests": 0})
+def siege_after_a_kill(s: Any) -> None:
+    """A server with over 600 answers pending comes back on an empty disk, and finds all of them challenged."""
+    server = s.servers[0]
+    s.c.buy_at_once(600, **{"from": [server.name]})
+    with s.m.down([server], "wipe"):
+        s.pest.besiege(server)
+        sleep(2)
+    s.recover()
