@@ -5,7 +5,9 @@
     testing/bench/overload.py
 
 It first finds the best goodput with few clients, and then offers twice that for 30 s. It prints one JSON object.
-It fails if goodput falls under 90% of the best, or if the judge has claims that no client was given.
+It fails if goodput falls under 90% of the best, if a try breaks or is refused with no time to come back,
+or if the judge has claims that no client was given. It also fails if the gateway then turns out to serve more than
+the best that was found, since it was not offered twice that.
 TOLLGATE names another binary. The gateway is held to one core, so that it is what runs out.
 """
 
@@ -37,6 +39,8 @@ CLIENT_PROCESSES = 2
 MAX_RETRIES = 2
 FIRST_PAUSE_S = 0.5
 GOAL = 0.9
+# How much more than the best a gateway may turn out to serve.
+NOISE = 1.1
 
 Market = dict[str, Any]
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -49,6 +53,7 @@ class Tally:
     delivered_at: list[float] = field(default_factory=list)
     ids: set[str] = field(default_factory=set)
     events: Counter[str] = field(default_factory=Counter)
+    longest_try_s: float = 0
 
 
 class Client:
@@ -91,6 +96,7 @@ class Client:
         pool = random.choice(self.pools)
         for retry_count in range(MAX_RETRIES + 1):
             pause = FIRST_PAUSE_S * 2**retry_count * random.uniform(0.75, 1)
+            began_at = time.monotonic()
             try:
                 status, headers, reply = await self.post(pool, body, retry_count)
             except (OSError, asyncio.IncompleteReadError):
@@ -101,7 +107,10 @@ class Client:
                     self.tally.ids.add(json.loads(reply)["id"])
                     return
                 self.tally.events[f"status {status}"] += 1
+                self.tally.events["no retry-after"] += "retry-after" not in headers
                 pause = float(headers.get("retry-after", pause))
+            finally:
+                self.tally.longest_try_s = max(self.tally.longest_try_s, time.monotonic() - began_at)
             if retry_count < MAX_RETRIES:
                 await asyncio.sleep(pause)
 
@@ -138,6 +147,7 @@ def phase(
     for tally in tallies:
         total.delivered_at += tally.delivered_at
         total.ids |= tally.ids
+        total.longest_try_s = max(total.longest_try_s, tally.longest_try_s)
     in_time = sum(at <= end for tally in tallies for at in tally.delivered_at)
     return in_time / seconds, sum((tally.events for tally in tallies), Counter())
 
@@ -227,14 +237,30 @@ def main() -> int:
         best = max(steady.values())
         overload_s = [-processor_s(gateway)]
         threading.Timer(args.seconds, lambda: overload_s.append(processor_s(gateway))).start()
+        ends_at = time.monotonic() + args.seconds
         goodput, events = phase(market, args.seconds, total, rate=args.factor * best, users=args.users)
+        tail_s = time.monotonic() - ends_at
         while requests_under_way(gateway) > 0:
             time.sleep(0.2)
+        afterwards = phase(market, 8, total, callers=max(steady, key=steady.__getitem__))[0]
         # An order that failed at the gateway can still be claimed.
         time.sleep(5)
         claimed = claims(market)
 
+    # The last of these is what the gateway would have served with all of its core.
+    capacity = max(best, afterwards, goodput, 8 * sum(steady.values()) / steady_s)
+    failures = {
+        "the load was too light": events["calls"] / args.seconds * NOISE < args.factor * capacity,
+        "goodput fell": goodput < GOAL * max(best, afterwards),
+        "tries got no time to come back": events["broken"] + events["no retry-after"] > 0,
+        "claims and answers differ": not claimed == len(total.delivered_at) == len(total.ids),
+    }
     result = {
+        "failures": [name for name, has_failed in failures.items() if has_failed],
+        "goodput_afterwards": round(afterwards),
+        "longest_try_s": round(total.longest_try_s, 1),
+        # Clients sleep through two refusals' Retry-After.
+        "last_call_ended_after_s": round(tail_s),
         "goodput_by_callers": {callers: round(rate) for callers, rate in steady.items()},
         "offered_per_s": round(events["calls"] / args.seconds),
         "goodput_per_s": round(goodput),
@@ -252,7 +278,7 @@ def main() -> int:
         "claimed": claimed,
     }
     print(json.dumps(result))
-    return 0 if goodput >= GOAL * best and claimed == len(total.delivered_at) == len(total.ids) else 1
+    return int(any(failures.values()))
 
 
 if __name__ == "__main__":

@@ -5,8 +5,9 @@
     testing/bench/streams.py
 
 It prints one JSON object. It fails unless so many streams were between their first token and their last at one
-moment, and every one ended whole. The gateway has its default settings. A toy model would finish a stream before
-the next had begun, so the servers share the scraps of one busy core until all have.
+moment, and every one ended whole. The gateway has its default settings. Streams pile up because they are opened faster
+than the servers finish them. Servers take only what they can finish in half a minute, so `--tokens` must suit the
+machine: too few and the streams end too soon, too many and they wait for their first token.
 TOLLGATE names another binary.
 """
 
@@ -15,7 +16,6 @@ import asyncio
 import json
 import os
 import resource
-import subprocess
 import sys
 import time
 from collections import Counter
@@ -25,6 +25,10 @@ from urllib.parse import urlsplit
 
 from overload import Market, claims, processor_s, running_market
 
+GOAL = 10_000
+OPENING_S = 40
+OPENED_PER_S = 900
+
 
 class Streams:
     """Clients that each read one stream."""
@@ -32,6 +36,7 @@ class Streams:
     def __init__(self, market: Market, tokens: int) -> None:
         self.market = market
         self.tokens = tokens
+        self.sent = 0
         self.begun = 0
         self.open = 0
         self.most_open = 0
@@ -39,7 +44,7 @@ class Streams:
 
     async def read(self, number: int) -> None:
         address = urlsplit(self.market["gateway"])
-        request = {"model": self.market["model"], "prompt": str(number), "max_tokens": self.tokens}
+        request = {"model": self.market["model"], "prompt": [1], "seed": number, "max_tokens": self.tokens}
         body = json.dumps(request | {"stream": True, "ignore_eos": True, "temperature": 0})
         head = f"authorization: Bearer {self.market['api_key']}\r\nx-stainless-retry-count: 0\r\nconnection: close"
         reader, writer = await asyncio.open_connection(address.hostname, address.port)
@@ -55,41 +60,38 @@ class Streams:
         message = rest.rpartition(b'"message":')[2][:60].decode(errors="replace")
         self.ends["whole" if is_whole else f"{status} {message}"] += 1
 
-    async def read_all(self, count: int, opening: int) -> None:
-        cores = sorted(os.sched_getaffinity(0))
-        pin_lanes(self.market, cores[-1:], os.SCHED_IDLE)
-        busy = subprocess.Popen(["taskset", "-c", str(cores[-1]), "timeout", "300", "sha1sum", "/dev/zero"])
+    async def read_all(self, under_way: int, opening: int) -> None:
+        deadline = time.monotonic() + OPENING_S
         async with asyncio.TaskGroup() as readers:
-            for number in range(count):
-                readers.create_task(self.read(number))
-                while number - self.begun >= opening:
+            while self.most_open < GOAL and time.monotonic() < deadline:
+                readers.create_task(self.read(self.sent))
+                self.sent += 1
+                if self.sent % 1000 == 0:
+                    seconds = time.monotonic() + OPENING_S - deadline
+                    print(f"{seconds:.1f} s: {self.sent} sent, {self.open} open", file=sys.stderr)
+                if self.sent % 15 == 0:
+                    await asyncio.sleep(15 / OPENED_PER_S)
+                while self.sent - self.begun >= opening or self.sent - self.ends.total() >= under_way:
                     await asyncio.sleep(0.01)
-            await asyncio.to_thread(self.wait_until_begun, count)
-            busy.terminate()
-            pin_lanes(self.market, cores, os.SCHED_OTHER)
-
-    def wait_until_begun(self, count: int) -> None:
-        deadline = time.monotonic() + 30
-        while self.begun < count and time.monotonic() < deadline:
-            time.sleep(0.1)
 
 
-def pin_lanes(market: Market, cores: list[int], policy: int) -> None:
-    """Moves the threads on which servers run the model."""
-    for server in (node for node in market["nodes"] if node["role"] == "server"):
-        for thread in Path(f"/proc/{server['pid']}/task").iterdir():
+def confine_lanes(market: Market) -> None:
+    """The threads on which servers run the model share the last core, and all else the rest."""
+    *rest, last = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, rest)
+    for node in market["nodes"]:
+        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
             # Other threads come and go.
             with suppress(FileNotFoundError, ProcessLookupError):
-                if (thread / "comm").read_text() == "lane\n":
-                    os.sched_setaffinity(int(thread.name), cores)
-                    os.sched_setscheduler(int(thread.name), policy, os.sched_param(0))
+                is_lane = (thread / "comm").read_text() == "lane\n"
+                os.sched_setaffinity(int(thread.name), [last] if is_lane else rest)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--streams", type=int, default=11_000, help="a few end before the last begins")
-    parser.add_argument("--opening", type=int, default=900, help="how many may await their first token")
-    parser.add_argument("--tokens", type=int, default=400)
+    parser.add_argument("--streams", type=int, default=10_600, help="how many to have under way at once")
+    parser.add_argument("--opening", type=int, default=2500, help="how many may await their first token")
+    parser.add_argument("--tokens", type=int, default=120)
     parser.add_argument("--servers", type=int, default=56, help="each thread of one holds 256 runs")
     args = parser.parse_args()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -97,11 +99,13 @@ def main() -> int:
 
     with running_market(args.servers) as market:
         gateway = next(node for node in market["nodes"] if node["role"] == "gateway")
+        confine_lanes(market)
         streams = Streams(market, args.tokens)
         began_at = time.monotonic()
         asyncio.run(streams.read_all(args.streams, args.opening))
         peak_kib = Path(f"/proc/{gateway['pid']}/status").read_text().split("VmHWM:")[1].split()[0]
         result = {
+            "sent": streams.sent,
             "most_open": streams.most_open,
             "ends": dict(streams.ends.most_common(5)),
             "claimed": claims(market),
@@ -110,7 +114,7 @@ def main() -> int:
             "gateway_peak_mib": int(peak_kib) // 1024,
         }
     print(json.dumps(result))
-    return 0 if streams.most_open >= 10_000 and streams.ends["whole"] == result["claimed"] == args.streams else 1
+    return 0 if streams.most_open >= GOAL and streams.ends["whole"] == result["claimed"] == streams.sent else 1
 
 
 if __name__ == "__main__":

@@ -26,6 +26,7 @@ FLAGS = {
     "overload": ONE_CORE,
     "real-burst": PRUNED,
     "real-market": ["--shipped", *PRUNED],
+    "real-market-small": ["--shipped", *PRUNED],
     "real-storm": ["--checked-share", "0.0001", "--cache-mib", "12000"],
     "regions": ["--shipped", *SAMPLED, "--round-trip", "150ms"],
     "surge": ONE_CORE,

@@ -1,5 +1,6 @@
 //! What a server says of a run, to the judge and to the user, and the judge's receipt for it.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,7 +19,7 @@ pub const CHUNK_TOKENS: u32 = 256;
 
 /// A server's public statement that running an order ends in the state `root`. It is all that the log
 /// holds of a claim. The task's salt is under each of its hashes, so none confirms a guess.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Claim {
     /// The public part of the user's order.
     pub order: Signed<OrderHeader>,
@@ -36,6 +37,53 @@ pub struct Claim {
     pub root: Root,
     /// What lets an auditor pass the answer and reveal nothing.
     pub pass_lock: PassLock,
+    /// Whether the server takes what is left of the user's balance, if that is less than the price.
+    pub takes_less: bool,
+}
+
+/// The bit of the encoded `output_len` that stands for [`Claim::takes_less`]. No output is so long.
+const TAKES_LESS: u32 = 1 << 31;
+
+/// The fields in their order, but for the last. A claim that asks its whole price has the encoding that it has always had.
+impl BorshSerialize for Claim {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            order,
+            depths,
+            vocabulary,
+            output_len,
+            output_root,
+            start_root,
+            root,
+            pass_lock,
+            takes_less,
+        } = self;
+        let flagged = (*output_len).min(!TAKES_LESS) | if *takes_less { TAKES_LESS } else { 0 };
+        (order, depths, vocabulary, flagged, output_root, start_root, root, pass_lock)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Claim {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (order, depths, vocabulary) = BorshDeserialize::deserialize_reader(reader)?;
+        let flagged = u32::deserialize_reader(reader)?;
+        let (output_root, start_root, root, pass_lock) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let output_len = flagged & !TAKES_LESS;
+        let takes_less = flagged & TAKES_LESS != 0;
+        Ok(Self {
+            order,
+            depths,
+            vocabulary,
+            output_len,
+            output_root,
+            start_root,
+            root,
+            pass_lock,
+            takes_less,
+        })
+    }
 }
 
 impl Claim {
@@ -160,6 +208,7 @@ impl Filing {
             start_root: facts.start_root,
             root: facts.root,
             pass_lock: PassLock::NONE,
+            takes_less: false,
         };
         Self { claim, payload }
     }

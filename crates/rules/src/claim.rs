@@ -51,7 +51,8 @@ impl State {
         });
         let for_audit = commission.filter(|_| order.audit).map_or(Credits::ZERO, |it| it.price);
         let user = self.ledger.find(claim.order.signer);
-        let user = self.ledger.covering(user, Fund::Balance, price + for_audit)?;
+        let least = if claim.takes_less { Credits::ZERO } else { price };
+        let user = self.ledger.covering(user, Fund::Balance, least + for_audit)?;
         let speed = self.ledger[server].clock.speed;
         let collateral = Quote::new(settings, self.head.terms, manifest, lengths, speed)
             .collateral_for(price, order.audit);
@@ -69,7 +70,7 @@ impl State {
             start_root: claim.start_root,
             root: claim.root,
             output_root: claim.output_root,
-            price,
+            price: price.min(self.ledger[user].funds().balance - for_audit),
             collateral,
             refunded_by: None,
             audit: None,

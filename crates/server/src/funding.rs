@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Decline, Delivery, PurchaseView, Refusal};
+use tollgate_protocol::{Credits, Decline, Delivery, PurchaseView, Refusal};
 
 use crate::advance::{Advance, Sponsor};
 use crate::holdings::{AdvancedTrust, Credit, Deal, JUDGE_PATIENCE, NO_JUDGE, ROOM_AHEAD, ask};
@@ -127,14 +127,14 @@ impl<'a> Funding<'a> {
         }
     }
 
-    /// The judge has taken the claim of so much `output`.
-    pub async fn handle_payment(&self, output: u32) {
-        let price = self.deal.charge(output);
-        self.deal
-            .shared
-            .exposures
-            .lock()
-            .handle_sale(self.deal.order.signer, self.deal.tokens(output));
+    /// Whether the claim should take what is left of the balance. A user who was never good for the order gets no answer.
+    pub fn takes_less(&self) -> bool {
+        self.deal.fits_balance() && !self.is_unconfirmed()
+    }
+
+    /// The judge has taken the claim at this `price`, which pays for so many `tokens`.
+    pub async fn handle_payment(&self, price: Credits, tokens: u64) {
+        self.deal.shared.exposures.lock().handle_sale(self.deal.order.signer, tokens);
         self.deal.shared.advances.handle_sale(self.deal.id);
         match &mut *self.credit.lock().await {
             Some(credit) => credit.paid = price,

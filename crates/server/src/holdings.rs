@@ -3,6 +3,9 @@
 //! A stated length limit is held whole from the start, and so is the user's trust for any limit. A chat's limit is
 //! the whole context by default, and most chats end long before. So such a sale holds only the room and the credits
 //! that its output so far calls for, and a stretch more. A run makes no token that is not covered.
+//!
+//! The balance is an exception, since several such runs can reach its end together. To stop them would lose the
+//! server all their work. They go on, on trust, and their claims take what is left.
 
 use std::time::Duration;
 
@@ -36,6 +39,9 @@ const BALANCE_AHEAD: u32 = 64;
 /// A balance that covers an order so many times over is held for all of it at once.
 const AMPLE_BALANCE: u64 = 16;
 
+/// How long a run at the end of its user's balance waits for a permit to end there, before it goes on on trust.
+const PERMIT_PATIENCE: Duration = Duration::from_millis(500);
+
 /// An order at a server.
 #[derive(Clone, Copy)]
 pub(crate) struct Deal<'a> {
@@ -48,8 +54,10 @@ pub(crate) struct Deal<'a> {
 pub(crate) struct Credit<'a> {
     deal: Deal<'a>,
     risk: Risk,
-    /// How many tokens of output the balance is held for.
+    /// How many tokens of output the run may make.
     funded: u32,
+    /// Since when the balance has kept it from making more.
+    stopped_at: Option<Instant>,
     /// What the claim has taken.
     pub paid: Credits,
     /// What was run for nothing, and counts against the user.
@@ -115,9 +123,19 @@ impl<'a> Deal<'a> {
     /// A limit that ends before the context was stated, so the run may well reach it, and it is held whole.
     /// Otherwise a crowd of long runs would all get in, and block each other halfway.
     fn room_ahead(self) -> u32 {
+        if self.is_open_ended() { ROOM_AHEAD } else { self.order.body.task.max_tokens }
+    }
+
+    /// Whether it is for the rest of the context, or for as much of that as its user can afford.
+    pub fn is_open_ended(self) -> bool {
         let Order { task, shortened_by, .. } = &self.order.body;
         let end = (task.prompt_len + task.max_tokens).saturating_add(*shortened_by);
-        if end < self.shared.config.manifest.context { task.max_tokens } else { ROOM_AHEAD }
+        end >= self.shared.config.manifest.context
+    }
+
+    /// Whether its limit is only a default, so that its buyer may have counted on credits that others have taken.
+    pub fn fits_balance(self) -> bool {
+        self.is_open_ended() || self.order.body.shortened_by > 0
     }
 
     /// How much output to cover, once so much is `made`. That rises when half of what lay `ahead` is used.
@@ -177,9 +195,16 @@ impl<'a> Credit<'a> {
         let is_ample = exposures.poll_shortage(ample).is_none();
         let funded = if is_ample { limit } else { limit.min(BALANCE_AHEAD) };
         let tokens = if trust.is_some() { 0 } else { most.tokens };
-        let risk = Risk { user, price: deal.charge(funded), tokens };
+        let mut risk = Risk { user, price: deal.charge(funded), tokens };
+        // If it waited for the others, it might find nothing left.
+        if deal.fits_balance() && exposures.poll_shortage(risk).is_some() {
+            risk.price = Credits::ZERO;
+        }
         exposures.reserve(risk, Instant::now())?;
-        Ok((Self { deal, risk, funded, paid: Credits::ZERO, unpaid_tokens: 0 }, purchase))
+        Ok((
+            Self { deal, risk, funded, stopped_at: None, paid: Credits::ZERO, unpaid_tokens: 0 },
+            purchase,
+        ))
     }
 
     /// How many tokens of output it is for.
@@ -189,6 +214,21 @@ impl<'a> Credit<'a> {
 
     /// Stays ahead of a run that has `made` so many tokens.
     pub async fn grow(&mut self, made: u32) -> Result<(), Decline> {
+        let held = self.hold_more(made).await;
+        let is_short = matches!(held, Err(Decline::Unfunded { .. } | Decline::Capped { .. }));
+        if !(is_short && made >= self.funded && self.deal.fits_balance()) {
+            self.stopped_at = None;
+            return held;
+        }
+        let waited = self.stopped_at.get_or_insert_with(Instant::now).elapsed();
+        if made == self.funded && waited < PERMIT_PATIENCE {
+            return held;
+        }
+        self.funded = self.deal.order.body.task.max_tokens;
+        Ok(())
+    }
+
+    async fn hold_more(&mut self, made: u32) -> Result<(), Decline> {
         let deal = self.deal;
         let funded = deal.to_cover(made, self.funded, BALANCE_AHEAD);
         if funded == self.funded {

@@ -186,8 +186,9 @@ impl Sale {
             }
             None => Filing::new(cluster, &self.order, manifest, prompt, &output, cache_root),
         };
-        let filing =
+        let mut filing =
             filing.with_stop_rule(self.stop_rule.as_deref()).with_pass_lock(&cache_children);
+        filing.claim.takes_less = funding.takes_less();
         let made = output.len() as u32;
         let tokens = self.deal().tokens(made);
 
@@ -196,7 +197,11 @@ impl Sale {
             Ok(CertifiedReceipt { body: receipt, .. })
                 if receipt.claimed_at >= running.started_at =>
             {
-                funding.handle_payment(made).await;
+                let price = self.order.body.tariff.price(self.deal().lengths(made));
+                let lacking = u128::from(price.0.saturating_sub(receipt.price.0));
+                let unpaid = (u128::from(tokens) * lacking).div_ceil(price.0.max(1).into()) as u64;
+                funding.handle_payment(self.deal().charge(made), tokens - unpaid).await;
+                funding.handle_default(BAD_FAITH * unpaid).await;
                 running.room.claim(receipt, true);
                 config.player_runtime.keep(self.transcript(receipt, &filing, output).into(), trace);
             }

@@ -32,6 +32,18 @@ pub struct Args {
     /// How long an answer can be challenged [default: as for `tollgate operator init`]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     challenge_window: Option<Duration>,
+    /// The least time given for a move [default: as for `tollgate operator init`]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    response_window: Option<Duration>,
+    /// The longest cut-off that a party survives [default: as for `tollgate operator init`]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    allowance: Option<Duration>,
+    /// The most that a server's pending answers may take to replay [default: twice the challenge window]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    horizon: Option<Duration>,
+    /// The most segments in a dissection
+    #[arg(long, value_name = "K", default_value_t = GameParams::default().arity)]
+    arity: u8,
     /// The share of answers that are drawn for an audit, from 0 to 1
     #[arg(long, value_name = "X", value_parser = parse_share, default_value = USUAL_SHARE)]
     audit_share: u32,
@@ -110,14 +122,19 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
 
 impl Args {
     fn settings(&self, terms: Economics) -> Result<GameParams, Refusal> {
-        let mut settings = GameParams {
-            challenge_window_ms: terms.usual_challenge_window_ms(),
-            ..GameParams::default()
+        let ms = |given: Option<Duration>, usual| {
+            given.map_or(usual, |it| it.as_millis().try_into().unwrap_or(u64::MAX))
         };
-        if let Some(window) = self.challenge_window {
-            settings.challenge_window_ms = window.as_millis().try_into().unwrap_or(u64::MAX);
-        }
-        settings.horizon_ms = GameParams::usual_horizon_ms(settings.challenge_window_ms);
+        let usual = GameParams::default();
+        let challenge_window_ms = ms(self.challenge_window, terms.usual_challenge_window_ms());
+        let settings = GameParams {
+            arity: self.arity,
+            challenge_window_ms,
+            response_window_ms: ms(self.response_window, usual.response_window_ms),
+            allowance_ms: ms(self.allowance, usual.allowance_ms),
+            horizon_ms: ms(self.horizon, GameParams::usual_horizon_ms(challenge_window_ms)),
+            ..usual
+        };
         settings.check().map(|()| settings)
     }
 }

@@ -93,22 +93,43 @@ fn a_local_cluster_opens_no_network_but_loopback() {
     assert_eq!(open.split(' ').find(|ip| !allows(ip)), None);
 }
 
+async fn is_probed(
+    connections: &Connections,
+    server: tollgate_protocol::PartyKey,
+    listener: &TcpListener,
+) -> bool {
+    let tariff = Tariff { prompt_token: Credits(1), output_token: Credits(1) };
+    let (probe, prompt) =
+        PlacedOrder::probe(ClusterId([0; 32]), [0; 16], server, Root::default(), tariff);
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let sale = connections.at(server, &endpoint).sell(probe, prompt);
+    tokio::select! { biased; _ = listener.accept() => true, _ = sale.count() => false }
+}
+
 #[tokio::test]
 async fn one_key_sends_a_buyer_to_only_a_few_ports_that_are_not_its_own() {
     let connections = Connections::new(Reach::for_cluster(&cluster_at("127.0.0.1"), vec![]));
-    let is_probed = async |server, listener: &TcpListener| {
-        let tariff = Tariff { prompt_token: Credits(1), output_token: Credits(1) };
-        let (probe, prompt) =
-            PlacedOrder::probe(ClusterId([0; 32]), [0; 16], server, Root::default(), tariff);
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let sale = connections.at(server, &endpoint).sell(probe, prompt);
-        tokio::select! { biased; _ = listener.accept() => true, _ = sale.count() => false }
-    };
     let scanner = new_identity().key();
     let mut listeners = vec![];
     for number in 0..40 {
         listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
-        assert_eq!(is_probed(scanner, &listeners[number]).await, number < 16, "port {number}");
+        assert_eq!(
+            is_probed(&connections, scanner, &listeners[number]).await,
+            number < 16,
+            "port {number}"
+        );
     }
-    assert!(is_probed(new_identity().key(), &listeners[39]).await, "another key is held up");
+    assert!(
+        is_probed(&connections, new_identity().key(), &listeners[39]).await,
+        "another key is held up"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a stranger's port was dialled")]
+async fn an_offer_sends_a_buyer_to_no_port_that_is_not_its_servers() {
+    let connections = Connections::new(Reach::for_cluster(&cluster_at("127.0.0.1"), vec![]));
+    let stranger = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let is_dialled = is_probed(&connections, new_identity().key(), &stranger).await;
+    assert!(!is_dialled, "a stranger's port was dialled");
 }

@@ -8,8 +8,8 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Credits, Decline,
-    Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OutputKey, PlacedOrder, Refusal,
-    Side, Signed, StopRule, Tariff, Task, Token,
+    Delivery, EndPermit, Fund, Lengths, LogTime, Logprob, Order, OutputKey, PartyKey, PlacedOrder,
+    Refusal, Side, Signed, StopRule, Tariff, Task, Token,
 };
 use tollgate_wire::market::OnUnsent;
 
@@ -29,6 +29,8 @@ const LIFETIME_MS: u64 = 60_000;
 const PATIENCE_MS: u64 = 10_000;
 /// An honest server declines sooner. One that takes longer has held the purchase up, and so has failed.
 const LATEST_DECLINE_MS: u64 = 20_000;
+/// How far ahead of its output a server sets stake aside, for a run with no stated limit.
+const BACKED_AHEAD_TOKENS: u32 = 512;
 
 pub struct Buying<'a, R> {
     buyer: &'a Buyer,
@@ -44,6 +46,8 @@ pub struct Buying<'a, R> {
     streamed: Vec<Token>,
     /// The most tokens that any one order has brought.
     furthest: usize,
+    /// The most that have come from a server which, as the judge confirms, could back no more.
+    longest_backed: Option<u32>,
     last_expiry: LogTime,
     /// Whether some server may be running an earlier order still.
     is_in_doubt: bool,
@@ -54,12 +58,14 @@ pub struct Buying<'a, R> {
     is_retry: bool,
     /// The orders whose links have broken. Their runs may go on.
     left_running: Vec<(Listing, Order)>,
-    /// The length limit of its orders. It is under the task's only if the user cannot afford that.
+    /// The length limit of its orders. It is under the task's only if the user cannot afford that, or no server can back it.
     limit: u32,
     /// The limit that it has signed in mid-run, because its user's other purchases have taken the rest of the balance.
     funded: Option<u32>,
     /// The tariff at which either of those was last lowered.
     limited_at: Option<Tariff>,
+    /// The servers whose prices had changed, and which it has given another order for that.
+    relisted: Vec<PartyKey>,
     /// Held from the front of the queue until a server has begun.
     place: Option<Place>,
 }
@@ -116,6 +122,7 @@ impl<'a, R: Route> Buying<'a, R> {
             streamed,
             last_expiry,
             furthest: 0,
+            longest_backed: None,
             is_in_doubt: false,
             has_run_on: false,
             is_noted_as_abandoned: false,
@@ -124,6 +131,7 @@ impl<'a, R: Route> Buying<'a, R> {
             limit: purchase.max_tokens,
             funded: None,
             limited_at: None,
+            relisted: vec![],
             place: None,
         })
     }
@@ -235,12 +243,16 @@ impl<'a, R: Route> Buying<'a, R> {
                 && let Some(listing) = self.purchase.servers.next(&tried)
             {
                 tried.push(listing.server);
+                let relisted = self.relisted.len();
                 match self.try_server(&listing).await {
+                    Err(Failure::Declined(_)) if self.relisted.len() > relisted => _ = tried.pop(),
                     // A cheaper server's order may fit the limit.
                     Err(
                         failure @ (Failure::Declined(_)
                         | Failure::Unserved
-                        | Failure::Unrecorded(Unrecorded::OverLimit)),
+                        | Failure::Unrecorded(
+                            Unrecorded::OverLimit | Unrecorded::LimitHeld,
+                        )),
                     ) => failures.push(failure),
                     result => return result,
                 }
@@ -250,7 +262,9 @@ impl<'a, R: Route> Buying<'a, R> {
             if self.furthest >= furthest + CHUNK_TOKENS as usize {
                 (arrived, furthest) = (Instant::now(), self.furthest);
             }
-            let may_go_on = if self.queue(&failures, arrived, is_awaited).await {
+            let may_go_on = if self.lower_to_backed(&failures)
+                || self.queue(&failures, arrived, is_awaited).await
+            {
                 started = Instant::now();
                 true
             } else {
@@ -269,7 +283,20 @@ impl<'a, R: Route> Buying<'a, R> {
         }
     }
 
-    /// Waits for its turn, if a server is only full with other orders. Says whether it has.
+    /// Lowers a default limit that every server has found too high, to where the best of them came. Says whether it has.
+    fn lower_to_backed(&mut self, failures: &[Failure]) -> bool {
+        let is_too_large = |it: &Failure| matches!(it, Failure::Declined(Decline::TooLarge(_)));
+        let limits = self.streamed.len() as u32..self.limit;
+        let backed = self.longest_backed.filter(|it| limits.contains(it));
+        let Some(backed) = backed.filter(|_| failures.iter().all(is_too_large)) else {
+            return false;
+        };
+        self.limit = backed;
+        self.limited_at = None;
+        true
+    }
+
+    /// Waits for its turn, if a server or a spending limit is only taken up by other orders. Says whether it has.
     async fn queue(
         &mut self,
         failures: &[Failure],
@@ -279,7 +306,14 @@ impl<'a, R: Route> Buying<'a, R> {
         let queue = &self.buyer.queue;
         let is_crowded = |it: &Failure| matches!(it, Failure::Declined(it) if queue.is_worth_waiting(it, arrived));
         if !failures.iter().any(is_crowded) {
-            return false;
+            let waits = failures.contains(&Failure::Unrecorded(Unrecorded::LimitHeld))
+                && arrived.elapsed() < queue.longest_wait;
+            if waits {
+                // The user's other API keys share its line.
+                self.place = None;
+                sleep(PAUSE).await;
+            }
+            return waits && is_awaited();
         }
         if self.place.is_some() {
             sleep(PAUSE).await;
@@ -330,7 +364,17 @@ impl<'a, R: Route> Buying<'a, R> {
             service => service,
         };
         let rating = if may_give_way && is_crowded { Service::Declined } else { service };
-        self.purchase.servers.ended(listing.server, rating, started.elapsed());
+        let took = started.elapsed();
+        let is_excused = match &result {
+            Err(Failure::Declined(Decline::WrongTariff { .. })) => self.relist(listing).await,
+            Err(Failure::Declined(Decline::TooLarge(_))) if has_streamed => {
+                self.has_outgrown(listing).await
+            }
+            _ => Ok(false),
+        };
+        let rating = if is_excused == Ok(false) { rating } else { Service::Excused };
+        self.purchase.servers.ended(listing.server, rating, took);
+        is_excused?;
 
         let failure = match result {
             Ok(_) | Err(Failure::JudgeAway) => return result,
@@ -340,6 +384,39 @@ impl<'a, R: Route> Buying<'a, R> {
         // Whatever the server said, it may have claimed.
         self.is_in_doubt = true;
         self.ask_judge().await?.ok_or(failure)
+    }
+
+    /// A server says that it has another price. If the judge lists that, the route takes it, once for each server.
+    async fn relist(&mut self, listing: &Listing) -> Result<bool, Failure> {
+        if self.relisted.contains(&listing.server) {
+            return Ok(false);
+        }
+        let account = self.patiently(self.buyer.client.account(listing.server)).await?;
+        let account =
+            account.filter(|it| it.offer.as_ref().is_some_and(|it| it.tariff != listing.tariff));
+        let is_relisted = account.is_some_and(|it| self.purchase.servers.relist(it));
+        self.relisted.extend(is_relisted.then_some(listing.server));
+        Ok(is_relisted)
+    }
+
+    /// A server says that it can back no more than it has just sent. Its account must bear that out, or it
+    /// could end any answer where it liked, and be paid.
+    async fn has_outgrown(&mut self, listing: &Listing) -> Result<bool, Failure> {
+        if !self.purchase.early_end.fits_balance {
+            return Ok(false);
+        }
+        let client = &self.buyer.client;
+        let Some(account) = self.patiently(client.account(listing.server)).await? else {
+            return Ok(false);
+        };
+        let terms = self.patiently(client.overview()).await?.terms;
+        let made = self.end_of_excerpt(self.evidence.count() - 1) as u32;
+        let ahead = self.lowest_limit().min(made + BACKED_AHEAD_TOKENS);
+        if self.cost(listing).await?.is_backed(ahead, &account, &client.genesis().settings, terms) {
+            return Ok(false);
+        }
+        self.longest_backed = self.longest_backed.max(Some(made));
+        Ok(true)
     }
 
     /// Believes nothing that the server says without the judge.
@@ -532,6 +609,7 @@ impl<'a, R: Route> Buying<'a, R> {
                         && self.has_signed(&first, listing) =>
                 {
                     joined = Some(first.body);
+                    received.has_joined = true;
                     shortening.ask_again();
                 }
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
@@ -560,7 +638,7 @@ impl<'a, R: Route> Buying<'a, R> {
                     return Ok(Attempt::Confirmed(receipt.into(), received.output, logprobs));
                 }
                 Some(Delivery::Logprobs(lists))
-                    if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
+                    if received.accept_logprobs(self.purchase.logprobs, &lists) => {}
                 Some(Delivery::Declined(decline)) => {
                     self.furthest = self.furthest.max(received.output.len());
                     return Ok(Attempt::declined(
@@ -582,12 +660,13 @@ impl<'a, R: Route> Buying<'a, R> {
         // If this server fails, the next one's answer ends at that limit.
         let stop = stop.min(self.lowest_limit() as usize);
         for place in first..self.evidence.count() {
-            let end = {
-                let excerpt = &self.evidence.excerpts.borrow()[place].body;
-                excerpt.start as usize + excerpt.tokens.len()
-            };
-            self.stream(&output[..end.min(stop)]);
+            self.stream(&output[..self.end_of_excerpt(place).min(stop)]);
         }
+    }
+
+    fn end_of_excerpt(&self, place: usize) -> usize {
+        let excerpt = &self.evidence.excerpts.borrow()[place].body;
+        excerpt.start as usize + excerpt.tokens.len()
     }
 
     /// Whether the user has signed `order` for this answer at this server. A permit for it then costs no more
@@ -631,7 +710,7 @@ impl<'a, R: Route> Buying<'a, R> {
                     self.evidence.add(excerpt);
                 }
                 Some(Some(Delivery::Logprobs(lists)))
-                    if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
+                    if received.accept_logprobs(self.purchase.logprobs, &lists) => {}
                 other => {
                     self.save(self.hold.is_some()).await;
                     return other;

@@ -1,8 +1,11 @@
-//! What one order would cost its user at each length.
+//! What one order would cost its user at each length, and what it asks of its server.
 
 use std::ops::Range;
 
-use tollgate_protocol::{Credits, Economics, Lengths, Manifest, Tariff};
+use tollgate_protocol::{
+    AccountView, Credits, Economics, GameParams, Lengths, Manifest, Side, Tariff,
+};
+use tollgate_rules::Quote;
 
 /// The price of one task at one server, with its audit's.
 pub(super) struct Cost<'a> {
@@ -19,6 +22,21 @@ impl Cost<'_> {
         let lengths = Lengths { output, ..self.lengths };
         let audit = self.terms.map(|it| tollgate_rules::audit_price(it, self.manifest, lengths));
         self.tariff.price(lengths) + audit.unwrap_or_default()
+    }
+
+    /// Whether the judge would take a claim of so much `output` from this `server`, if that had nothing else pending.
+    pub fn is_backed(
+        &self,
+        output: u32,
+        server: &AccountView,
+        settings: &GameParams,
+        terms: Economics,
+    ) -> bool {
+        let lengths = Lengths { output, ..self.lengths };
+        let collateral = Quote::new(settings, terms, self.manifest, lengths, server.speed)
+            .collateral_for(self.tariff.price(lengths), self.terms.is_some());
+        collateral <= server.funds.stake + server.funds.locked
+            && self.manifest.worst_move(Side::Server, lengths) <= settings.cap(server.speed)
     }
 
     /// The highest of `limits` that `credits` pay for.

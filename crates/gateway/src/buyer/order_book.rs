@@ -25,6 +25,9 @@ pub enum Unrecorded {
     /// The order could pass a spending limit.
     #[error("this API key's other requests may use the rest of its limit; try again")]
     OverLimit,
+    /// The same, but it would fit if the key's other purchases cost nothing. So it is worth waiting for them.
+    #[error("{}", Self::OverLimit)]
+    LimitHeld,
     /// A different request has the same nonce, and may be paying for other choices beside it.
     #[error(
         "another request under this Idempotency-Key may yet be paid for; try again, or send a new key"

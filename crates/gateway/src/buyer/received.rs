@@ -13,6 +13,8 @@ pub struct Received<'a> {
     id: AnswerId,
     pub output: Vec<Token>,
     logprobs: Vec<Vec<Logprob>>,
+    /// A sale that began with an earlier order sends the log-probabilities which that one asked for.
+    pub has_joined: bool,
 }
 
 impl<'a> Received<'a> {
@@ -22,7 +24,7 @@ impl<'a> Received<'a> {
         order: &'a Order,
         id: AnswerId,
     ) -> Self {
-        Self { genesis, manifest, order, id, output: vec![], logprobs: vec![] }
+        Self { genesis, manifest, order, id, output: vec![], logprobs: vec![], has_joined: false }
     }
 
     /// Takes the tokens if they come next and the judge would hold them against this server. A
@@ -43,13 +45,19 @@ impl<'a> Received<'a> {
     }
 
     /// Takes log-probabilities if they are well formed, and no more than there are tokens.
-    pub fn accept_logprobs(&mut self, lists: &[Vec<Logprob>]) -> bool {
+    pub fn accept_logprobs(
+        &mut self,
+        wanted: Option<WantedLogprobs>,
+        lists: &[Vec<Logprob>],
+    ) -> bool {
         let is_sound = |list: &Vec<Logprob>| {
             (1..=1 + WantedLogprobs::MAX_RIVALS as usize).contains(&list.len())
                 && list.iter().all(|it| it.token < self.manifest.vocabulary)
         };
         let room = self.order.task.prompt_len as usize + self.output.len() - self.logprobs.len();
-        let is_sound = (1..=room).contains(&lists.len()) && lists.iter().all(is_sound);
+        let is_sound = (wanted.is_some() || self.has_joined)
+            && (1..=room).contains(&lists.len())
+            && lists.iter().all(is_sound);
         if is_sound {
             self.logprobs.extend_from_slice(lists);
         }
@@ -65,7 +73,11 @@ impl<'a> Received<'a> {
         let Some(wanted) = wanted else { return Vec::new() };
         let mut lists = std::mem::take(&mut self.logprobs);
         let prompt = if wanted.with_prompt { &prompt[1..] } else { &[] };
-        if !lists.iter().map(|list| &list[0].token).eq(prompt.iter().chain(&self.output)) {
+        let has_fewer =
+            self.has_joined && lists.iter().any(|it| it.len() <= wanted.rivals as usize);
+        if has_fewer
+            || !lists.iter().map(|list| &list[0].token).eq(prompt.iter().chain(&self.output))
+        {
             return Vec::new();
         }
         lists.iter_mut().for_each(|list| list.truncate(1 + wanted.rivals as usize));

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tollgate_protocol::{AnswerId, PartyKey, Tariff, Token};
+use tollgate_protocol::{AccountView, AnswerId, PartyKey, Tariff, Token};
 
 /// How to order from one server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +36,11 @@ pub trait Route: Send + Sync {
 
     /// Gives `server` no more of this purchase. Says whether any other is left.
     fn shun(&mut self, server: PartyKey) -> bool;
+
+    /// Takes the offer in a server's `account`, which has just been read. Says whether its orders will now follow that.
+    fn relist(&self, _account: AccountView) -> bool {
+        false
+    }
 
     /// A server's first token has come, and it `took` this long from the order.
     fn began(&self, _took: Duration) {}

@@ -44,13 +44,13 @@ const CHECK_ALL_AFTER: Duration = Duration::from_secs(35);
 #[derive(Clone, Debug)]
 pub struct Directory {
     model: Root,
-    /// Without it, whoever is asked when the others are busy could name any price.
-    ceiling: Tariff,
     state: Arc<Mutex<State>>,
 }
 
 #[derive(Debug)]
 struct State {
+    /// Without it, whoever is asked when the others are busy could name any price.
+    ceiling: Tariff,
     entries: BTreeMap<PartyKey, Entry>,
     /// See [`Draw::newcomer_doubt`]. A fresh key wipes out a server's own failures, but not these.
     newcomer_doubt: f64,
@@ -103,6 +103,10 @@ pub struct Lottery {
     lengths: Lengths,
     /// No server that could ask more is drawn.
     budget: Option<Credits>,
+    /// Whether a dearer server may be drawn for a shorter answer, if all the others are away.
+    may_shorten: bool,
+    /// The servers that have failed this purchase.
+    failed: Mutex<BTreeSet<PartyKey>>,
     tolerance: f64,
     /// How long the first server that sent a token took over it.
     pub first_token_after: Arc<OnceLock<Duration>>,
@@ -116,13 +120,14 @@ impl Directory {
     fn new(model: Root, ceiling: Tariff, seed: [u8; 32]) -> Self {
         let random = ChaCha8Rng::from_seed(blake3::derive_key("tollgate 1 routing", &seed));
         let state = State {
+            ceiling,
             entries: BTreeMap::new(),
             newcomer_doubt: 0.0,
             random,
             in_flight: 0,
             auditors: 0,
         };
-        Self { model, ceiling, state: Arc::new(state.into()) }
+        Self { model, state: Arc::new(state.into()) }
     }
 
     /// The route for an answer of these lengths: among the servers that `only` names, or else among
@@ -143,6 +148,8 @@ impl Directory {
             shunned,
             lengths,
             budget: None,
+            may_shorten: false,
+            failed: Mutex::default(),
             tolerance,
             first_token_after: Arc::default(),
             earlier_answer: Arc::default(),
@@ -159,6 +166,8 @@ impl Directory {
             shunned,
             lengths,
             budget: None,
+            may_shorten: false,
+            failed: Mutex::default(),
             tolerance: 0.0,
             first_token_after: Arc::default(),
             earlier_answer: Arc::default(),
@@ -168,7 +177,7 @@ impl Directory {
 
     /// The most that any of its servers asks for an answer of these lengths.
     pub fn highest_price(&self, lengths: Lengths) -> Credits {
-        self.ceiling.price(lengths)
+        self.state.lock().ceiling.price(lengths)
     }
 
     /// What `server` calls itself, or else its key.
@@ -190,30 +199,40 @@ impl Directory {
     /// Replaces the offers with those among `accounts`.
     fn update(&self, accounts: Vec<AccountView>) {
         let now = Instant::now();
-        let is_wanted =
-            |offer: &Offer| offer.model == self.model && self.ceiling.covers(offer.tariff);
-        let entries = &mut self.state.lock().entries;
-        entries.values_mut().for_each(|entry| entry.is_listed = false);
-        for AccountView { key, funds, record, offer, offer_version, recent, .. } in accounts {
-            let Some(offer) = offer.filter(is_wanted) else { continue };
-            let listing = Listing { server: key, endpoint: offer.endpoint, tariff: offer.tariff };
-            let old = entries.remove(&key);
-            let entry = Entry {
-                reputation: match old {
-                    Some(old) => old.into_reputation(&listing, offer_version, now),
-                    None => Reputation::new(now),
-                },
-                name: offer.name,
-                listing,
-                is_listed: true,
-                offer_version,
-                staked: funds.stake + funds.locked,
-                recent,
-                has_been_overturned: record.overturned > 0,
-            };
-            entries.insert(key, entry);
+        let state = &mut *self.state.lock();
+        state.entries.values_mut().for_each(|entry| entry.is_listed = false);
+        for account in accounts {
+            self.list(state, account, now);
         }
-        entries.retain(|_, entry| entry.is_listed || entry.reputation.is_worth_keeping(now));
+        state.entries.retain(|_, entry| entry.is_listed || entry.reputation.is_worth_keeping(now));
+    }
+
+    /// Enters the offer in `account`, and says whether that is wanted.
+    fn list(
+        &self,
+        State { ceiling, entries, .. }: &mut State,
+        account: AccountView,
+        now: Instant,
+    ) -> bool {
+        let AccountView { key, funds, record, offer, offer_version, recent, .. } = account;
+        let is_wanted = |offer: &Offer| offer.model == self.model && ceiling.covers(offer.tariff);
+        let Some(offer) = offer.filter(is_wanted) else { return false };
+        let listing = Listing { server: key, endpoint: offer.endpoint, tariff: offer.tariff };
+        let entry = Entry {
+            reputation: match entries.remove(&key) {
+                Some(old) => old.into_reputation(&listing, offer_version, now),
+                None => Reputation::new(now),
+            },
+            name: offer.name,
+            listing,
+            is_listed: true,
+            offer_version,
+            staked: funds.stake + funds.locked,
+            recent,
+            has_been_overturned: record.overturned > 0,
+        };
+        entries.insert(key, entry);
+        true
     }
 
     /// Up to `most` servers that are due for a probe. Dead offers cannot keep a new one waiting.
@@ -288,11 +307,20 @@ impl State {
     }
 
     fn candidates_of(&self, lottery: &Lottery) -> impl Iterator<Item = &Entry> {
-        let candidates = self.candidates(lottery.named.as_deref());
-        candidates.filter(|Entry { listing, .. }| {
-            let price = listing.tariff.price(lottery.lengths);
-            !lottery.shunned.contains(&listing.server)
-                && lottery.budget.is_none_or(|budget| price <= budget)
+        let affordable = move |lengths| {
+            self.candidates(lottery.named.as_deref()).filter(move |Entry { listing, .. }| {
+                !lottery.shunned.contains(&listing.server)
+                    && lottery.budget.is_none_or(|budget| listing.tariff.price(lengths) <= budget)
+            })
+        };
+        let is_away = |it: &Entry| {
+            it.reputation.misses > 0 || lottery.failed.lock().contains(&it.listing.server)
+        };
+        let must_shorten = lottery.may_shorten && affordable(lottery.lengths).all(is_away);
+        affordable(if must_shorten {
+            Lengths { output: 1, ..lottery.lengths }
+        } else {
+            lottery.lengths
         })
     }
 
@@ -366,6 +394,11 @@ impl Lottery {
     pub fn within(self, budget: Credits) -> Self {
         Self { budget: Some(self.budget.map_or(budget, |it| it.min(budget))), ..self }
     }
+
+    /// The same route, for a purchase that lowers its length limit at a server that is too dear.
+    pub fn or_shorter(self) -> Self {
+        Self { may_shorten: true, ..self }
+    }
 }
 
 impl Route for Lottery {
@@ -376,7 +409,7 @@ impl Route for Lottery {
         let mut state = self.directory.state.lock();
         let draw = Draw {
             lengths: self.lengths,
-            ceiling: self.directory.ceiling,
+            ceiling: state.ceiling,
             tolerance: self.tolerance,
             newcomer_doubt: state.newcomer_doubt,
             is_first_order: tried.is_empty(),
@@ -396,6 +429,10 @@ impl Route for Lottery {
         self.directory.state.lock().candidates_of(self).next().is_some()
     }
 
+    fn relist(&self, account: AccountView) -> bool {
+        self.directory.list(&mut self.directory.state.lock(), account, Instant::now())
+    }
+
     fn began(&self, took: Duration) {
         _ = self.first_token_after.set(took);
     }
@@ -411,6 +448,9 @@ impl Route for Lottery {
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {
         let State { entries, newcomer_doubt, in_flight, .. } = &mut *self.directory.state.lock();
         *in_flight -= 1;
+        if service == Service::Failed {
+            self.failed.lock().insert(server);
+        }
         if service == Service::Sold {
             let kept = 1.0 - 1.0 / f64::from(CRUSH);
             entries.values_mut().for_each(|entry| entry.reputation.recent_sales *= kept);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tollgate_client::Client;
-use tollgate_protocol::Tariff;
+use tollgate_protocol::{Credits, Speed, Tariff};
 
 use super::Directory;
 use crate::buyer::Buyer;
@@ -20,30 +20,54 @@ const PROBES_AT_ONCE: usize = 256;
 impl Directory {
     /// Reads the offers of `buyer`'s model that ask at most `ceiling`, and keeps up with them for as
     /// long as it is in use. `seed` must be secret.
-    pub async fn open(client: Client, buyer: Buyer, ceiling: Tariff, seed: [u8; 32]) -> Self {
-        let directory = Self::new(buyer.manifest().root(), ceiling, seed);
+    pub async fn open(
+        client: Client,
+        buyer: Buyer,
+        ceiling: Option<Tariff>,
+        seed: [u8; 32],
+    ) -> Self {
+        let directory =
+            Self::new(buyer.manifest().root(), or_default(ceiling, &client, &buyer).await, seed);
         directory.update(client.offers().await);
         directory.state.lock().auditors = buyer.auditors().await;
-        tokio::spawn(follow_offers(client, buyer.clone(), directory.downgrade()));
+        tokio::spawn(follow_offers(client, buyer.clone(), ceiling, directory.downgrade()));
         tokio::spawn(probe(buyer, directory.downgrade()));
         directory
     }
 
     /// Gives the directory back, until its last clone is gone.
     fn downgrade(&self) -> impl Fn() -> Option<Self> + use<> {
-        let Self { model, ceiling, .. } = *self;
+        let model = self.model;
         let state = Arc::downgrade(&self.state);
-        move || Some(Self { model, ceiling, state: state.upgrade()? })
+        move || Some(Self { model, state: state.upgrade()? })
     }
 }
 
-async fn follow_offers(client: Client, buyer: Buyer, directory: impl Fn() -> Option<Directory>) {
+/// The default ceiling is about ten times a server's default tariff, under the terms that the judge has now.
+async fn or_default(ceiling: Option<Tariff>, client: &Client, buyer: &Buyer) -> Tariff {
+    if let Some(ceiling) = ceiling {
+        return ceiling;
+    }
+    let terms = client.overview().await.terms;
+    let least = tollgate_rules::least_tariff(terms, buyer.manifest(), Speed::new(u64::MAX));
+    let most = |least: Credits| least.max(Credits(1)).times(20);
+    Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) }
+}
+
+async fn follow_offers(
+    client: Client,
+    buyer: Buyer,
+    ceiling: Option<Tariff>,
+    directory: impl Fn() -> Option<Directory>,
+) {
     let mut pause = REFRESH;
     loop {
         sleep(pause).await;
         let (offers, auditors) = (client.offers().await, buyer.auditors().await);
         pause = REFRESH.max(REFRESH_PER_OFFER * offers.len() as u32);
+        let ceiling = or_default(ceiling, &client, &buyer).await;
         let Some(directory) = directory() else { return };
+        directory.state.lock().ceiling = ceiling;
         directory.update(offers);
         directory.state.lock().auditors = auditors;
     }

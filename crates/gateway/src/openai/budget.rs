@@ -2,11 +2,15 @@
 //!
 //! The judge takes credits only at a claim, and a signed order can be claimed whatever its server replies. So
 //! the gateway holds credits for each purchase before it orders. A request waits while others hold what it needs,
-//! and is refused only if the balance itself is short. It waits for no reading if the last one, however old, was ample.
+//! and is refused only if the balance itself is short.
+//!
+//! Only a reading from after a request's arrival shows what was spent elsewhere before it. So it waits for one
+//! from a judge that is near. It waits for no other if the last reading, however old, was ample.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -28,13 +32,19 @@ pub const TIMEOUT: Duration = Duration::from_secs(2);
 /// Unless nothing suggests that its user can pay.
 const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(10);
 
+/// A judge is near while it gives a reading within this long.
+const NEAR: Duration = Duration::from_millis(25);
+
 const QUICK_READ: Duration = Duration::from_millis(100);
 /// These keep a gateway's start from being a burden on the judge.
 const MOST_READ_AHEAD: usize = 1 << 16;
 const READ_AHEAD_AT_ONCE: usize = 512;
 
 #[derive(Default)]
-pub struct Budgets(Mutex<BTreeMap<PartyKey, Arc<Budget>>>);
+pub struct Budgets {
+    users: Mutex<BTreeMap<PartyKey, Arc<Budget>>>,
+    is_judge_near: Arc<AtomicBool>,
+}
 
 /// One user's.
 pub struct Budget {
@@ -43,6 +53,8 @@ pub struct Budget {
     /// First come, first served. Only its holder asks the judge, and those behind it share the reading.
     line: tokio::sync::Mutex<()>,
     released: Notify,
+    /// By the latest reading of any user's balance.
+    is_judge_near: Arc<AtomicBool>,
 }
 
 /// What a request asks of a balance.
@@ -111,30 +123,34 @@ impl Budgets {
     pub fn of(&self, client: &Client, user: PartyKey) -> Arc<Budget> {
         let new = || {
             let client = client.clone();
-            Budget::new(move || {
+            Budget::new(self.is_judge_near.clone(), move || {
                 let client = client.clone();
                 // The query for a purchase is the cheapest that gives a balance.
                 async move { client.purchase(user, AnswerId([0; 32])).await.balance.unwrap_or_default() }
             })
         };
-        self.0.lock().entry(user).or_insert_with(new).clone()
+        self.users.lock().entry(user).or_insert_with(new).clone()
     }
 }
 
 impl Budget {
-    fn new<F>(read_balance: impl Fn() -> F + Send + Sync + 'static) -> Arc<Self>
+    fn new<F>(
+        is_judge_near: Arc<AtomicBool>,
+        read_balance: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Arc<Self>
     where
         F: Future<Output = Credits> + Send + 'static,
     {
         let read_balance = Box::new(move || read_balance().boxed());
         let (ledger, line, released) = Default::default();
-        Arc::new(Self { read_balance, ledger, line, released })
+        Arc::new(Self { read_balance, ledger, line, released, is_judge_near })
     }
 
     /// Waits until the other purchases leave enough. It holds nothing if the balance is under the least needed.
     pub async fn hold(self: Arc<Self>, need: Need) -> Hold {
         let mut since = Instant::now();
         let _turn = self.line.lock().await;
+        self.read_if_near(since).await;
         loop {
             let released = self.released.notified();
             let decision = self.ledger.lock().try_hold(need, since);
@@ -164,6 +180,17 @@ impl Budget {
         self.ledger.lock().reading = None;
     }
 
+    /// Renews a reading that is from before a request `arrived`, unless that would hold the request up.
+    async fn read_if_near(&self, arrived: Instant) {
+        let is_old = self.ledger.lock().reading.is_some_and(|it| it.asked_at < arrived);
+        if is_old
+            && self.is_judge_near.load(Relaxed)
+            && timeout(NEAR, self.read(Credits::ZERO)).await.is_err()
+        {
+            self.is_judge_near.store(false, Relaxed);
+        }
+    }
+
     fn renew_if_old(self: &Arc<Self>) {
         let mut ledger = self.ledger.lock();
         let asked_at = ledger.reading.map(|it| it.asked_at).max(ledger.renewed_at);
@@ -181,6 +208,7 @@ impl Budget {
         let could_pay = reading.is_some_and(|last| last.balance >= least);
         let longest = if could_pay { TIMEOUT } else { TIMEOUT_IN_DOUBT };
         let balance = timeout(longest, (self.read_balance)()).await;
+        self.is_judge_near.store(asked_at.elapsed() < NEAR, Relaxed);
         let mut ledger = self.ledger.lock();
         match balance {
             Ok(_) if ledger.reading.is_some_and(|newer| newer.asked_at > asked_at) => {}
@@ -289,7 +317,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_judge_is_waited_for_unless_the_user_could_pay_when_last_seen() {
         let balance = Credits(10);
-        let budget = Budget::new(move || sleep(2 * TIMEOUT).map(move |()| balance));
+        let budget = Budget::new(Arc::default(), move || sleep(2 * TIMEOUT).map(move |()| balance));
         let limit = async |least| budget.clone().hold(need(least, 100, 0)).await.short_balance;
         assert_eq!(limit(10).await, Some(balance));
         assert_eq!(limit(11).await, Some(balance));
@@ -304,7 +332,7 @@ mod tests {
     async fn an_old_ample_reading_holds_up_no_request_and_is_renewed_beside_it() {
         let balance = Arc::new(Mutex::new(Credits(100_000)));
         let read = balance.clone();
-        let budget = Budget::new(move || {
+        let budget = Budget::new(Arc::default(), move || {
             let balance = *read.lock();
             sleep(TIMEOUT / 2).map(move |()| balance)
         });
@@ -317,9 +345,46 @@ mod tests {
         assert_eq!(limit().await, Some(Credits(7)));
     }
 
+    /// The balance that a request goes by just after an ample one is gone, if a reading `takes` so long.
+    async fn after_spending_elsewhere(takes: Duration) -> Option<Credits> {
+        let balance = Mutex::new(Credits(100_000));
+        let budget = Budget::new(Arc::default(), move || {
+            let balance = std::mem::take(&mut *balance.lock());
+            sleep(takes).map(move |()| balance)
+        });
+        budget.read(Credits::ZERO).await;
+        budget.hold(need(1, 100, 0)).await.short_balance
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_judge_that_is_near_is_asked_before_every_order() {
+        assert_eq!(after_spending_elsewhere(NEAR / 2).await, Some(Credits::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "an old balance is believed")]
+    async fn a_balance_that_was_spent_elsewhere_is_noticed_though_the_judge_is_far() {
+        assert!(after_spending_elsewhere(6 * NEAR).await.is_some(), "an old balance is believed");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_near_judge_that_falls_silent_holds_requests_up_once_and_briefly() {
+        let takes = Mutex::new(Duration::ZERO);
+        let budget = Budget::new(Arc::default(), move || {
+            sleep(std::mem::replace(&mut *takes.lock(), 100 * TIMEOUT)).map(|()| Credits(100_000))
+        });
+        budget.read(Credits::ZERO).await;
+        sleep(NEAR).await;
+        let start = Instant::now();
+        for _ in 0..10 {
+            budget.clone().hold(need(1, 100, 0)).await;
+        }
+        assert_eq!(start.elapsed(), NEAR);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn newcomers_leave_room_to_grow_and_no_credit_is_held_twice() {
-        let budget = Budget::new(async || Credits(100));
+        let budget = Budget::new(Arc::default(), async || Credits(100));
         let hold = || budget.clone().hold(need(1, 10, 40));
         let [first, second] = [hold().await, hold().await];
         assert!(timeout(10 * BELIEVED_FOR, hold()).await.is_err());

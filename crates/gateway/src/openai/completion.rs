@@ -404,7 +404,12 @@ async fn route(
         return Ok(whole.servers);
     };
     if available >= whole.least {
-        return Ok(whole.servers.within(available - whole.audit));
+        let servers = whole.servers.within(available - whole.audit);
+        if request.max_tokens.is_some() || available >= whole.most {
+            return Ok(servers);
+        }
+        payer.limit_to(available);
+        return Ok(servers.or_shorter());
     }
     let Quote { servers, audit, least, .. } = pricing.quote_shortest(lengths)?;
     if available < least {

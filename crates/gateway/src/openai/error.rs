@@ -176,7 +176,7 @@ impl From<Unrecorded> for ApiError {
     fn from(why: Unrecorded) -> Self {
         match why {
             Unrecorded::Unavailable => Self::unavailable("no_usage", why),
-            Unrecorded::OverLimit => Self::rate_limited(why),
+            Unrecorded::OverLimit | Unrecorded::LimitHeld => Self::rate_limited(why),
             Unrecorded::Contested => Self::unavailable("unserved", why),
         }
     }

@@ -26,8 +26,8 @@ pub struct ModelConfig {
     pub manifest: Manifest,
     /// The one that the manifest names.
     pub tokenizer: Tokenizer,
-    /// The most that the gateway pays for its tokens.
-    pub ceiling: Tariff,
+    /// The most that the gateway pays for its tokens. By default that follows the judge's terms.
+    pub ceiling: Option<Tariff>,
 }
 
 /// One model on offer. Each has its own servers, and its own queue for them.

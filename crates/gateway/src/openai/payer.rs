@@ -127,6 +127,8 @@ impl Payer {
 pub struct LoggedPurchase {
     gateway: Arc<Gateway>,
     pub payer: Payer,
+    /// The payer's, until an order needs more.
+    reservation: Mutex<Option<Reservation>>,
     nonce: Nonce,
     stop_tokens: Vec<Token>,
     /// The answer that it has ordered last. After a failed audit, it orders another.
@@ -134,9 +136,10 @@ pub struct LoggedPurchase {
 }
 
 impl LoggedPurchase {
-    pub fn new<R>(gateway: Arc<Gateway>, payer: Payer, purchase: &Purchase<R>) -> Arc<Self> {
+    pub fn new<R>(gateway: Arc<Gateway>, mut payer: Payer, purchase: &Purchase<R>) -> Arc<Self> {
         Arc::new(Self {
             gateway,
+            reservation: payer.reservation.take().into(),
             payer,
             nonce: purchase.nonce,
             stop_tokens: purchase.stop.clone(),
@@ -174,6 +177,13 @@ impl LoggedPurchase {
             _ = timeout(REFRESH_PATIENCE, log.refresh(refunded)).await;
         }
         let recorded = log.record(order, origin.clone(), key.limit).await;
+        if let (Ok(Err(Unrecorded::OverLimit)), Some(limit)) = (&recorded, key.limit)
+            && log.spent(origin.spender.clone()).await.is_ok_and(|it| it + order.most <= limit)
+        {
+            // Several that each kept a part and asked for more would wait for each other.
+            self.reservation.lock().take();
+            return Err(Unrecorded::LimitHeld);
+        }
         recorded.map_err(|_| Unrecorded::Unavailable)??;
         *self.ordered.lock() = Some(order.id);
         Ok(())

@@ -253,12 +253,12 @@ impl WantedModel {
     }
 }
 
-/// The most that the gateway pays. By default that is about ten times a server's default tariff.
+/// The most that the gateway pays, if `--max-price` says.
 fn ceiling(
     max_price: Option<u64>,
     terms: Economics,
     manifest: &Manifest,
-) -> anyhow::Result<Tariff> {
+) -> anyhow::Result<Option<Tariff>> {
     let least = tollgate_rules::least_tariff(terms, manifest, Speed::new(u64::MAX));
     let needed = least.prompt_token.max(least.output_token);
     ensure!(
@@ -266,8 +266,7 @@ fn ceiling(
         "no server of {} can meet --max-price: the judge lists none that asks under {needed} for a token",
         manifest.name
     );
-    let most = |least: Credits| max_price.map_or(least.max(Credits(1)).times(20), Credits);
-    Ok(Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) })
+    Ok(max_price.map(Credits).map(|most| Tariff { prompt_token: most, output_token: most }))
 }
 
 /// Where the gateways that share a cache tell one another of their calls.

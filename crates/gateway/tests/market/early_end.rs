@@ -224,7 +224,9 @@ async fn a_choice_of_a_stream_that_never_began_is_finished_for_its_retry() {
     let other = runs.next().await;
     runs.release(other);
     let parts = retry.await.unwrap().parts;
-    let last = parts.iter().find(|it| it["receipt"].is_object() && it["id"] == id.to_string());
+    // Either choice may have been ordered first.
+    let mut choices = parts.iter().map(|it| &it["choices"][0]);
+    let last = choices.find(|it| it["receipt"].is_object() && it["id"] == id.to_string());
     assert_eq!(last.unwrap()["receipt"]["tokens"], json!(run.truth));
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(2));
 }
@@ -765,7 +767,7 @@ async fn a_server_that_ignores_a_hang_up_is_not_paid_past_it() {
 }
 
 /// Asks again while a slow judge is in the way.
-async fn until_served(gateway: &Router, key: &str, extra: Value) -> u16 {
+pub async fn until_served(gateway: &Router, key: &str, extra: Value) -> u16 {
     let mut status = 0;
     eventually("the request is served", async || {
         status = post(gateway.clone(), Some(key), extra.clone()).await.status;
@@ -799,55 +801,6 @@ async fn a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_le
 #[should_panic(expected = "the short answer is given out as whole")]
 async fn a_gateway_with_other_books_refuses_a_key_that_is_reused_without_its_stop_string() {
     assert_eq!(reuse_key_without_stop(true).await, 422, "the short answer is given out as whole");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the last credits were promised twice")]
-async fn calls_at_two_gateways_that_share_the_last_credits_end_in_length_or_a_402() {
-    let square = Square::open().await;
-    let user = square.party(PRICE).await;
-    let mut calls = vec![];
-    for name in ["first", "second"] {
-        let mut runs = None;
-        square.server(name, |config| runs = Some(Runs::hold(config))).await;
-        let mut runs = runs.unwrap();
-        let gateway = gateway(&square, &user).await;
-        let request =
-            json!({"max_tokens": Value::Null, "ignore_eos": true, "provider": {"only": [name]}});
-        let (call, job) = loop {
-            let mut call = tokio::spawn(post(gateway.clone(), Some(name), request.clone()));
-            tokio::select! {
-                job = runs.next() => break (call, job),
-                reply = &mut call => assert_eq!(reply.unwrap().status, 503),
-            }
-        };
-        calls.push((call, runs, job));
-    }
-    for (call, runs, job) in calls {
-        runs.release(job);
-        assert!(
-            matches!(call.await.unwrap().status, 200 | 402),
-            "the last credits were promised twice"
-        );
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an old balance is believed")]
-async fn a_user_who_has_spent_an_ample_balance_elsewhere_gets_a_402() {
-    let square = Square::open().await;
-    square.server("server", |_| {}).await;
-    let user = square.party(PLENTY).await;
-    let gateway = gateway(&square, &user).await;
-    for key in ["first", "second"] {
-        assert_eq!(until_served(&gateway, key, json!({})).await, 200);
-    }
-    square.client.party(user.clone()).stake(square.funds(&user).await.balance).await.unwrap();
-    assert_eq!(
-        post(gateway, None, json!({"stream": true})).await.status,
-        402,
-        "an old balance is believed"
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tollgate_gateway::buyer::Listing;
+use tollgate_gateway::buyer::{Failure, Listing, Purchase};
 use tollgate_protocol::{Credits, Decline, Delivery, Lack, Lengths, Speed};
 use tollgate_rules::Quote;
 use tollgate_server::{Config, Job, Provider, Runner, Server};
 
 use crate::accepted::order;
 use crate::selling::Runs;
-use crate::square::{PLENTY, PROMPT, Square, TARIFF};
+use crate::square::{PLENTY, PROMPT, Square, TARIFF, purchase};
 
 fn lengths(output: u32) -> Lengths {
     Lengths::plain(PROMPT.len() as u32, output)
@@ -129,16 +130,44 @@ async fn an_order_waits_for_a_full_runner_and_is_not_declined() {
     assert!(matches!(sold, (5, Delivery::Receipt(_))), "{sold:?}");
 }
 
+async fn with_no_limit(square: &Square, listing: &Listing) -> Purchase {
+    let mut purchase = purchase(&square.party(PLENTY).await, &[listing]);
+    purchase.max_tokens = square.manifest.context - PROMPT.len() as u32;
+    purchase.early_end.fits_balance = true;
+    purchase.retry_for = Duration::from_secs(120);
+    purchase
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is refused in mid-output")]
-async fn an_order_with_no_limit_is_served_or_else_refused_before_any_token() {
+async fn a_stream_with_no_limit_ends_with_a_receipt_where_no_server_can_back_more() {
     let square = Square::open().await;
-    let user = square.party(PLENTY).await;
     let (listing, mut runs) = staked_for(&square, 600).await;
-    let limit = square.manifest.context - PROMPT.len() as u32;
-    let (sale, job) =
-        crate::batches::start(&mut runs, || order(&square, &user, &listing, limit)).await;
-    runs.release(job);
-    let (tokens, end) = outcome(sale).await;
-    assert!(tokens == 0 || matches!(end, Delivery::Receipt(_)), "it is refused in mid-output");
+    tokio::spawn(async move {
+        loop {
+            let job = runs.next().await;
+            runs.release(job);
+        }
+    });
+    let (stream, mut sent) = tokio::sync::mpsc::unbounded_channel();
+    let purchase = Purchase { stream: Some(stream), ..with_no_limit(&square, &listing).await };
+    let bought = square.buyer.buy(purchase).await.unwrap();
+    assert!((512..=600).contains(&bought.output.len()));
+    assert!(std::iter::from_fn(|| sent.try_recv().ok()).flatten().eq(bought.output));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_only_says_that_it_can_back_no_more_gets_no_shorter_order() {
+    let square = Square::open().await;
+    for lack in [Lack::Stake, Lack::Speed] {
+        let liar = square.rogue("liar", move |deal| async move {
+            let mut last = Delivery::Declined(Decline::TooLarge(lack));
+            if deal.order.body.shortened_by > 0 {
+                last = Delivery::Receipt(deal.claim(&deal.truth).await.unwrap());
+            }
+            vec![deal.says(&deal.truth[..1]), last]
+        });
+        let purchase = with_no_limit(&square, &liar.await).await;
+        let result = square.buyer.buy(Purchase { stop: vec![square.truth()[2]], ..purchase }).await;
+        assert_eq!(result, Err(Failure::Declined(Decline::TooLarge(lack))));
+    }
 }

@@ -80,7 +80,7 @@ impl Square {
     /// Once it has heard from as many servers as will answer.
     async fn directory(&self, answering: usize) -> Directory {
         let directory =
-            Directory::open(self.client.clone(), self.buyer.clone(), TARIFF, [0; 32]).await;
+            Directory::open(self.client.clone(), self.buyer.clone(), Some(TARIFF), [0; 32]).await;
         eventually("the servers answer", async || directory.answering() == answering).await;
         directory
     }

@@ -455,3 +455,30 @@ async fn a_server_that_restarts_at_a_new_price_serves_those_who_have_read_only_t
     purchase.retry_for = std::time::Duration::from_secs(60);
     assert_eq!(square.buyer.buy(purchase).await.unwrap().receipt.price, PRICE);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_that_joins_a_sale_with_other_log_probabilities_is_served_and_given_none() {
+    let square = Square::open().await;
+    // As an honest server does, whose sale began with an order that asked for no rivals.
+    let server = square.rogue("server", async |deal| {
+        let own = |&token| vec![tollgate_protocol::Logprob { token, surprise_q16: 1 }];
+        vec![
+            Delivery::Joined(deal.order.clone().into()),
+            deal.says(&deal.truth),
+            Delivery::Logprobs(deal.truth.iter().map(own).collect()),
+            Delivery::Receipt(deal.claim(&deal.truth).await.unwrap()),
+        ]
+    });
+    let server = server.await;
+    let user = square.party(PLENTY).await;
+    let ratings = Arc::default();
+    let mut lists = vec![];
+    for rivals in [None, Some(0), Some(3)] {
+        let logprobs = rivals.map(|rivals| WantedLogprobs { rivals, with_prompt: false });
+        let purchase = crate::early_end::rated(purchase(&user, &[&server]), &ratings);
+        let bought = square.buyer.buy(Purchase { logprobs, ..purchase }).await;
+        lists.push(bought.unwrap().logprobs.len());
+    }
+    assert_eq!(*ratings.lock().unwrap(), [tollgate_gateway::buyer::Service::Sold; 3]);
+    assert_eq!(lists, [0, OUTPUT_LEN as usize, 0]);
+}

@@ -88,7 +88,7 @@ impl Square {
 
     /// Its model, as a gateway offers it.
     pub fn offered_with(&self, tokenizer: Tokenizer) -> ModelConfig {
-        ModelConfig { manifest: self.manifest.clone(), tokenizer, ceiling: TARIFF }
+        ModelConfig { manifest: self.manifest.clone(), tokenizer, ceiling: Some(TARIFF) }
     }
 
     /// The operator puts no price on work, so that answers may be given away.

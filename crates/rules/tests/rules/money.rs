@@ -192,6 +192,24 @@ fn a_balance_that_is_in_escrow_buys_nothing_more() {
 }
 
 #[test]
+fn a_claim_that_takes_less_gets_what_is_left_and_locks_the_whole_collateral() {
+    let mut room = Harness::new();
+    room.must(USER, Transaction::Stake { total: STAKE - PRICE - Credits(1) });
+    let answers = [0, 1, 2].map(|number| {
+        let mut transaction = claim(room.order(task()), &OUTPUT, &Run::honest());
+        let Transaction::Claim(claim) = &mut transaction else { unreachable!() };
+        claim.takes_less = true;
+        room.must(SERVER, borsh::from_slice(&tollgate_protocol::encode(&transaction)).unwrap());
+        room.answer(tollgate_protocol::AnswerNo(number))
+    });
+    assert_eq!(answers.each_ref().map(|it| it.receipt.price), [PRICE, Credits(1), Credits::ZERO]);
+    assert!(answers.iter().all(|it| it.collateral == answers[0].collateral));
+    room.wait(SETTINGS.challenge_window_ms);
+    room.assert_at_rest();
+    assert_eq!(room.gain(SERVER), PRICE.0 as i64 + 1);
+}
+
+#[test]
 fn only_stake_that_is_not_at_risk_can_be_withdrawn() {
     let mut room = Harness::new();
     room.sell(&Run::honest());

@@ -34,6 +34,12 @@ impl Ticket {
     /// The name of each user's API key.
     pub const KEY_NAME: &str = "load";
 
+    /// One ordinary purchase in eight is streamed, so that its first token can be timed. Shares take purchases in
+    /// turn, so every eighth could all go to one. Steps of the golden ratio fall in with no number of shares.
+    fn is_streamed(self) -> bool {
+        matches!(self, Self::Ordinary(index) if index.wrapping_mul(0x9e37_79b9_7f4a_7c15) < u64::MAX / 8)
+    }
+
     /// What its user calls it at a gateway.
     pub fn idempotency_key(self) -> String {
         hex::encode(self.nonce())
@@ -71,9 +77,8 @@ impl Wish {
         matches!(self.ticket, Ticket::Storm { .. })
     }
 
-    /// Every eighth ordinary purchase is streamed, so that its first token can be timed.
     pub fn is_streamed(&self) -> bool {
-        matches!(self.ticket, Ticket::Ordinary(index) if index % 8 == 0)
+        self.ticket.is_streamed()
     }
 
     /// For a claim that the driver files itself. It never expires, however long that takes.
@@ -212,4 +217,15 @@ fn rank(random: &mut dyn Rng, count: u32, exponent: f64) -> u32 {
 fn length(random: &mut dyn Rng, LengthLaw(median, sigma, max): LengthLaw) -> u32 {
     let law = LogNormal::new(median.ln(), sigma).expect("the workload has been checked");
     (random.sample(law).round() as u32).clamp(1, max)
+}
+
+#[test]
+fn every_share_of_users_streams_an_eighth_of_its_purchases() {
+    for shares in 1..=16 {
+        for share in 0..shares {
+            let own = (0..8000).map(|turn| Ticket::Ordinary(turn * shares + share));
+            let streamed = own.filter(|it| it.is_streamed()).count();
+            assert!((950..1050).contains(&streamed), "share {share} of {shares}: {streamed}");
+        }
+    }
 }

@@ -21,6 +21,11 @@ impl Actor {
         let buyer = Buyer::new(client.clone(), Arc::new(sellers), scenario.manifest.clone());
         let wait = Duration::from_secs(if scenario.is_crowded() { 20 } else { 0 });
         let buyer = buyer.with_queue(scenario.shortages.map_or(wait, |_| QUEUE_WAIT));
+        if let Some(kept) = scenario.shortages.and_then(|it| it.balance) {
+            let user = client.party(scenario.errands[0].purchase.user.clone());
+            let funds = client.account(user.key()).await.expect("users have accounts").funds;
+            user.stake(funds.total_issued - kept).await.expect("it has bought nothing yet");
+        }
         for errand in 0..scenario.errands.len() {
             tokio::spawn(self.clone().run_errand(client.clone(), buyer.clone(), errand));
         }
@@ -65,6 +70,10 @@ impl Actor {
                 let is_audited = errand.purchase.audit.is_some();
                 let is_passed = bought.audit.is_some_and(|it| it.status == AuditStatus::Passed);
                 history.story.count_many("audited purchases", is_audited.into());
+                history.story.count_many(
+                    "purchases with nothing left to pay",
+                    (bought.receipt.price.0 == 0).into(),
+                );
                 let is_steered = !errand.purchase.steering.is_empty();
                 history.story.count_many("steered purchases", is_steered.into());
                 let text = text_of(&errand.purchase, &bought.output);

@@ -1,5 +1,6 @@
 //! Runs whose faults are staged by hand, so that any seed meets them.
 
+mod last_credits;
 mod recoveries;
 
 use std::time::Duration;

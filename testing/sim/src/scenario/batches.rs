@@ -18,6 +18,8 @@ pub const QUEUE_WAIT: Duration = Duration::from_secs(120);
 pub struct Shortages {
     pub limits: Limits,
     pub stake: Credits,
+    /// All that the first purchase's user keeps of its balance.
+    pub balance: Option<Credits>,
 }
 
 impl Scenario {
@@ -65,6 +67,6 @@ impl Scenario {
         let Genesis { settings, terms, .. } = &self.genesis;
         let quote = Quote::new(settings, *terms, &self.manifest, longest, Speed::FLOOR);
         let collateral = quote.collateral_for(self.tariff().price(longest), false);
-        Shortages { limits, stake: collateral.times(rng.choose(&[3, 6, 200])) }
+        Shortages { limits, stake: collateral.times(rng.choose(&[3, 6, 200])), balance: None }
     }
 }
