@@ -14,5 +14,6 @@ pub mod openai;
 mod purchase_log;
 pub mod role;
 mod twin_file;
+mod watchdog;
 
 pub use purchase_log::{Folders, Webhook};

@@ -175,7 +175,11 @@ impl Honest {
     pub fn replay(&self, transcript: &Transcript) -> Replay {
         let Transcript { user, task, prompt, output, .. } = transcript;
         let replay = Replay::new(&self.0, task, prompt, output);
-        replay.expect("the judge has admitted the claim").owned_by(user.0)
+        // No claim says which API key it is for, so a prefix that served another answer would let an audit's timing
+        // confirm a guess at that one's prompt. Only replays of one purchase share its secret salt.
+        let mut owner = user.0;
+        owner.iter_mut().zip(task.salt.0).for_each(|(byte, salt)| *byte ^= salt);
+        replay.expect("the judge has admitted the claim").owned_by(owner)
     }
 }
 

@@ -36,14 +36,14 @@ fn task() -> Task {
     }
 }
 
-fn positions_to_replay(engine: &Engine, user: PartyKey) -> u64 {
+fn positions_to_replay(engine: &Engine, user: PartyKey, salt: Salt) -> u64 {
     let transcript = Transcript {
         answer: AnswerNo(0),
         id: AnswerId([0; 32]),
         user,
         server: PartyKey([0; 32]),
         model: engine.model().image().root,
-        task: task(),
+        task: Task { salt, ..task() },
         prompt: PROMPT.into(),
         output: vec![0],
         root: Root::from([0; 32]),
@@ -58,8 +58,16 @@ fn positions_to_replay(engine: &Engine, user: PartyKey) -> u64 {
 #[test]
 fn a_replay_reuses_only_the_prompts_of_its_own_buyer() {
     let engine = engine();
-    let positions = [1, 2, 1, 0, 2].map(|user| positions_to_replay(&engine, buyer(user)));
+    let positions =
+        [1, 2, 1, 0, 2].map(|user| positions_to_replay(&engine, buyer(user), Salt::NONE));
     assert_eq!(positions, [100, 100, 1, 100, 1]);
+}
+
+#[test]
+fn a_replay_reuses_no_prompt_of_another_purchase_which_may_be_another_api_keys() {
+    let engine = engine();
+    let positions = [1, 2, 1].map(|salt| positions_to_replay(&engine, buyer(1), Salt([salt; _])));
+    assert_eq!(positions, [100, 100, 1]);
 }
 
 #[test]

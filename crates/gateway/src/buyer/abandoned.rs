@@ -5,7 +5,8 @@
 //! notes how many tokens the credits were good for. The note is a file, which peer gateways read too.
 //! An answer that has ended at a stop string, or short of one, gets the same note.
 //!
-//! With any limit, the note also warns a retry that the answer may yet be claimed short.
+//! With any limit, the note also warns a retry that the answer may yet be claimed short. If its server has since sent
+//! the whole answer, the note says so.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs;
@@ -13,12 +14,13 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use tollgate_protocol::AnswerId;
+use tollgate_protocol::{AnswerId, encode};
 
 use crate::disk;
+use crate::watchdog::{Hung, Watchdog};
 
 /// As many as a gateway keeps unfinished purchases. These serve if it has no disk.
 const KEPT_IN_MEMORY: usize = 16_384;
@@ -31,7 +33,22 @@ const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Abandoned {
     /// One that peers share, and one that outlasts it.
     folders: Mutex<BTreeSet<PathBuf>>,
-    latest: Mutex<VecDeque<(AnswerId, u32)>>,
+    latest: Mutex<VecDeque<(AnswerId, Note)>>,
+    watchdog: Watchdog,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Note {
+    /// A shorter claim was cut short for a reader who had left.
+    pub limit: u32,
+    /// Whether a server made the whole answer before it heard of that.
+    pub was_made_whole: bool,
+}
+
+impl Note {
+    fn followed_by(self, later: Self) -> Self {
+        Self { limit: self.limit.min(later.limit), ..later }
+    }
 }
 
 impl Abandoned {
@@ -43,16 +60,16 @@ impl Abandoned {
         Some(self.folders.lock().clone()).filter(|folders| !folders.is_empty())
     }
 
-    /// The reader of answer `id` has left. Otherwise it could have run to `limit` tokens.
-    pub async fn note(&self, id: AnswerId, limit: u32) {
+    /// The reader of answer `id` has left.
+    pub async fn note(&self, id: AnswerId, note: Note) {
         {
             let mut latest = self.latest.lock();
             latest.truncate(KEPT_IN_MEMORY - 1);
-            latest.push_front((id, limit));
+            latest.push_front((id, note));
         }
         let Some(folders) = self.folders() else { return };
-        let writing = spawn_blocking(move || {
-            Vec::from_iter(folders.iter().map(|it| write(it, id, limit)))
+        let writing = self.watchdog.run(move || {
+            Vec::from_iter(folders.iter().map(|it| write(it, id, note)))
                 .into_iter()
                 .collect::<io::Result<()>>()
         });
@@ -61,19 +78,14 @@ impl Abandoned {
         }
     }
 
-    /// The length below which a claim of answer `id` was cut short for a reader who had left.
-    pub async fn cut_below(&self, id: AnswerId) -> u32 {
-        let noted = self.latest.lock().iter().filter(|it| it.0 == id).map(|it| it.1).min();
-        let on_disk = match self.folders() {
-            Some(folders) => {
-                spawn_blocking(move || folders.iter().filter_map(|it| read(it, id)).min())
-                    .await
-                    .ok()
-                    .flatten()
-            }
-            None => None,
-        };
-        noted.into_iter().chain(on_disk).min().unwrap_or(0)
+    pub async fn read(&self, id: AnswerId) -> Result<Option<Note>, Hung> {
+        let mut notes =
+            Vec::from_iter(self.latest.lock().iter().rev().filter(|it| it.0 == id).map(|it| it.1));
+        if let Some(folders) = self.folders() {
+            let on_disk = move || Vec::from_iter(folders.iter().filter_map(|it| read(it, id)));
+            notes.extend(self.watchdog.run(on_disk).await?);
+        }
+        Ok(notes.into_iter().reduce(Note::followed_by))
     }
 }
 
@@ -82,19 +94,25 @@ fn days(folder: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
     entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
 }
 
-fn write(folder: &Path, id: AnswerId, limit: u32) -> io::Result<()> {
+fn write(folder: &Path, id: AnswerId, note: Note) -> io::Result<()> {
     let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 3600);
     for (_, old) in days(folder).filter(|(day, _)| today.saturating_sub(*day) > KEPT_DAYS) {
         _ = fs::remove_dir_all(old);
     }
-    let limit = read(folder, id).map_or(limit, |earlier| earlier.min(limit));
+    let note = read(folder, id).map_or(note, |earlier| earlier.followed_by(note));
     let folder = folder.join(today.to_string());
     disk::make_folder(&folder)?;
-    disk::update(&folder.join(id.to_string()), |mut file| file.write_all(&limit.to_le_bytes()))
+    disk::update(&folder.join(id.to_string()), |mut file| file.write_all(&encode(&note)))
 }
 
 /// A note that a crash has torn counts as none, since no order was shortened before it was whole.
-fn read(folder: &Path, id: AnswerId) -> Option<u32> {
-    let note = |day: PathBuf| fs::read(day.join(id.to_string())).ok()?.try_into().ok();
-    days(folder).filter_map(|(_, day)| note(day)).map(u32::from_le_bytes).min()
+fn read(folder: &Path, id: AnswerId) -> Option<Note> {
+    let note = |day: PathBuf| {
+        let mut bytes = fs::read(day.join(id.to_string())).ok()?;
+        // An earlier release wrote only the limit.
+        bytes.push(0);
+        Note::deserialize(&mut &bytes[..]).ok()
+    };
+    let days = BTreeSet::from_iter(days(folder));
+    days.into_iter().filter_map(|(_, day)| note(day)).reduce(Note::followed_by)
 }

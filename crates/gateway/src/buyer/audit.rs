@@ -147,7 +147,7 @@ impl Buyer {
                 return true;
             }
         }
-        false
+        self.unclaimed.is_hung()
     }
 
     /// Why an answer whose tokens are gone was given up, and its server. The chain goes on past it as it did

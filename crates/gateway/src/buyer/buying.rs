@@ -13,6 +13,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::market::OnUnsent;
 
+use super::abandoned::Note;
 use super::cost::Cost;
 use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening, deliver};
 use super::evidence::{Evidence, Lookout};
@@ -53,7 +54,12 @@ pub struct Buying<'a, R> {
     is_in_doubt: bool,
     /// Whether the last server that was tried went on long after it was asked to stop.
     has_run_on: bool,
-    is_noted_as_abandoned: bool,
+    /// Whether some server has sent all of the answer.
+    was_made_whole: bool,
+    /// What it has noted of its reader's leaving.
+    noted: Option<Note>,
+    /// Whether a restart could lose the proof of some tokens, which therefore must not be streamed.
+    has_unsaved_tokens: bool,
     /// Whether an earlier try may have had the answer end early, for reasons of its own.
     is_retry: bool,
     /// The orders whose links have broken. Their runs may go on.
@@ -98,7 +104,7 @@ impl Attempt {
 
 impl<'a, R: Route> Buying<'a, R> {
     pub fn new(buyer: &'a Buyer, purchase: &'a Purchase<R>) -> Result<Self, Failure> {
-        let task = purchase.task(buyer.client.cluster());
+        let task = buyer.task(purchase);
         let admitted =
             buyer.manifest.admits(&task).and(buyer.manifest.admits_tokens(&purchase.prompt));
         admitted.map_err(|refusal| Failure::Declined(refusal.into()))?;
@@ -125,7 +131,9 @@ impl<'a, R: Route> Buying<'a, R> {
             longest_backed: None,
             is_in_doubt: false,
             has_run_on: false,
-            is_noted_as_abandoned: false,
+            was_made_whole: false,
+            noted: None,
+            has_unsaved_tokens: false,
             is_retry: false,
             left_running: vec![],
             limit: purchase.max_tokens,
@@ -219,12 +227,13 @@ impl<'a, R: Route> Buying<'a, R> {
                     false => file.log(self.last_expiry, &self.evidence.excerpts).await,
                 }
             };
-            // The claim must be checked within its window, however long the disk takes.
-            tokio::select! {
+            // However long the disk takes, a hang-up must end the run, and the claim must be checked within its window.
+            self.has_unsaved_tokens = tokio::select! {
                 biased;
-                () = saving => {}
-                () = self.evidence.keep_watch(self.last_expiry) => {}
-            }
+                saved = saving => saved.is_err(),
+                () = self.purchase.early_end.abandoned(), if !is_shared => true,
+                () = self.evidence.keep_watch(self.last_expiry) => true,
+            };
         }
     }
 
@@ -463,17 +472,26 @@ impl<'a, R: Route> Buying<'a, R> {
             && early_end.fits_balance
             && Shortening::new(early_end, &self.task).stop_in(output) == Some(output.len())
         {
-            self.buyer.abandoned.note(self.evidence.id, self.task.max_tokens).await;
+            let note = Note { limit: self.task.max_tokens, was_made_whole: true };
+            self.buyer.abandoned.note(self.evidence.id, note).await;
         }
         // An earlier try may have run out of credits, whatever the balance is now.
         if wanted.is_none()
             && early_end.fits_balance
-            && output.len() >= self.buyer.abandoned.cut_below(self.evidence.id).await as usize
+            && output.len() >= self.cut_below().await? as usize
         {
             wanted = Some(output);
         }
         let wanted = wanted.ok_or(Failure::Spent { by: self.evidence.id })?;
         if output.starts_with(&self.streamed) { Ok(wanted) } else { Err(Failure::Diverged) }
+    }
+
+    /// The length below which a claim was cut short for a reader who had left.
+    async fn cut_below(&self) -> Result<u32, Failure> {
+        match self.buyer.abandoned.read(self.evidence.id).await {
+            Err(_) if self.is_retry => Err(Failure::Unrecorded(Unrecorded::Unavailable)),
+            note => Ok(note.ok().flatten().map_or(0, |note| note.limit)),
+        }
     }
 
     /// A server's word that the purchase is spent would end it, so the judge must bear that out.
@@ -623,8 +641,9 @@ impl<'a, R: Route> Buying<'a, R> {
                         waiting =
                             self.save_with_those_waiting(&mut deliveries, &mut received).await;
                     }
+                    self.note_progress(&mut shortening, &received.output).await;
                     // What is held back goes with a later excerpt, or once the claim is known.
-                    if !self.lookout.is_clear() {
+                    if self.has_unsaved_tokens || !self.lookout.is_clear() {
                         continue;
                     }
                     let stop = shortening.stop_in(&received.output).unwrap_or(usize::MAX);
@@ -690,10 +709,20 @@ impl<'a, R: Route> Buying<'a, R> {
         ));
     }
 
+    async fn note_progress(&mut self, shortening: &mut Shortening<'_>, output: &[Token]) {
+        self.was_made_whole |= shortening.has_ended(output, self.lowest_limit());
+        if self.noted.is_some() {
+            self.note_if_abandoned().await;
+        }
+    }
+
     async fn note_if_abandoned(&mut self) {
-        if self.purchase.early_end.is_abandoned() && !self.is_noted_as_abandoned {
-            self.buyer.abandoned.note(self.evidence.id, self.lowest_limit()).await;
-            self.is_noted_as_abandoned = true;
+        let note = Note { limit: self.lowest_limit(), was_made_whole: self.was_made_whole };
+        if self.purchase.early_end.is_abandoned()
+            && self.noted.is_none_or(|noted| noted.was_made_whole != note.was_made_whole)
+        {
+            self.buyer.abandoned.note(self.evidence.id, note).await;
+            self.noted = Some(note);
         }
     }
 

@@ -19,11 +19,15 @@ impl Buyer {
         id: AnswerId,
     ) -> Option<Task> {
         if id == self.unsalted_id(purchase) {
-            return Some(Task { salt: Salt::NONE, ..purchase.task(self.client.cluster()) });
+            return Some(Task { salt: Salt::NONE, ..self.task(purchase) });
         }
         let view = self.client.agreed_answer(AnswerRef::Id(id)).await?;
         let earlier = self.client.bought_transcript(view.receipt.answer, &purchase.user).await?;
         let Task { prompt_len, steering_len, prompt_root, salt, .. } = earlier.task;
+        // Another salt stands for another number of choices, or other stop strings.
+        if ![Salt::NONE, self.task(purchase).salt].contains(&salt) {
+            return None;
+        }
         // A chat that states no limit gets the rest of the context, which depends on its prompt.
         let max_tokens = match purchase.servers.other_prompts() {
             Some(_) if purchase.early_end.fits_balance => {
@@ -31,14 +35,8 @@ impl Buyer {
             }
             _ => purchase.max_tokens,
         };
-        let mut asked = Task {
-            max_tokens,
-            prompt_len,
-            steering_len,
-            prompt_root,
-            salt,
-            ..purchase.task(self.client.cluster())
-        };
+        let mut asked =
+            Task { max_tokens, prompt_len, steering_len, prompt_root, salt, ..self.task(purchase) };
         // Earlier releases made a stop token of every stop string that is one token.
         let stop = &earlier.task.stop;
         let is_asked =

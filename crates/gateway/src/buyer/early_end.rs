@@ -179,6 +179,13 @@ impl<'a> Shortening<'a> {
         self.stop.length_in(output)
     }
 
+    /// Whether a run with this length `limit` has nothing to add to `output`.
+    pub fn has_ended(&mut self, output: &[Token], limit: u32) -> bool {
+        is_whole(self.task, output)
+            || output.len() >= limit as usize
+            || self.stop_in(output).is_some()
+    }
+
     /// The least length of a new permit, if the `output` so far calls for one. The user has had `streamed` tokens,
     /// which may be more if an earlier server sent them. Its credits may have `funded` no more than so many.
     pub fn poll_limit(

@@ -30,12 +30,12 @@ use tollgate_client::Client;
 use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{
     AnswerId, AuditView, CertifiedReceipt, ClusterId, Decline, Identity, Logprob, Manifest,
-    OutputKey, PartyKey, Receipt, Salt, Sampling, Task, Token, WantedLogprobs,
+    OutputKey, PartyKey, Receipt, Salt, Sampling, Task, Token, WantedLogprobs, encode,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
 
-use self::abandoned::Abandoned;
+use self::abandoned::{Abandoned, Note};
 use self::audit::AuditFeed;
 use self::buying::Buying;
 pub use self::early_end::{
@@ -46,6 +46,7 @@ use self::queue::Queue;
 pub use self::route::{Listing, OtherPrompts, Route, Service};
 pub(crate) use self::silence::JUDGE_PATIENCE;
 use self::unclaimed::Unclaimed;
+use crate::watchdog::Hung;
 
 /// Buys one model's answers for any number of users. Clones share their connections.
 #[derive(Clone)]
@@ -60,6 +61,7 @@ pub struct Buyer {
     queue: Arc<Queue>,
     written_seed: Option<u64>,
     cache_salt: Option<[u8; 32]>,
+    shape: Option<[u8; 8]>,
     order_book: Option<Arc<dyn OrderBook>>,
 }
 
@@ -210,6 +212,7 @@ impl Buyer {
             queue,
             written_seed: None,
             cache_salt: None,
+            shape: None,
             order_book: None,
         }
     }
@@ -232,6 +235,11 @@ impl Buyer {
     /// The same buyer, but its orders share cached prefixes only with those that have this salt.
     pub(crate) fn with_cache_salt(self, salt: [u8; 32]) -> Self {
         Self { cache_salt: Some(salt), ..self }
+    }
+
+    /// The same buyer, but its answers' ids also cover `shape`, which stands for what else their request asks.
+    pub(crate) fn with_shape(self, shape: Option<[u8; 8]>) -> Self {
+        Self { shape, ..self }
     }
 
     /// The same buyer, but it signs no order that `book` has not recorded.
@@ -290,12 +298,19 @@ impl Buyer {
     /// # Panics
     /// If the prompt is longer than any model's context, as do the other methods.
     pub fn id(&self, purchase: &Purchase<impl Route>) -> AnswerId {
-        self.id_of(purchase, &purchase.task(self.client.cluster()))
+        self.id_of(purchase, &self.task(purchase))
     }
 
     /// The id that the answer has if it was bought under a release that had no salts.
     fn unsalted_id(&self, purchase: &Purchase<impl Route>) -> AnswerId {
-        self.id_of(purchase, &Task { salt: Salt::NONE, ..purchase.task(self.client.cluster()) })
+        self.id_of(purchase, &Task { salt: Salt::NONE, ..self.task(purchase) })
+    }
+
+    fn task<R>(&self, purchase: &Purchase<R>) -> Task {
+        let task = purchase.task(self.client.cluster());
+        let Some(shape) = self.shape else { return task };
+        let hash = blake3::derive_key("tollgate 1 salt of a shape", &encode(&(task.salt, shape)));
+        Task { salt: Salt(*hash.first_chunk().expect("a hash is longer than a salt")), ..task }
     }
 
     fn id_of(&self, purchase: &Purchase<impl Route>, task: &Task) -> AnswerId {
@@ -309,9 +324,9 @@ impl Buyer {
         self.client.agreed_spending(user, id).await.is_some()
     }
 
-    /// Whether an earlier try has let answer `id` end early.
-    pub(crate) async fn may_be_cut(&self, id: AnswerId) -> bool {
-        self.abandoned.cut_below(id).await > 0
+    /// What was noted of answer `id`, if an earlier try has let it end early.
+    pub(crate) async fn hang_up_of(&self, id: AnswerId) -> Result<Option<Note>, Hung> {
+        self.abandoned.read(id).await
     }
 
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for

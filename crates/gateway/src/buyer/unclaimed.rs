@@ -27,6 +27,7 @@ use tollgate_protocol::{AnswerId, ClusterId, LogTime, PartyKey, Signed, SignedTo
 
 use crate::disk;
 use crate::file_log::{FileLog, Logs};
+use crate::watchdog::{Hung, Watchdog};
 
 const SUFFIX: &str = ".order";
 const VERSION: u8 = 1;
@@ -53,6 +54,7 @@ struct Folder {
     /// Tells this process's files from inherited ones.
     writer: [u8; 8],
     log: FileLog,
+    watchdog: Watchdog,
     problems: Arc<Problems>,
 }
 
@@ -83,6 +85,7 @@ pub(super) struct Contents {
 pub(super) struct OrderFile {
     path: PathBuf,
     log: FileLog,
+    watchdog: Watchdog,
     has_been_opened: bool,
     /// What is known to be in the file itself, and what has gone to the log.
     saved: Written,
@@ -163,7 +166,12 @@ impl Unclaimed {
     /// Whether an order for this answer may yet be claimed, for all that this folder and this process know.
     pub async fn may_stand(&self, id: AnswerId) -> bool {
         let is_held = self.holds.lock().contains_key(&id);
-        is_held || self.inherited().await.iter().any(|file| file.id == id)
+        is_held || self.inherited().await.iter().any(|file| file.id == id) || self.is_hung()
+    }
+
+    /// Whether a list of files may lack some, since a disk hangs.
+    pub fn is_hung(&self) -> bool {
+        self.folder.get().into_iter().chain(self.durable.get()).any(|it| it.watchdog.is_hung())
     }
 
     pub fn file(&self, user: PartyKey, id: AnswerId) -> Option<OrderFile> {
@@ -175,13 +183,14 @@ impl Unclaimed {
     /// The files for this answer in the folders of other gateways that share the cache.
     pub async fn beside(&self, id: AnswerId) -> Vec<Inherited> {
         let Some(own) = self.folder.get().cloned() else { return vec![] };
+        let watchdog = own.watchdog.clone();
         let look = move || {
             let entries = own.path.parent().and_then(|cache| cache.read_dir().ok());
             let folders = entries.into_iter().flatten().flatten().map(|entry| entry.path());
             let files = folders.filter(|it| *it != own.path).flat_map(|it| own.list(&it));
             files.filter(|file| file.id == id).collect()
         };
-        spawn_blocking(look).await.unwrap_or_default()
+        watchdog.run(look).await.unwrap_or_default()
     }
 
     pub async fn inherited(&self) -> Vec<Inherited> {
@@ -194,7 +203,8 @@ impl Unclaimed {
         };
         let mut files = Vec::new();
         for folder in folders.into_iter().flatten() {
-            files.extend(spawn_blocking(move || list(folder)).await.unwrap_or_default());
+            let watchdog = folder.watchdog.clone();
+            files.extend(watchdog.run(move || list(folder)).await.unwrap_or_default());
         }
         files
     }
@@ -204,7 +214,13 @@ impl Folder {
     fn make(path: PathBuf) -> io::Result<Self> {
         disk::make_folder(&path)?;
         let log = FileLog::new(Logs::of(&path, "tokens"), LOG_SEGMENT_BYTES);
-        Ok(Self { path, log, writer: tollgate_wire::random(), problems: Arc::default() })
+        Ok(Self {
+            path,
+            log,
+            watchdog: Watchdog::default(),
+            writer: tollgate_wire::random(),
+            problems: Arc::default(),
+        })
     }
 
     fn file(&self, user: PartyKey, id: AnswerId) -> OrderFile {
@@ -213,6 +229,7 @@ impl Folder {
             path: self.path.join(name.to_file_name()),
             has_been_opened: false,
             log: self.log.clone(),
+            watchdog: self.watchdog.clone(),
             saved: Written::default(),
             logged: Written::default(),
             notice: None,
@@ -259,23 +276,25 @@ impl Drop for Hold {
 
 impl OrderFile {
     /// Adds what is new to the log. A disk that fails stops no purchase, since memory still serves until a restart.
-    pub async fn log(&mut self, expiry: LogTime, excerpts: &Excerpts) {
+    pub async fn log(&mut self, expiry: LogTime, excerpts: &Excerpts) -> Result<(), Hung> {
         if let Some((parts, logged)) = self.logged.update(expiry, excerpts) {
             self.log.write(&self.path, parts);
             self.logged = logged;
         }
-        _ = self.log.flush().await;
+        let log = self.log.clone();
+        self.watchdog.wait(async move { _ = log.flush().await }).await
     }
 
     /// The same, but to the file itself, which other gateways see while this one lives.
-    pub async fn save(&mut self, expiry: LogTime, excerpts: &Excerpts) {
-        self.write(expiry, excerpts).await;
+    pub async fn save(&mut self, expiry: LogTime, excerpts: &Excerpts) -> Result<(), Hung> {
+        let written = self.write(expiry, excerpts).await;
         if let Some(notice) = &mut self.notice {
-            notice.write(expiry, &Excerpts::default()).await;
+            _ = notice.write(expiry, &Excerpts::default()).await;
         }
+        written
     }
 
-    async fn write(&mut self, expiry: LogTime, excerpts: &Excerpts) {
+    async fn write(&mut self, expiry: LogTime, excerpts: &Excerpts) -> Result<(), Hung> {
         while let Some((parts, saved)) = self.saved.update(expiry, excerpts) {
             let (path, had) = (self.path.clone(), u64::from(self.saved.bytes));
             let write = move |file: &fs::File| {
@@ -288,17 +307,18 @@ impl OrderFile {
                     .try_for_each(|(offset, bytes)| file.write_all_at(bytes, (*offset).into()))
             };
             self.has_been_opened = true;
-            let written = spawn_blocking(move || disk::update(&path, write)).await;
-            match written.unwrap_or_else(|error| Err(error.into())) {
+            match self.watchdog.run(move || disk::update(&path, write)).await? {
                 Ok(()) => self.saved = saved,
                 Err(_) if had > 0 => self.saved = Written::default(),
                 Err(error) => {
-                    return tracing::warn!(%error, "cannot save an order; a restart would forget it");
+                    tracing::warn!(%error, "cannot save an order; a restart would forget it");
+                    return Ok(());
                 }
             }
         }
         self.log.remove(&self.path);
         self.logged = Written::default();
+        Ok(())
     }
 
     pub fn remove(self) {
@@ -378,7 +398,7 @@ mod tests {
         // A key that begins like a version must not be taken for one.
         let user = PartyKey([VERSION; 32]);
         let mut file = opened(folder.path()).file(user, ID).unwrap();
-        file.save(LogTime(9), &Excerpts::new(vec![excerpt()])).await;
+        file.save(LogTime(9), &Excerpts::new(vec![excerpt()])).await.unwrap();
         assert!(file.path.file_name().unwrap().to_str().unwrap().starts_with("01"));
         let name = hex::encode([&user.0[..], &ID.0, &[4; 16]].concat()) + SUFFIX;
         let bytes = encode(&(9_u64, excerpt()));

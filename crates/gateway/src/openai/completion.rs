@@ -31,7 +31,7 @@ use super::request::{Endpoint, Prompt, Request};
 use super::retry_table::Nonce;
 use super::stop::Stops;
 use super::{Gateway, budget, logprobs, other_prompts};
-use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase};
+use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase, StopStrings};
 use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
@@ -54,8 +54,6 @@ pub struct Completion {
     tokens: Option<mpsc::UnboundedReceiver<Vec<Token>>>,
     /// A task of its own, so that the receipt is checked even if the client hangs up.
     purchase: JoinHandle<(AnswerId, Result<Bought, Failure>)>,
-    /// Its result, if that was awaited before the stream began.
-    settled: Option<Bought>,
     /// Tells that task that its client is still there.
     _waiting: Arc<()>,
     hang_up: HangUp,
@@ -87,13 +85,14 @@ impl Completion {
     /// Sets the purchase going.
     pub async fn start(
         gateway: Arc<Gateway>,
-        request: Request,
-        input: Input,
+        mut request: Request,
+        mut input: Input,
         mut payer: Payer,
         dispatch: Arc<Dispatch>,
         mut permit: Place,
     ) -> Result<Self, ApiError> {
         let model = gateway.models.named(&request.model)?.clone();
+        request.refusal = request.refusal.or(input.overflow.take());
         let first_section = Section::first(&request);
         let requested = model.stop_rules.of(&request.stop, first_section.reasoning()).await;
         let ticket = &dispatch.ticket;
@@ -111,9 +110,7 @@ impl Completion {
         servers.other_prompts =
             other_prompts::of(&gateway, &model.tokenizer, &request, payer.user().key());
         let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
-        if !ticket.save().await {
-            return Err(ApiError::out_of_files());
-        }
+        ticket.save().await?;
         // The next gateway may have read the saved purchases already, and would not know this one's retry.
         if ticket.is_keyless() && gateway.is_stopping.load(Ordering::SeqCst) {
             return Err(ApiError::stopping());
@@ -123,12 +120,10 @@ impl Completion {
         let (hang_up, is_abandoned) = HangUp::new();
         let stops = requested.search();
         let early_end = EarlyEnd {
-            stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
-            surplus: AfterOneCall::of(&request, &model.tokenizer),
             is_abandoned: (request.stream && !ticket.has_key).then_some(is_abandoned),
-            fits_balance: request.max_tokens.is_none(),
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),
+            ..early_end(&model, &request, requested)
         };
         let purchase = Purchase {
             early_end,
@@ -137,10 +132,8 @@ impl Completion {
             audit: request.audit.then_some(gateway.audit_timeout),
             ..bare_purchase(&model, &request, input, ticket, payer.user())
         };
-        let reply =
-            Reply::new(&request, model.buyer.id(&purchase), purchase.prompt.len(), first_section);
-        let buyer = model.buyer.with_written_seed(request.written_seed);
-        let buyer = buyer.with_cache_salt(payer.cache_salt(request.cache_salt));
+        let buyer = payer.buyer(&model, &request, ticket);
+        let reply = Reply::new(&request, buyer.id(&purchase), purchase.prompt.len(), first_section);
         let waiting = Arc::new(());
         permit.end_intake();
         Ok(Self {
@@ -158,7 +151,6 @@ impl Completion {
                 Arc::downgrade(&waiting),
                 (ticket.begin(), permit),
             )),
-            settled: None,
             _waiting: waiting,
             is_pinned: request.only.is_some(),
             hides_output: request.hides_output,
@@ -183,13 +175,6 @@ impl Completion {
             let (rest, ending) = self.end(bought);
             let body = self.reply.whole(&(text + &rest), ending);
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
-        }
-        // An answer that turns out short can be passed over only if none of it has been sent.
-        let Ticket { is_retry, has_key, .. } = self.dispatch.ticket;
-        if is_retry && !has_key && self.model.buyer.may_be_cut(self.reply.heading.id).await {
-            self.settled = Some(self.bought().await?);
-            // It is delivered only with the stream's last event.
-            self.dispatch.withdraw();
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let first = self.step().await?;
@@ -227,13 +212,7 @@ impl Completion {
                 return Ok((events, false));
             }
         }
-        let bought = match self.settled.take() {
-            Some(bought) => {
-                self.dispatch.conclude();
-                bought
-            }
-            None => self.bought().await?,
-        };
+        let bought = self.bought().await?;
         let (rest, ending) = self.end(bought);
         Ok((self.reply.events(&rest, Some(ending)), true))
     }
@@ -334,11 +313,58 @@ impl Completion {
     }
 }
 
-/// A purchase with all that decides its answer and its id, and with no server.
-pub fn bare_purchase(
+/// The early ends that `request` itself asks for, with its `stop_strings`.
+fn early_end(
     model: &Model,
     request: &Request,
-    Input { prompt, steering, lengths }: Input,
+    stop_strings: impl StopStrings + 'static,
+) -> EarlyEnd {
+    EarlyEnd {
+        stop_strings: (!request.stop.is_empty()).then(|| Arc::new(stop_strings) as _),
+        surplus: AfterOneCall::of(request, &model.tokenizer),
+        fits_balance: request.max_tokens.is_none(),
+        ..EarlyEnd::default()
+    }
+}
+
+/// Whether a stream with no key would find that its purchase has no whole answer to give. It orders nothing.
+pub async fn is_used_up(
+    model: &Model,
+    request: &Request,
+    input: Input,
+    ticket: &Ticket,
+    payer: &Payer,
+) -> Result<bool, ApiError> {
+    let stop_strings =
+        model.stop_rules.of(&request.stop, Section::first(request).reasoning()).await;
+    let mut purchase = bare_purchase(model, request, input, ticket, payer.user());
+    purchase.early_end = early_end(model, request, stop_strings);
+    purchase.early_end.is_abandoned = Some(HangUp::new().1);
+    match payer.buyer(model, request, ticket).make(purchase, true, || true).await {
+        (id, Err(failure @ (Failure::JudgeAway | Failure::Unrecorded(_)))) => {
+            Err(ApiError::of_purchase(id, &failure))
+        }
+        (_, result) => Ok(matches!(result, Err(Failure::Spent { .. }))),
+    }
+}
+
+/// The id of the answer that a completion would order first.
+pub fn answer_id(
+    model: &Model,
+    request: &Request,
+    input: Input,
+    ticket: &Ticket,
+    payer: &Payer,
+) -> AnswerId {
+    let purchase = bare_purchase(model, request, input, ticket, payer.user());
+    payer.buyer(model, request, ticket).id(&purchase)
+}
+
+/// A purchase with all that decides its answer, and with no server.
+fn bare_purchase(
+    model: &Model,
+    request: &Request,
+    Input { prompt, steering, lengths, .. }: Input,
     ticket: &Ticket,
     user: &Identity,
 ) -> Purchase<Lottery> {

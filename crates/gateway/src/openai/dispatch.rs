@@ -12,6 +12,7 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tollgate_listener::Usage;
 
 use super::Gateway;
@@ -26,6 +27,8 @@ pub struct Dispatch {
     /// What had been written to that before this response.
     earlier_bytes: usize,
     gateway: Arc<Gateway>,
+    /// Keeps that from ending its process.
+    _unsettled: watch::Receiver<()>,
     is_last_word: AtomicBool,
     must_run_on: AtomicBool,
     /// Set if its response has other purchases too, since a connection keeps only one callback.
@@ -53,6 +56,7 @@ impl Dispatch {
             turn,
             earlier_bytes: connection.as_ref().map_or(0, Usage::written_bytes),
             connection,
+            _unsettled: gateway.dispatches.subscribe(),
             gateway,
             is_last_word: AtomicBool::new(false),
             must_run_on: AtomicBool::new(false),

@@ -15,6 +15,8 @@ use super::stop::OTHER_REASONING_TAGS;
 const DEFAULT_TEXT_TOKENS: u32 = 16;
 /// So many hold any tag with which a chat template opens the reasoning.
 const PROMPT_END_TOKENS: usize = 16;
+/// No way to write a date takes more tokens.
+pub const DATE_TOKENS: usize = 64;
 
 /// What a request becomes under its order's prompt root.
 #[derive(Clone)]
@@ -23,6 +25,19 @@ pub struct Input {
     pub steering: Vec<u32>,
     /// With the length limit as the output's.
     pub lengths: Lengths,
+    /// Set if today's date makes a chat too long. Its prompt is then cut to fit and is never ordered. It serves only to
+    /// look for an answer that was bought on another day.
+    pub overflow: Option<ApiError>,
+}
+
+impl Input {
+    /// The same with another `prompt`, if that fits.
+    pub fn with_prompt(&self, prompt: Vec<Token>, request: &Request, context: u32) -> Option<Self> {
+        let lengths = lengths(context, request.endpoint, prompt.len(), request.max_tokens).ok()?;
+        check_input(request.endpoint, prompt.len(), self.steering.len()).ok()?;
+        let lengths = Lengths { steering: self.lengths.steering, ..lengths };
+        Some(Self { prompt, steering: self.steering.clone(), lengths, overflow: None })
+    }
 }
 
 /// A request that has been checked whole, so that none of its choices is ordered if any is wrong.
@@ -31,6 +46,8 @@ pub struct Prepared {
     request: Request,
     prompts: Vec<(Prompt, Vec<Token>, Lengths)>,
     steering: Vec<u32>,
+    /// See [`Input::overflow`].
+    overflow: Option<ApiError>,
 }
 
 impl Prepared {
@@ -44,10 +61,20 @@ impl Prepared {
         revision: Revision,
     ) -> Result<Self, ApiError> {
         let mut prompts = Vec::new();
+        let mut overflow = None;
         let first = std::mem::replace(&mut request.prompt, Prompt::Tokens(Vec::new()));
         for prompt in [first].into_iter().chain(std::mem::take(&mut request.later_prompts)) {
-            let tokens = prompt_tokens(&prompt, &mut request, tokenizer)?;
-            let lengths = lengths(context, request.endpoint, tokens.len(), request.max_tokens)?;
+            let mut tokens = prompt_tokens(&prompt, &mut request, tokenizer)?;
+            let fit = |prompt| lengths(context, request.endpoint, prompt, request.max_tokens);
+            let room = context.saturating_sub(request.max_tokens.unwrap_or(1)) as usize;
+            let is_dated = matches!(prompt, Prompt::Messages(_))
+                && !request.has_date
+                && tokenizer.tells_date();
+            if is_dated && room > 0 && tokens.len() <= room + DATE_TOKENS {
+                overflow = fit(tokens.len()).err();
+                tokens.truncate(room);
+            }
+            let lengths = fit(tokens.len())?;
             // Only a text is needed again, for its echo.
             let prompt = match prompt {
                 Prompt::Messages(chat) => {
@@ -63,7 +90,7 @@ impl Prepared {
             check_input(request.endpoint, tokens.len(), steering.len())?;
         }
         request.shed_schemas();
-        Ok(Self { request, prompts, steering })
+        Ok(Self { request, prompts, steering, overflow })
     }
 
     /// The same, with a [`refusal`](Request::refusal).
@@ -93,11 +120,16 @@ impl Prepared {
 
     /// What to order for one of them. As in vLLM, a prompt's choices count up from its seed.
     pub fn choice(&self, choice: usize) -> (Request, Input) {
-        let Self { request, prompts, steering } = self;
+        let Self { request, prompts, steering, overflow } = self;
         let (prompt, tokens, _) = prompts[choice / request.n].clone();
         let seed = request.seed.map(|seed| seed.wrapping_add((choice % request.n) as u64));
         let lengths = self.lengths(choice);
-        let input = Input { prompt: tokens, steering: steering.clone(), lengths };
+        let input = Input {
+            prompt: tokens,
+            steering: steering.clone(),
+            lengths,
+            overflow: overflow.clone(),
+        };
         (Request { prompt, seed, choice, ..request.clone() }, input)
     }
 }

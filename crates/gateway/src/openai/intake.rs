@@ -29,7 +29,7 @@ pub async fn prepare(
     if arrival.is_counted() {
         arrival.inherit_keyless(body, &records).await?;
     }
-    arrival.note_body(body).await;
+    arrival.note_body(body).await?;
     let read = |grammar| {
         let body = body.clone();
         gateway.read(Owner::Party(user), move |gateway| {

@@ -25,6 +25,7 @@ mod purchasing;
 mod records;
 mod reply;
 mod request;
+mod resuming;
 mod steering_cache;
 mod stop;
 mod usage;
@@ -44,6 +45,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
+use tokio::sync::watch;
 use tollgate_cancel::Waiter;
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
@@ -111,6 +113,8 @@ pub struct Gateway {
     /// For parsing and tokenising, which can take a core for a second.
     reading: FairSemaphore,
     is_stopping: AtomicBool,
+    /// Each request that has a purchase is subscribed.
+    dispatches: watch::Sender<()>,
     on_purchase: Observer,
 }
 
@@ -133,6 +137,7 @@ impl Gateway {
             steering: SteeringCache::new(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             is_stopping: AtomicBool::new(false),
+            dispatches: watch::Sender::new(()),
             client,
             buyer,
             models,
@@ -191,6 +196,11 @@ impl Gateway {
     pub fn wind_down(&self) {
         self.is_stopping.store(true, Ordering::SeqCst);
         self.idempotency.wind_down();
+    }
+
+    /// Waits until no request has a purchase. That of a closed stream outlasts its connection, until its run has been ended.
+    pub async fn until_settled(self: Arc<Self>) {
+        self.dispatches.closed().await;
     }
 
     /// The API, under `/v1`.
@@ -316,9 +326,9 @@ async fn complete(
         let first = (arrival, permit);
         return purchase_each(&gateway, &payer, first, (&headers, &body), tab, prepared).await;
     }
+    let dispatch = find(&gateway, &payer, &mut arrival, tab, (&prepared, 0)).await?;
     let (request, input) = prepared.choice(0);
     drop(prepared);
-    let dispatch = find(&gateway, &payer, &mut arrival, tab).await?;
     purchase(&gateway, payer.again(), arrival, dispatch, permit, request, input).await
 }
 

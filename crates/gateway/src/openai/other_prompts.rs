@@ -1,7 +1,7 @@
 //! The prompts that earlier tries of a request may have bought in place of its own.
 //!
 //! Earlier releases laid some chats out otherwise. And a chat that states no date is of the day on which it is read.
-//! No record holds that day, since a retry may come to any gateway, so it is worked out from the age of the claim.
+//! A retry may come to a gateway with no record of that day, so it is worked out from the age of the claim.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,19 +10,18 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use jiff::{Timestamp, ToSpan};
 use tollgate_listener::Owner;
-use tollgate_model_import::{Conversation, TextError, Tokenizer};
+use tollgate_model_import::{Conversation, Date, TextError, Tokenizer};
 use tollgate_protocol::{PartyKey, Token};
 use tollgate_wire::Backoff;
 
 use super::Gateway;
-use super::input::{earlier_prompt, encode_chat};
+use super::error::ApiError;
+use super::input::{DATE_TOKENS, earlier_prompt, encode_chat};
 use super::request::{Endpoint, Request, day_before_now};
 use crate::buyer::OtherPrompts;
 
 /// A claim is older than log time says, by as long as that has stood still. This many days are allowed for.
 const STANDSTILL_DAYS: i64 = 31;
-/// No way to write a date takes more tokens.
-const DATE_TOKENS: usize = 64;
 
 /// None if `request` has always had the same prompt.
 pub fn of(
@@ -31,12 +30,28 @@ pub fn of(
     request: &Request,
     user: PartyKey,
 ) -> Option<Arc<dyn OtherPrompts>> {
-    let Some(json) = request.undated_chat.clone() else {
+    let Some(chat) = UndatedChat::of(request, tokenizer) else {
         return Some(Arc::new(OfEarlierRelease(request.earlier_prompt.clone()?)));
     };
-    let &Request { endpoint, is_constrained, .. } = request;
-    let chat = UndatedChat { json, endpoint, is_constrained, tokenizer: tokenizer.clone() };
     Some(Arc::new(OfOtherDays { gateway: gateway.clone(), user, chat }))
+}
+
+/// The prompt that `request` had on `day`, if it is a chat that depends on the day.
+pub async fn on_day(
+    gateway: &Arc<Gateway>,
+    tokenizer: &Arc<Tokenizer>,
+    request: &Request,
+    user: PartyKey,
+    day: Date,
+) -> Result<Option<Vec<Token>>, ApiError> {
+    let Some(chat) = UndatedChat::of(request, tokenizer) else { return Ok(None) };
+    let encode = move |_: &_| match chat.prompt_of(&Conversation { date: day, ..chat.parse() }) {
+        Err(error @ TextError::TemplateNotRun(_)) => {
+            Err(ApiError::unavailable("overloaded", error))
+        }
+        prompt => Ok(prompt.ok()),
+    };
+    gateway.read(Owner::Party(user), encode).await
 }
 
 /// A try of `request` that was recorded before this time, in seconds since 1970, may have had another prompt.
@@ -90,13 +105,26 @@ struct UndatedChat {
 }
 
 impl UndatedChat {
+    fn of(request: &Request, tokenizer: &Arc<Tokenizer>) -> Option<Self> {
+        let &Request { endpoint, is_constrained, .. } = request;
+        let json = request.undated_chat.clone()?;
+        Some(Self { json, endpoint, is_constrained, tokenizer: tokenizer.clone() })
+    }
+
+    fn parse(&self) -> Conversation {
+        serde_json::from_str(&self.json).expect("this process has written it")
+    }
+
+    fn prompt_of(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
+        encode_chat(chat, self.endpoint, self.is_constrained, &self.tokenizer).map(|it| it.0)
+    }
+
     /// Whether its prompt was `bought` when a claim of this `age` was ordered.
     fn was(&self, bought: &[Token], age: Duration) -> Result<bool, TextError> {
-        let &Self { endpoint, is_constrained, ref tokenizer, ref json } = self;
-        let chat: Conversation = serde_json::from_str(json).expect("this process has written it");
+        let &Self { endpoint, ref tokenizer, .. } = self;
+        let chat = self.parse();
         let on = |date| Conversation { date, ..chat.clone() };
-        let prompt_on =
-            |date| encode_chat(&on(date), endpoint, is_constrained, tokenizer).map(|it| it.0);
+        let prompt_on = |date| self.prompt_of(&on(date));
         let likeliest_day = day_before_now(age);
         let likeliest = prompt_on(likeliest_day)?;
         if likeliest == bought {

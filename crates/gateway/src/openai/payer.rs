@@ -15,11 +15,14 @@ use tollgate_wire::market::OnUnsent;
 use super::budget::Hold;
 use super::error::ApiError;
 use super::headers::REQUEST_ID;
+use super::idempotency::Ticket;
 use super::input::Prepared;
+use super::models::Model;
+use super::request::Request;
 use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
-use crate::buyer::{Bought, Failure, OrderBook, Purchase, Unrecorded};
+use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded};
 use crate::purchase_log::{
     Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable,
     audit_price, unix_s,
@@ -32,6 +35,8 @@ const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Payer {
     key: Arc<ApiKey>,
     origin: Origin,
+    /// Whether its request has one choice, and no stop string.
+    is_plain: bool,
     /// Its part of the key's limit, once that has been set aside.
     pub reservation: Option<Reservation>,
     /// Its user's credits, which all the choices of a request hold together.
@@ -56,7 +61,8 @@ impl Payer {
                 .first_chunk()
                 .copied(),
         };
-        Self { key, origin, reservation: None, hold: None, share: None }
+        let is_plain = prepared.choices() == 1 && request.stop.is_empty();
+        Self { key, origin, is_plain, reservation: None, hold: None, share: None }
     }
 
     /// For another purchase of the same request.
@@ -64,6 +70,7 @@ impl Payer {
         Self {
             key: self.key.clone(),
             origin: self.origin.clone(),
+            is_plain: self.is_plain,
             reservation: None,
             hold: None,
             share: self.share,
@@ -82,8 +89,15 @@ impl Payer {
         &self.origin.spender
     }
 
+    /// The buyer of `request`'s purchase. Through its ids, any gateway can tell if a key is reused for another shape.
+    pub fn buyer(&self, model: &Model, request: &Request, ticket: &Ticket) -> Buyer {
+        (model.buyer.with_written_seed(request.written_seed))
+            .with_cache_salt(self.cache_salt(request.cache_salt))
+            .with_shape(self.origin.shape.filter(|_| ticket.has_shape && !self.is_plain))
+    }
+
     /// Covers the API key's name and any salt that the request has `asked` for. It shows a server neither.
-    pub fn cache_salt(&self, asked: Option<[u8; 32]>) -> [u8; 32] {
+    fn cache_salt(&self, asked: Option<[u8; 32]>) -> [u8; 32] {
         let material = encode(&(self.user().secret(), &self.key.name, asked));
         blake3::derive_key("tollgate 1 cache salt", &material)
     }

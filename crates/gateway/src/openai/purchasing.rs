@@ -20,7 +20,7 @@ use super::input::{Input, Prepared};
 use super::payer::Payer;
 use super::records::RecordsOf;
 use super::request::Request;
-use super::{Gateway, funding, other_prompts};
+use super::{Gateway, funding, other_prompts, resuming};
 use crate::buyer::Unrecorded;
 use crate::purchase_log::Hold;
 
@@ -65,7 +65,10 @@ pub async fn purchase_each(
     try_join_all(arrivals[1..].iter_mut().map(|it| it.inherit_keyed(&records))).await?;
     let places = identities.iter().map(|_| gateway.admit(user.key()));
     let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
-    let finding = arrivals.iter_mut().map(|it| find(gateway, payer, it, connection.clone()));
+    let finding = arrivals
+        .iter_mut()
+        .zip(0..)
+        .map(|(it, index)| find(gateway, payer, it, connection.clone(), (&prepared, index)));
     let dispatches = try_join_all(finding).await?;
     let parts = arrivals.into_iter().zip(dispatches).zip(places).enumerate();
     let mut all = Vec::from_iter(parts.map(|(index, ((arrival, dispatch), place))| Choice {
@@ -82,7 +85,7 @@ pub async fn purchase_each(
 /// Finds which choices an `Idempotency-Key` has bought, and keeps the others' nonces for this request.
 /// Two requests that raced under one key would each win some choices, and both fail.
 async fn keep_nonces(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     payer: &Payer,
     prepared: &Prepared,
     all: &mut [Choice<'_>],
@@ -91,12 +94,13 @@ async fn keep_nonces(
         return Ok(Vec::new());
     }
     let model = gateway.models.named(&prepared.request().model)?;
-    let answers = Vec::from_iter(all.iter().map(|Choice { index, dispatch, .. }| {
+    let mut answers = Vec::new();
+    for Choice { index, dispatch, .. } in &*all {
+        let ticket = &dispatch.ticket;
         let (request, input) = prepared.choice(*index);
-        let purchase =
-            completion::bare_purchase(model, &request, input, &dispatch.ticket, payer.user());
-        (purchase.nonce, model.buyer.id(&purchase))
-    }));
+        let input = resuming::first_input(gateway, payer, ticket, &request, input).await?;
+        answers.push((ticket.nonce, completion::answer_id(model, &request, input, ticket, payer)));
+    }
     let records = RecordsOf(gateway, payer.user().key());
     let since_s = other_prompts::unchanged_since_s(prepared.request());
     let deadline = Instant::now() + RIVAL_PATIENCE;
@@ -153,6 +157,7 @@ pub async fn find(
     payer: &Payer,
     arrival: &mut Arrival<'_>,
     connection: Option<Usage>,
+    (prepared, choice): (&Prepared, usize),
 ) -> Result<Arc<Dispatch>, ApiError> {
     let user = payer.user();
     let turn = arrival.wait_turn(connection.as_ref()).await?;
@@ -162,7 +167,18 @@ pub async fn find(
         payer.check_reuse(gateway, ticket.nonce).await?;
     }
     // Only the request's future and its response hold the ticket, so it is free for a retry once the connection is dropped.
-    Ok(Dispatch::new(gateway.clone(), ticket, turn, connection))
+    let mut dispatch = Dispatch::new(gateway.clone(), ticket, turn, connection);
+    // These are passed over before any choice is funded, so that the new purchases are funded together.
+    while prepared.is_stream() && dispatch.ticket.is_retry && !dispatch.ticket.has_key {
+        let (request, input) = prepared.choice(choice);
+        if !resuming::was_cut_short(gateway, payer, &dispatch.ticket, &request, input).await? {
+            break;
+        }
+        dispatch.ticket.void();
+        let next = arrival.take().await?;
+        Arc::get_mut(&mut dispatch).expect("nothing else has it yet").pass_on_to(next);
+    }
+    Ok(dispatch)
 }
 
 /// Makes or resumes the purchase.
@@ -176,25 +192,29 @@ pub async fn purchase(
     input: Input,
 ) -> Result<Response, ApiError> {
     let user = payer.user().key();
-    let mut start = |request, input, dispatch: Arc<Dispatch>, permit| {
-        let next = payer.again();
-        let payer = std::mem::replace(&mut payer, next);
+    let start = |request, input, payer: &mut Payer, dispatch: Arc<Dispatch>, permit| {
+        let payer = std::mem::replace(payer, payer.again());
         Completion::start(gateway.clone(), request, input, payer, dispatch, permit)
     };
     // A purchase that was left long ago, or cut short, has no whole answer to give. Such a one is passed over.
     while !arrival.has_key() && dispatch.ticket.is_retry {
+        let ticket = &dispatch.ticket;
         let mut request = request.clone();
+        let input = resuming::first_input(gateway, &payer, ticket, &request, input.clone()).await?;
         // Each new order would meet the same fault, and keep the purchase open. So its orders are left to expire.
-        let is_stuck = dispatch.ticket.is_stuck();
-        if is_stuck && RecordsOf(gateway, user).owner(dispatch.ticket.nonce).await?.is_none() {
-            dispatch.ticket.void();
+        let is_stuck = ticket.is_stuck();
+        if is_stuck && RecordsOf(gateway, user).owner(ticket.nonce).await?.is_none() {
+            ticket.void();
+            // It is for this nonce, and would count against the next.
+            payer.reservation = None;
             drop(permit);
         } else {
             let message =
                 "the server's claim is unsound; a retry buys anew once its order has expired";
             request.refusal =
                 request.refusal.or(is_stuck.then(|| ApiError::unavailable(REJECTED, message)));
-            match start(request, input.clone(), dispatch.clone(), permit).await?.respond().await {
+            match start(request, input, &mut payer, dispatch.clone(), permit).await?.respond().await
+            {
                 Err(error) if error.code == KEY_REUSED => {}
                 response => return Ok(dispatch.send(response.into_response())),
             }
@@ -203,6 +223,7 @@ pub async fn purchase(
         let next = arrival.take().await?;
         Arc::get_mut(&mut dispatch).expect("its completion has ended").pass_on_to(next);
     }
-    let completion = start(request, input, dispatch.clone(), permit).await?;
+    let input = resuming::first_input(gateway, &payer, &dispatch.ticket, &request, input).await?;
+    let completion = start(request, input, &mut payer, dispatch.clone(), permit).await?;
     Ok(dispatch.send(completion.respond().await.into_response()))
 }

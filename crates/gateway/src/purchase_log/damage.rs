@@ -53,7 +53,7 @@ pub fn check(
 fn with_advice(error: anyhow::Error) -> anyhow::Error {
     match is_damage(&error) {
         true => error.context(
-            "it is damaged. Stop the gateway, move the file away with any -wal file beside it, and put a \
+            "it is damaged. Stop the gateway, move the file away with any -wal and .progress files beside it, and put a \
              backup in its place. With no backup or spare, its keys' spending starts from nothing",
         ),
         false => error,

@@ -4,10 +4,11 @@
 //! copies what has been committed, and gives the copy the file's name. It makes that copy's draft before it reads,
 //! and every gateway looks for a draft after it has committed. A commit is therefore either in the copy, or made again.
 
-use std::fs::{self, File, Metadata};
+use std::cell::Cell;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -15,6 +16,7 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior};
 use tollgate_protocol::ClusterId;
 
+use super::drafts::{CalledOff, Draft, Drafts, unless_gone};
 use super::pairing::State;
 use super::progress::Progress;
 use super::{damage, pairing, rows};
@@ -35,11 +37,16 @@ pub struct Location {
     pub cluster: ClusterId,
 }
 
+/// Of the file, and of its write-ahead log.
+type Inodes = [Option<u64>; 2];
+
 pub struct OpenFile {
     pub db: Connection,
     pub location: Location,
-    /// Of the file, and of its write-ahead log.
-    inodes: [Option<u64>; 2],
+    inodes: Inodes,
+    /// How long it waits for another's draft to grow. That doubles whenever its own is called off, so that gateways
+    /// on a slow disk do not undo each other for ever.
+    patience: Cell<Duration>,
     /// The time of the file's last change that is known not to have been a copy over it.
     checked_change: Option<(i64, i64)>,
     /// Of the file itself, since that change.
@@ -68,12 +75,21 @@ impl Location {
     /// Opens and checks the file. If there is none, it begins as a copy of what `source` gives, or else empty.
     pub fn open(
         &self,
-        source: impl FnOnce() -> anyhow::Result<Option<OpenFile>>,
+        source: impl Fn() -> anyhow::Result<Option<OpenFile>>,
     ) -> anyhow::Result<OpenFile> {
-        let lock = self.lock()?;
-        if !self.path().try_exists()? {
-            let draft = self.draft(source()?.as_ref().map(|file| &file.db))?;
-            self.install(draft)?;
+        let mut lock = self.lock()?;
+        while !self.path().try_exists()? {
+            drop(lock);
+            // Another gateway may have the only copy, and be putting it back.
+            self.drafts().wait_for_makers()?;
+            if !self.path().try_exists()? {
+                let draft = self.draft(source()?.as_ref().map(|file| &file.db));
+                match draft.and_then(|draft| self.install(draft)) {
+                    Err(error) if error.is::<CalledOff>() => {}
+                    installed => installed?,
+                }
+            }
+            lock = self.lock()?;
         }
         if pairing::is_foreign(&self.beside("sqlite-wal"), &self.path())? {
             self.set_log_aside()?;
@@ -93,13 +109,20 @@ impl Location {
             // Any tool that opens the file may checkpoint what is left, which would then pass for a backup.
             _ = noted.of_any_file().write(&self.beside(PROGRESS));
             bail!(
-                "its last purchases are missing, since its -wal file is damaged or gone. Put that file \
-                 back. Or, to go on from this file or a backup without them, remove {}",
+                "its last purchases are missing. If it is a backup, or to go on without them, remove {}. \
+                 Otherwise its -wal file is damaged or gone, so put that back",
                 self.beside(PROGRESS).display()
             );
         }
         db.busy_timeout(PAUSED_AFTER)?;
-        Ok(OpenFile { db, location: self.clone(), inodes, checked_change: None, state })
+        Ok(OpenFile {
+            db,
+            location: self.clone(),
+            inodes,
+            patience: PAUSED_AFTER.into(),
+            checked_change: None,
+            state,
+        })
     }
 
     /// Whoever changes which files have the log's names holds this.
@@ -108,9 +131,11 @@ impl Location {
             .context("name a directory that can be written with --data")?;
         let folder = File::open(&self.folder)?;
         folder.lock()?;
-        // Whoever made these has died.
-        self.remove(&["draft-journal", "draft-wal", "draft-shm", "draft"])?;
         Ok(folder)
+    }
+
+    fn drafts(&self) -> Drafts {
+        Drafts(self.beside("drafts"))
     }
 
     fn remove(&self, extensions: &[&str]) -> io::Result<()> {
@@ -119,47 +144,41 @@ impl Location {
         extensions.iter().map(|extension| self.beside(extension)).try_for_each(remove)
     }
 
-    fn inodes(&self) -> io::Result<[Option<u64>; 2]> {
-        let inode =
-            |extension| Ok::<_, io::Error>(metadata(&self.beside(extension))?.map(|it| it.ino()));
+    fn inodes(&self) -> io::Result<Inodes> {
+        let inode = |extension| {
+            Ok::<_, io::Error>(unless_gone(self.beside(extension).metadata())?.map(|it| it.ino()))
+        };
         Ok([inode("sqlite")?, inode("sqlite-wal")?])
     }
 
     /// A copy of `source`, or an empty log. A file gets its name only once it is whole, so an empty one has been damaged.
     fn draft(&self, source: Option<&Connection>) -> anyhow::Result<Draft> {
-        let draft = Draft(self.beside("draft"));
-        // Only the gateway's own account may read who bought what.
-        let file = disk::open(&draft.0)?;
-        if let Some(source) = source {
-            source.execute("VACUUM INTO ?", [pairing::uri(&draft.0, "")])?;
-        }
-        let db = Connection::open(&draft.0)?;
-        db.pragma_update(None, "synchronous", "OFF")?;
-        if source.is_none() {
-            db.execute_batch(rows::SCHEMA)?;
-            db.pragma_update(None, "user_version", rows::FORMAT)?;
-        }
-        pairing::stamp(&db)?;
-        db.execute_batch("PRAGMA journal_mode = WAL")?;
-        drop(db);
-        file.sync_all()?;
-        Ok(draft)
+        let draft = self.drafts().begin()?;
+        let filled = fill(&draft, source);
+        draft.ensure_wanted().and(filled).map(|()| draft)
     }
 
-    /// Puts `draft` where there is no file.
-    fn install(&self, draft: Draft) -> io::Result<()> {
+    /// Gives `draft` the file's name, unless there is a file by now.
+    fn install(&self, draft: Draft) -> anyhow::Result<()> {
+        let _lock = self.lock()?;
+        if self.path().try_exists()? {
+            return Ok(());
+        }
         self.set_log_aside()?;
         self.remove(&[PROGRESS])?;
-        fs::rename(&draft.0, self.path())?;
-        disk::flush_names(&[self.path()])
+        draft.rename(&self.path())
     }
 
-    /// Puts `draft` in the place of a file that has nothing more.
-    fn replace(&self, draft: &Draft, why: &str) -> io::Result<()> {
-        fs::rename(&draft.0, self.path())?;
-        disk::flush_names(&[self.path()])?;
+    /// Puts `draft` in the place of a file that has nothing more, unless others than these `inodes` have taken it.
+    fn replace(&self, draft: Draft, inodes: Inodes, why: &str) -> anyhow::Result<()> {
+        let _lock = self.lock()?;
+        let found = self.inodes()?;
+        if found != inodes && found[0].is_some() {
+            return Ok(());
+        }
+        draft.rename(&self.path())?;
         tracing::warn!(path = %self.path().display(), "the log of purchases goes on in a copy, since {why}");
-        self.remove(&["sqlite-shm", "sqlite-wal"])
+        Ok(self.remove(&["sqlite-shm", "sqlite-wal"])?)
     }
 
     fn set_log_aside(&self) -> io::Result<()> {
@@ -177,52 +196,79 @@ impl Location {
     }
 }
 
-/// Is removed unless it has been given the file's name.
-struct Draft(PathBuf);
-
-impl Drop for Draft {
-    fn drop(&mut self) {
-        _ = fs::remove_file(&self.0);
+fn fill(draft: &Draft, source: Option<&Connection>) -> anyhow::Result<()> {
+    if let Some(source) = source {
+        source.execute("VACUUM INTO ?", [pairing::uri(&draft.path, "")])?;
     }
+    let db = Connection::open(pairing::uri(&draft.path, "mode=rw"))?;
+    db.pragma_update(None, "synchronous", "OFF")?;
+    if source.is_none() {
+        db.execute_batch(rows::SCHEMA)?;
+        db.pragma_update(None, "user_version", rows::FORMAT)?;
+    }
+    pairing::stamp(&db)?;
+    db.execute_batch("PRAGMA journal_mode = WAL")?;
+    drop(db);
+    Ok(draft.file.sync_all()?)
 }
 
 impl OpenFile {
     /// Fails with [`Replaced`] unless the next gateway would find this file. One that has been removed is put back.
     pub fn ensure_current(&mut self) -> anyhow::Result<()> {
-        if self.location.beside("draft").try_exists()? {
-            self.location.lock()?;
-        }
         let state = self.state;
-        if self.is_in_place()? {
-            return Ok(());
+        loop {
+            self.location.drafts().outwait(self.patience.get())?;
+            if self.is_in_place()? {
+                return Ok(());
+            }
+            let lock = self.location.lock()?;
+            let inodes = self.location.inodes()?;
+            drop(lock);
+            let has_gone = match inodes {
+                [None, _] => true,
+                [file, None] => file == self.inodes[0] && self.state == state,
+                _ => false,
+            };
+            if !has_gone {
+                bail!(Replaced);
+            }
+            self.replace_with(&self.db, inodes, || Ok(true), "it was removed while in use")?;
         }
-        let _lock = self.location.lock()?;
-        let has_gone = match self.location.inodes()? {
-            [None, _] => true,
-            [file, None] => file == self.inodes[0] && self.state == state,
-            _ => false,
-        };
-        if has_gone {
-            self.location
-                .replace(&self.location.draft(Some(&self.db))?, "it was removed while in use")?;
-        }
-        bail!(Replaced)
     }
 
     /// Gives the file's name to a copy of `later`, unless another has taken it. It ends in [`Replaced`].
     pub fn give_way_to(&self, later: &Connection) -> anyhow::Result<()> {
-        let _lock = self.location.lock()?;
-        if self.location.inodes()? == self.inodes {
-            self.location
-                .replace(&self.location.draft(Some(later))?, "its spare had got further")?;
-        }
+        self.replace_with(later, self.inodes, || Ok(true), "its spare had got further")?;
         bail!(Replaced)
+    }
+
+    /// Has a copy of `source` [replace](Location::replace) the file, and then fails with [`Replaced`]. It returns only if the
+    /// copy was called off, or `is_needed` no more once it is made.
+    fn replace_with(
+        &self,
+        source: &Connection,
+        inodes: Inodes,
+        is_needed: impl FnOnce() -> rusqlite::Result<bool>,
+        why: &str,
+    ) -> anyhow::Result<()> {
+        let replacing = self.location.draft(Some(source)).and_then(|draft| {
+            if is_needed()? {
+                self.location.replace(draft, inodes, why)?;
+                bail!(Replaced);
+            }
+            Ok(())
+        });
+        if replacing.as_ref().is_err_and(|error| error.is::<CalledOff>()) {
+            self.patience.set(self.patience.get().saturating_mul(2));
+            return Ok(());
+        }
+        replacing
     }
 
     /// Whether the next gateway would find this file.
     pub fn is_in_place(&mut self) -> io::Result<bool> {
         let path = self.location.path();
-        let change = metadata(&path)?.map(|it| (it.ctime(), it.ctime_nsec()));
+        let change = unless_gone(path.metadata())?.map(|it| (it.ctime(), it.ctime_nsec()));
         let is_in_place = self.location.inodes()? == self.inodes
             && (change == self.checked_change
                 || !pairing::is_foreign(&self.location.beside("sqlite-wal"), &path)?);
@@ -264,18 +310,15 @@ impl OpenFile {
                 Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {}
                 begun => return Ok(begun?),
             }
-            let _lock = self.location.lock()?;
+            self.location.drafts().outwait(self.patience.get())?;
             if self.location.inodes()? != self.inodes {
                 bail!(Replaced);
             }
-            if version()? != before {
-                continue;
-            }
-            let draft = self.location.draft(Some(&self.db))?;
-            // On a disk that is merely slow, the other's write has ended by now.
-            if version()? == before {
-                self.location.replace(&draft, "another process is stuck in a write to it")?;
-                bail!(Replaced);
+            // On a disk that is merely slow, the other's write ends before the copy does.
+            let is_stuck = || Ok(version()? == before);
+            if is_stuck()? {
+                let why = "another process is stuck in a write to it";
+                self.replace_with(&self.db, self.inodes, is_stuck, why)?;
             }
         }
         bail!("other gateways keep it locked")
@@ -286,13 +329,9 @@ impl OpenFile {
         if self.is_in_place().unwrap_or(false) {
             _ = self.db.execute_batch("PRAGMA wal_checkpoint");
             _ = self.db.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false);
+            // A copy from before this checkpoint would otherwise pass for this file without its write-ahead log.
+            let progress = Progress::of(&self.db, pairing::state_of(&self.location.path()));
+            _ = progress.map(|progress| progress.write(&self.location.beside(PROGRESS)));
         }
-    }
-}
-
-fn metadata(path: &Path) -> io::Result<Option<Metadata>> {
-    match path.metadata() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        found => found.map(Some),
     }
 }

@@ -8,6 +8,7 @@
 
 mod damage;
 mod database;
+mod drafts;
 mod file;
 mod follow;
 mod holds;
@@ -211,6 +212,15 @@ impl PurchaseLog {
     /// The name of the API key that has made the purchase that `id` is for, if the log knows.
     pub async fn owner(&self, user: PartyKey, id: AnswerId) -> Result<Option<String>, Unavailable> {
         self.shared.db.read(move |db| rows::owner(db, user, id)).await
+    }
+
+    /// See [`rows::ordered`].
+    pub async fn ordered(
+        &self,
+        user: PartyKey,
+        id: AnswerId,
+    ) -> Result<Vec<(AnswerId, i64)>, Unavailable> {
+        self.shared.db.read(move |db| rows::ordered(db, user, id)).await
     }
 
     /// The name of the API key that has ordered answer `id` itself.

@@ -82,7 +82,8 @@ pub fn add(db: &Connection, id: AnswerId, origin: &Origin, look_at_s: i64) -> Re
         "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, look_at_s, shape)
          VALUES (?, ?, ?, ?, ?, ?, ?7, ?8)
          ON CONFLICT (id) DO UPDATE SET look_at_s = min(ifnull(look_at_s, ?7), ?7),
-             shape = iif(is_withdrawn OR shape = ?8, ?8, NULL), is_withdrawn = 0",
+             shape = iif(is_withdrawn OR shape = ?8, ?8, NULL), is_withdrawn = 0,
+             is_closed = is_closed AND serial IS NOT NULL",
     )?;
     insert
         .execute(params![id.0, user.0, key_name, request_id, created, model, look_at_s, shape])
@@ -115,7 +116,7 @@ pub fn reserved(db: &Connection, spender: &Spender) -> Result<Vec<(Option<Nonce>
     let mut select = db.prepare_cached(
         "SELECT nonce, max(reserved) AS most FROM (
              SELECT nonce, id, reserved FROM purchases INDEXED BY open_orders
-             WHERE user = ?1 AND key_name = ?2 AND serial IS NULL UNION ALL
+             WHERE user = ?1 AND key_name = ?2 AND serial IS NULL AND NOT is_closed UNION ALL
              SELECT nonce, id, credits FROM holds WHERE user = ?1 AND key_name = ?2 AND credits > 0
          ) GROUP BY ifnull(nonce, id)",
     )?;
@@ -146,6 +147,15 @@ pub fn owner(db: &Connection, user: PartyKey, id: AnswerId) -> Result<Option<Str
     select
         .query_row(params![id.purchase(), last_of_purchase(id), user.0], |row| row.get(0))
         .optional()
+}
+
+/// The answers that have been ordered for the purchase that `id` is for, each with the time of its first request.
+pub fn ordered(db: &Connection, user: PartyKey, id: AnswerId) -> Result<Vec<(AnswerId, i64)>> {
+    let mut select = db.prepare_cached(
+        "SELECT id, created_s FROM purchases WHERE id BETWEEN ? AND ? AND +user = ? AND NOT is_withdrawn",
+    )?;
+    let values = params![id.purchase(), last_of_purchase(id), user.0];
+    select.query_map(values, |row| Ok((AnswerId(row.get(0)?), row.get(1)?)))?.collect()
 }
 
 /// Whether another answer has been ordered for the purchase that `id` is for, at `since_s` or later.
@@ -245,6 +255,7 @@ pub fn set_settled(
 /// One whose expiry is not known gets the `latest_expiry`.
 ///
 /// The order of a claim that is undone can be claimed again. If the answer was whole, no other length is right.
+/// A later restore can also bring the claim back, so such a row is only closed when its order expires.
 pub fn set_unclaimed(
     db: &Connection,
     id: AnswerId,
@@ -252,14 +263,20 @@ pub fn set_unclaimed(
     latest_expiry: LogTime,
 ) -> Result<()> {
     let mut update = db.prepare_cached(
-        "UPDATE purchases SET serial = NULL, number = NULL, server = NULL, prompt_tokens = NULL,
+        "UPDATE purchases SET serial = NULL, server = NULL, prompt_tokens = NULL,
              completion_tokens = NULL, price = NULL, refunded = NULL, overturned = NULL, cost = 0,
              reserved = iif(has_one_price AND whole_price = price AND NOT refunded, price, reserved),
              settled_at = NULL, is_closed = 0, expires_at = ifnull(expires_at, ?)
          WHERE id = ?",
     )?;
     update.execute(params![signed(latest_expiry.0), id.0])?;
-    let mut delete = db.prepare_cached("DELETE FROM purchases WHERE id = ? AND expires_at <= ?")?;
+    let mut close = db.prepare_cached(
+        "UPDATE purchases SET is_closed = 1, is_withdrawn = 1, look_at_s = NULL WHERE id = ? AND expires_at <= ?",
+    )?;
+    close.execute(params![id.0, signed(now.0)])?;
+    let mut delete = db.prepare_cached(
+        "DELETE FROM purchases WHERE id = ? AND expires_at <= ? AND number IS NULL",
+    )?;
     delete.execute(params![id.0, signed(now.0)]).map(drop)
 }
 
@@ -274,7 +291,7 @@ pub fn plan_look(
     let mut update = db.prepare_cached(
         "UPDATE purchases SET look_at_s = ?1 + max(1, min(?1 - created_s, ?3,
              iif(serial IS NULL, (expires_at - ?2) / 1000 + 1, ?3)))
-         WHERE id = ?4",
+         WHERE id = ?4 AND (serial IS NOT NULL OR NOT is_closed)",
     )?;
     update.execute(params![now_s, signed(now.0), longest_s, id.0]).map(drop)
 }
@@ -301,7 +318,10 @@ pub fn unclosed(db: &Connection, below: i64, most: u32) -> Result<Vec<(i64, Answ
 pub fn enter_epoch(db: &Connection, epoch: u64) -> Result<()> {
     let update = "UPDATE history SET epoch = ?1 WHERE epoch IS NOT ?1";
     if db.execute(update, [epoch.cast_signed()])? > 0 {
-        db.execute("UPDATE purchases SET is_closed = 0, settled_at = NULL WHERE settled_at", [])?;
+        db.execute(
+            "UPDATE purchases SET is_closed = 0, settled_at = NULL WHERE settled_at OR is_closed",
+            [],
+        )?;
     }
     Ok(())
 }
@@ -350,6 +370,10 @@ pub fn standing(db: &Connection, number: AnswerNo) -> Result<Vec<AnswerId>> {
 pub fn prune(db: &Connection, kept: i64) -> Result<()> {
     let mut delete = db.prepare_cached(
         "DELETE FROM purchases WHERE serial <= (SELECT max(serial) FROM purchases) - ?",
+    )?;
+    delete.execute([kept])?;
+    let mut delete = db.prepare_cached(
+        "DELETE FROM purchases WHERE entry <= (SELECT max(entry) FROM purchases) - ? AND +serial IS NULL AND is_closed",
     )?;
     delete.execute([kept])?;
     let mut delete = db.prepare_cached(

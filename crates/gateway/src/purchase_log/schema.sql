@@ -26,6 +26,7 @@ CREATE TABLE purchases (
 
     -- The claim's place in the lists. It is null while the order is open, and so is the rest of the claim.
     serial INTEGER UNIQUE,
+    -- A claim that a restore has undone leaves this behind.
     number INTEGER,
     server BLOB,
     prompt_tokens INTEGER,
@@ -41,7 +42,7 @@ CREATE TABLE purchases (
     -- Whether the answer has fallen, and no webhook has accepted that news.
     webhook_due INTEGER NOT NULL DEFAULT 0
 );
-CREATE INDEX open_orders ON purchases (user, key_name) WHERE serial IS NULL;
+CREATE INDEX open_orders ON purchases (user, key_name) WHERE serial IS NULL AND NOT is_closed;
 CREATE INDEX answers_of_key ON purchases (user, key_name, serial) WHERE serial IS NOT NULL;
 CREATE INDEX overturned_of_key ON purchases (user, key_name, serial) WHERE overturned;
 CREATE INDEX answers_by_number ON purchases (number) WHERE number IS NOT NULL;

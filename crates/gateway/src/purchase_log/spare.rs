@@ -2,7 +2,6 @@
 //!
 //! The log lists the answers whose rows have lately changed. The spare has that list too, and so knows what it lacks.
 
-use anyhow::Context;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
 
@@ -22,18 +21,6 @@ impl Spare {
         file.db.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
         file.db.execute("ATTACH ? AS log", [pairing::uri(&log.path(), "mode=ro")])?;
         Ok(Self(file))
-    }
-
-    /// The file to make a lost log from, if there is one at `location`.
-    pub fn source(location: &Location) -> anyhow::Result<Option<OpenFile>> {
-        let path = location.path();
-        let open = || {
-            tracing::warn!(spare = %path.display(), "the log of purchases has gone, and is made again from its spare");
-            location
-                .open(|| Ok(None))
-                .with_context(|| format!("it has gone, and its spare is {}", path.display()))
-        };
-        path.exists().then(open).transpose()
     }
 
     /// Flushes all that `log` has and the spare has not. It changes nothing, and is false, if the spare has got further.
@@ -68,6 +55,10 @@ fn copy_changes(db: &Connection) -> rusqlite::Result<()> {
         ))
     };
     SMALL.iter().try_for_each(|table| copy(table, "true"))?;
+    db.execute_batch(
+        "DELETE FROM main.unfinished WHERE nonce NOT IN (SELECT nonce FROM log.unfinished);
+         REPLACE INTO main.unfinished SELECT * FROM log.unfinished EXCEPT SELECT * FROM main.unfinished",
+    )?;
     let Some(last) = last_shared else {
         let mut tables = OF_ANSWERS.iter().chain(&["spending", "changes"]);
         return tables.try_for_each(|table| copy(table, "true"));

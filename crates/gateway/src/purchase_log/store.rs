@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use rusqlite::Connection;
 use tollgate_protocol::ClusterId;
 
@@ -21,6 +21,8 @@ pub struct Folders {
     pub data: PathBuf,
     /// Where to keep a second copy, if `data` may be cleaned.
     pub spare: Option<PathBuf>,
+    /// Where it may have been before `data` was named. A new log begins as a copy of the first that is there.
+    pub former: Vec<PathBuf>,
     /// Where earlier releases kept a log for each address.
     pub earlier: Option<PathBuf>,
 }
@@ -28,6 +30,7 @@ pub struct Folders {
 pub struct Store {
     log: Slot<Log>,
     spare: Option<Location>,
+    former: Vec<Location>,
     earlier: Option<PathBuf>,
 }
 
@@ -36,6 +39,8 @@ struct Log {
     file: OpenFile,
     spare: Option<Slot<Spare>>,
     is_spare_failing: bool,
+    /// A write that is not flushed reaches the spare with the next that would be.
+    is_spare_behind: bool,
 }
 
 struct Slot<F> {
@@ -46,10 +51,11 @@ struct Slot<F> {
 }
 
 impl Store {
-    pub fn new(Folders { data, spare, earlier }: Folders, cluster: ClusterId) -> Self {
+    pub fn new(Folders { data, spare, former, earlier }: Folders, cluster: ClusterId) -> Self {
         let spare = spare.map(|folder| Location { folder, cluster });
         let log = Slot::new(Location { folder: data, cluster });
-        Self { log, spare, earlier }
+        let former = former.into_iter().map(|folder| Location { folder, cluster }).collect();
+        Self { log, spare, former, earlier }
     }
 
     pub fn path(&self) -> PathBuf {
@@ -80,7 +86,8 @@ impl Store {
                 if must_flush { "FULL" } else { "NORMAL" },
             )?;
             let (result, has_written) = log.file.commit(|db| Ok(work(db)?))?;
-            if has_written && must_flush {
+            log.is_spare_behind |= has_written;
+            if log.is_spare_behind && must_flush {
                 log.update_spare()?;
             }
             Ok((result, has_written))
@@ -88,9 +95,10 @@ impl Store {
     }
 
     pub fn close(self) {
-        if let Some(Log { file, spare, .. }) = self.log.file {
-            spare.and_then(|spare| spare.file).into_iter().for_each(Spare::close);
-            file.close();
+        if let Some(mut log) = self.log.file {
+            _ = log.is_spare_behind.then(|| log.update_spare());
+            log.spare.and_then(|spare| spare.file).into_iter().for_each(Spare::close);
+            log.file.close();
         }
     }
 
@@ -99,9 +107,13 @@ impl Store {
         work: impl FnMut(&mut Log) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let open = |location: &Location| {
-            let file = location.open(|| self.spare.as_ref().map_or(Ok(None), Spare::source))?;
-            let mut log =
-                Log { file, spare: self.spare.clone().map(Slot::new), is_spare_failing: false };
+            let file = location.open(|| source(self.spare.iter().chain(&self.former)))?;
+            let mut log = Log {
+                file,
+                spare: self.spare.clone().map(Slot::new),
+                is_spare_failing: false,
+                is_spare_behind: true,
+            };
             log.update_spare()?;
             if let Some(folder) = &self.earlier {
                 import::take_over(&mut log.file, folder, &location.suffix())?;
@@ -110,6 +122,19 @@ impl Store {
         };
         self.log.with(open, work)
     }
+}
+
+/// The file to make a missing log from: that at the first of these `locations` which has one.
+fn source<'a>(
+    mut locations: impl Iterator<Item = &'a Location>,
+) -> anyhow::Result<Option<OpenFile>> {
+    let Some(location) = locations.find(|it| it.path().exists()) else { return Ok(None) };
+    let path = location.path();
+    tracing::warn!(source = %path.display(), "there is no log of purchases, so it is made from its spare, or from the one in its former place");
+    let opened = location.open(|| Ok(None));
+    opened
+        .map(Some)
+        .with_context(|| format!("it has gone, and is to be made from {}", path.display()))
 }
 
 impl Log {
@@ -128,6 +153,7 @@ impl Log {
             _ => {}
         }
         self.is_spare_failing = updated.is_err();
+        self.is_spare_behind = false;
         self.file.ensure_current()
     }
 }

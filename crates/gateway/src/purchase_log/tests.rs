@@ -42,7 +42,7 @@ fn location() -> (TempDir, Place) {
     let folder = tempfile::tempdir().unwrap();
     let earlier = Some(folder.path().to_owned());
     let data = folder.path().join("data ?#%");
-    (folder, Place(Folders { data, earlier, spare: None }))
+    (folder, Place(Folders { data, earlier, ..Folders::default() }))
 }
 
 fn sell(store: &mut Store, byte: u8) {
@@ -189,6 +189,53 @@ fn an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_cla
 }
 
 #[test]
+fn an_undone_answer_whose_order_has_expired_is_read_again_after_another_restore() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap();
+    order(&db, 1);
+    rows::set_claim(&db, &claim(1)).unwrap();
+    for epoch in 2..4 {
+        rows::set_unclaimed(&db, id(1), LogTime(9), LogTime(99)).unwrap();
+        rows::plan_look(&db, id(1), 10, LogTime(9), 300).unwrap();
+        assert!(rows::looks_due(&db, 99, 300, 9).unwrap().is_empty());
+        rows::enter_epoch(&db, epoch).unwrap();
+        assert_eq!(rows::unclosed(&db, i64::MAX, 9).unwrap(), [(1, id(1))]);
+    }
+    rows::set_claim(&db, &claim(1)).unwrap();
+    assert_eq!((rows::spent(&db, &ann()).unwrap(), listed(&db).len()), (Credits(10), 1));
+}
+
+#[test]
+fn a_log_in_a_newly_named_directory_begins_as_the_one_in_its_former_place() {
+    let (folder, mut location) = location();
+    sell(&mut location.store(), 1);
+    let former = std::mem::replace(&mut location.0.data, folder.path().join("named"));
+    location.0.former = vec![folder.path().join("unused"), former];
+    sell(&mut location.store(), 2);
+    assert_eq!(location.count(), 2);
+}
+
+#[tokio::test]
+async fn a_spare_has_the_unfinished_purchases_and_no_finished_one() {
+    let (folder, mut location) = location();
+    location.0.spare = Some(folder.path().join("spare"));
+    let start = || {
+        let db = Arc::new(Database::new());
+        db.move_to(location.store());
+        Unfinished { db, gateway: "address".into() }
+    };
+    let [left, delivered] = [1, 2].map(|byte| (USER, [0; 32], [byte; 16]));
+    let first = start();
+    first.add(left);
+    first.add(delivered);
+    first.db.write(rows::probe).await.unwrap();
+    first.remove(delivered.2, true);
+    drop(first);
+    fs::remove_dir_all(&location.0.data).unwrap();
+    assert_eq!(start().read().await.unwrap(), [left]);
+}
+
+#[test]
 fn an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more() {
     let (_folder, location) = location();
     let db = location.open().unwrap();
@@ -330,6 +377,22 @@ fn a_write_ahead_log_that_has_lost_purchases_is_not_passed_over() {
 }
 
 #[test]
+fn a_plain_copy_of_a_stopped_gateways_file_can_be_put_back_after_a_later_stop() {
+    let (folder, location) = location();
+    let backup = folder.path().join("backup");
+    let live = |byte| {
+        let mut store = location.store();
+        sell(&mut store, byte);
+        store.close();
+    };
+    live(1);
+    fs::copy(location.path(), &backup).unwrap();
+    live(2);
+    fs::copy(backup, location.path()).unwrap();
+    assert_eq!(location.count(), 1);
+}
+
+#[test]
 fn a_checkpoint_by_another_tool_hides_no_loss() {
     let (_folder, location) = location();
     let mut store = location.store();
@@ -388,6 +451,53 @@ fn a_write_that_was_paused_while_a_peer_went_on_is_made_again() {
     paused.commit(true, sale).unwrap();
     assert_eq!(paused.read(|db| rows::spent(db, &ann())).unwrap(), Credits(30));
     assert_eq!(location.count(), 3);
+}
+
+#[test]
+fn a_copy_that_was_paused_after_a_cleaning_stops_no_peer_and_replaces_nothing() {
+    let (_folder, location) = location();
+    let mut peer = location.store();
+    sell(&mut peer, 1);
+    fs::remove_dir_all(&location.0.data).unwrap();
+    let paused = drafts::Drafts(location.path().with_extension("drafts")).begin().unwrap();
+    sell(&mut peer, 2);
+    assert!(paused.rename(&location.path()).unwrap_err().is::<drafts::CalledOff>());
+    assert_eq!(location.count(), 2);
+}
+
+#[test]
+fn gateways_that_put_a_cleaned_log_back_at_once_lose_no_sale() {
+    let (_folder, location) = location();
+    let mut stores = [(); 4].map(|()| location.store());
+    (0..).zip(&mut stores).for_each(|(byte, store)| sell(store, byte));
+    for round in 1..10 {
+        stores.iter_mut().for_each(|store| store.read(|_| Ok(())).unwrap());
+        fs::remove_dir_all(&location.0.data).unwrap();
+        std::thread::scope(|scope| {
+            for (byte, store) in (4 * round..).zip(&mut stores) {
+                scope.spawn(move || sell(store, byte));
+            }
+        });
+    }
+    assert_eq!(location.count(), 40);
+}
+
+/// Each order can cost 30, and is first claimed at 10.
+#[test]
+#[should_panic(expected = "the open orders can pass the limit")]
+fn the_orders_that_a_restore_opens_again_fit_their_keys_limit() {
+    let (_folder, location) = location();
+    let db = location.open().unwrap();
+    let limit = Credits(50);
+    let mut sold = 0;
+    while Room::read(&db, &ann(), limit, &[]).unwrap().free >= Credits(30) {
+        order(&db, sold);
+        rows::set_claim(&db, &claim(sold)).unwrap();
+        sold += 1;
+    }
+    (0..sold).for_each(|byte| rows::set_unclaimed(&db, id(byte), LogTime(8), LogTime(99)).unwrap());
+    let open: Credits = rows::reserved(&db, &ann()).unwrap().into_iter().map(|it| it.1).sum();
+    assert!(open <= limit, "the open orders can pass the limit");
 }
 
 #[test]

@@ -26,6 +26,33 @@ pub fn default_folders(
     address: SocketAddr,
     variable: impl Fn(&str) -> Option<OsString>,
 ) -> Option<Folders> {
+    choose(cache, home, address, variable, |mark| {
+        // A cache that cannot be written stops no sale.
+        _ = mark.parent().map(fs::create_dir_all);
+        _ = fs::write(mark, "");
+    })
+}
+
+/// For such a gateway that has been given `data`.
+pub fn named_folders(
+    data: PathBuf,
+    cache: Option<&Path>,
+    home: Option<&Path>,
+    address: SocketAddr,
+    variable: impl Fn(&str) -> Option<OsString>,
+) -> Folders {
+    let default = choose(cache, home, address, variable, |_| {});
+    let former = default.into_iter().flat_map(|it| [it.data].into_iter().chain(it.spare));
+    Folders { data, former: former.collect(), ..Folders::default() }
+}
+
+fn choose(
+    cache: Option<&Path>,
+    home: Option<&Path>,
+    address: SocketAddr,
+    variable: impl Fn(&str) -> Option<OsString>,
+    leave_mark: impl Fn(&PathBuf),
+) -> Option<Folders> {
     let alone = |data| Folders { data, ..Folders::default() };
     let variable = |name: &str| variable(name).filter(|value| !value.is_empty());
     // systemd names a unit's state directories, with colons between them.
@@ -52,11 +79,7 @@ pub fn default_folders(
     if !is_marked && (is_named || has_had_books || device(cache) != home.and_then(device)) {
         return Some(Folders { spare, ..alone(data) });
     }
-    for mark in marks.iter().flatten() {
-        // A cache that cannot be written stops no sale.
-        _ = mark.parent().map(fs::create_dir_all);
-        _ = fs::write(mark, "");
-    }
+    marks.iter().flatten().for_each(leave_mark);
     state.map(alone)
 }
 

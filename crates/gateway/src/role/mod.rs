@@ -24,7 +24,7 @@ use tollgate_service::PUBLIC_ROOM_BYTES;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
-use self::data::default_folders;
+use self::data::{default_folders, named_folders};
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
 use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
@@ -104,18 +104,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let is_one_port = args.listen == args.http && args.listen.port() != 0;
     ensure!(!is_one_port, "--listen and --http are both {}; give each its own port", args.http);
     let wanted = WantedModel::all(&args)?;
-    let folders =
-        args.data.clone().map(|data| Folders { data, ..Folders::default() }).or_else(|| {
-            let home = std::env::home_dir();
-            default_folders(
-                Catalog::from_env().cache().ok(),
-                home.as_deref(),
-                args.listen,
-                |name| std::env::var_os(name),
-            )
-        });
-    let folders =
-        folders.context("this account has no home directory; name a directory with --data")?;
+    let (catalog, home) = (Catalog::from_env(), std::env::home_dir());
+    let (cache, home) = (catalog.cache().ok(), home.as_deref());
+    let variable = |name: &str| std::env::var_os(name);
+    let folders = match args.data.clone() {
+        Some(data) => named_folders(data, cache, home, args.listen, variable),
+        None => default_folders(cache, home, args.listen, variable)
+            .context("this account has no home directory; name a directory with --data")?,
+    };
     let directory = link::directory(&args.cluster, None)?;
     let api_keys = ApiKeys::open(&args.api_keys)?;
     // A user's account is enough to keep it out of the line in which addresses wait.
@@ -164,6 +160,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         metrics::publish(probes, &gateway, api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
         let router = gateway.clone().router();
+        let settled = gateway.clone().until_settled();
         let stop = stop.map(move |()| gateway.wind_down());
         let serving = match certificate {
             Some(certificate) => {
@@ -171,7 +168,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             None => http::serve(api, router, stop).right_future(),
         };
-        Ok(serving.map(Ok))
+        Ok(serving.then(|()| settled).map(Ok))
     });
     // Other threads may still have the gateway, and the process does not wait for those.
     opened.inspect(|gateway| gateway.close_log());

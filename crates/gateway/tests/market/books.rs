@@ -328,7 +328,6 @@ async fn a_retry_with_no_key_pays_once_at_a_gateway_that_has_lost_its_cache_and_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it waits for the cache without limit")]
 async fn a_request_with_no_key_gets_a_response_though_the_cache_hangs() {
     let (square, _, gateway) = with_one_answer().await;
     let cache = square.dir.path().join("cache");
@@ -336,20 +335,43 @@ async fn a_request_with_no_key_gets_a_response_though_the_cache_hangs() {
     // To open a pipe hangs until somebody opens its other end.
     let pipe = cache.join("peer.purchases/log/settled");
     fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+    // A dead peer's log would be removed.
+    let life = fs::File::create(pipe.with_file_name("lock")).unwrap();
+    life.lock().unwrap();
     rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
     fs::write(cache.join("peer.shared"), "").unwrap();
     let reply = tokio::time::timeout(Duration::from_secs(40), buy(&gateway, "free", None)).await;
-    let _other_end = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    let keyed = buy(&gateway, "free", Some("key")).await;
+    let other_end = fs::File::options().read(true).write(true).open(&pipe).unwrap();
     fs::remove_file(pipe).unwrap();
-    assert!(reply.is_ok(), "it waits for the cache without limit");
+    drop(other_end);
+    let (status, body) = reply.expect("it waits for the cache without limit");
+    assert_eq!((status, &body["error"]["code"]), (503, &json!("disk_hung")));
+    assert_eq!(keyed.0, 200);
+    eventually("it sells again", async || buy(&gateway, "free", None).await.0 == 200).await;
+    assert_eq!(square.client.overview().await.counts.claimed, 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a paused peer has stopped it")]
 async fn a_gateway_sells_though_a_peer_is_paused_while_it_copies_their_log() {
     let (square, _, gateway) = with_one_answer().await;
     let folder = fs::File::open(square.dir.path().join("books")).unwrap();
     folder.lock().unwrap();
-    fs::write(file(&square).with_extension("draft"), "").unwrap();
+    let draft = file(&square).with_extension("drafts").join("peer");
+    fs::create_dir(draft.parent().unwrap()).unwrap();
+    fs::write(&draft, "").unwrap();
     assert_eq!(buy(&gateway, "free", None).await.0, 200, "a paused peer has stopped it");
+    assert!(!draft.exists(), "the peer could yet put its copy over that sale");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a paused peer keeps it from starting")]
+async fn a_gateway_starts_though_a_peer_is_paused_while_it_opens_their_log() {
+    let (square, user, _gateway) = with_one_answer().await;
+    let folder = fs::File::open(square.dir.path().join("books")).unwrap();
+    folder.lock().unwrap();
+    let next = start(&square, &user).await;
+    let health = next.log_health();
+    folder.unlock().unwrap();
+    health.expect("a paused peer keeps it from starting");
 }

@@ -29,7 +29,7 @@ const fn byte(byte: u8) -> Token {
 }
 
 /// The tags of its reasoning and of its calls are control tokens.
-fn marked() -> Specimen {
+pub fn marked() -> Specimen {
     marked_with("<think>", "</think>")
 }
 

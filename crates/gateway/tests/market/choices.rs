@@ -148,7 +148,7 @@ async fn a_key_that_is_reused_with_more_choices_or_other_stop_strings_is_refused
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it has bought another choice")]
 async fn a_gateway_with_other_books_refuses_a_key_that_is_reused_with_more_choices() {
-    assert_ne!(reuse_key_with(json!({"n": 2}), true).await, 200, "it has bought another choice");
+    assert_eq!(reuse_key_with(json!({"n": 2}), true).await, 422, "it has bought another choice");
+    assert_eq!(reuse_key_with(json!({"stop": "never"}), true).await, 422);
 }

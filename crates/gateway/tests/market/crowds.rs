@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use tollgate_protocol::{Credits, GameParams, Lengths, Speed};
+use tollgate_protocol::{Credits, Delivery, GameParams, Lengths, Speed};
 use tollgate_rules::Quote;
 use tollgate_server::{Provider, Server};
 
@@ -100,13 +100,22 @@ async fn no_choice_is_bought_unless_the_balance_covers_all_that_are_left_to_buy(
         assert_eq!(ask(key, 4).await.status, 402);
         assert_eq!(square.funds(&user).await.balance, PRICE.times(3));
     }
-    // Only a gateway with other books lets the key be used for more choices.
+    let sells_two = square.rogue("fussy", async |deal| match deal.order.body.task.sampling.seed {
+        7 | 8 => {
+            vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
+        }
+        _ => vec![],
+    });
+    sells_two.await;
     let other = self::gateway(&square, &user).await;
-    for (gateway, n) in [(&gateway, 2), (&other, 3), (&other, 3)] {
-        let asked = post(gateway.clone(), Some("key"), json!({"n": n}));
+    for (gateway, server, status, n) in
+        [(&gateway, "fussy", 503, 2), (&other, "server", 200, 3), (&other, "server", 200, 3)]
+    {
+        let asked =
+            post(gateway.clone(), Some("key"), json!({"n": 3, "provider": {"only": [server]}}));
         let reply = tokio::time::timeout(std::time::Duration::from_secs(110), asked);
         let reply = reply.await.expect("the choices wait for each other");
-        assert_eq!(reply.status, 200, "{reply:?}");
+        assert_eq!(reply.status, status, "{reply:?}");
         assert_eq!(square.funds(&user).await.balance, PRICE.times(3 - n));
     }
 }

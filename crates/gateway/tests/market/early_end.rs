@@ -47,9 +47,22 @@ fn letters(extra: Value) -> Value {
     body
 }
 
+/// The parts of a response. A real server declines while its judge is slow, and the client is then told to ask again.
+async fn served(gateway: &Router, body: Value) -> Vec<Value> {
+    let mut parts = Vec::new();
+    eventually("the request is served", async || {
+        let reply = post(gateway.clone(), None, body.clone()).await;
+        parts = reply.parts;
+        parts.iter().filter_map(|it| it.get("error")).for_each(|error| eprintln!("{error}"));
+        reply.status != 503
+    })
+    .await;
+    parts
+}
+
 /// The whole answer's tokens, and a stop string that spans its third to its fifth.
 async fn answer_and_stop(gateway: &Router) -> (Vec<Token>, String) {
-    let whole = post(gateway.clone(), None, letters(json!({}))).await.parts.remove(0);
+    let whole = served(gateway, letters(json!({}))).await.remove(0);
     let tokens: Vec<Token> = serde_json::from_value(whole["receipt"]["tokens"].clone()).unwrap();
     assert_eq!(tokens.len(), LONG as usize);
     let stop = [2, 3, 4].map(|at| seeded_spelling(tokens[at])).concat();
@@ -64,8 +77,7 @@ async fn no_token_past_a_stop_string_is_paid_for_and_the_shorter_claim_is_right(
     let (tokens, stop) = answer_and_stop(&gateway).await;
 
     for stream in [false, true] {
-        let reply = post(gateway.clone(), None, letters(json!({"stop": stop, "stream": stream})));
-        let parts = reply.await.parts;
+        let parts = served(&gateway, letters(json!({"stop": stop, "stream": stream}))).await;
         let text =
             String::from_iter(parts.iter().filter_map(|it| it["choices"][0]["text"].as_str()));
         assert_eq!(text.as_bytes(), [0, 1].map(|at| seeded_spelling(tokens[at])).concat());
@@ -243,6 +255,16 @@ fn send_stream(gateway: &Router, n: u32, retry_count: Option<u32>) -> JoinHandle
     tokio::spawn(async { response.await.unwrap().into_body().into_data_stream() })
 }
 
+async fn read_both_choices(events: &mut BodyDataStream) {
+    let mut choices = std::collections::BTreeSet::new();
+    while choices.len() < 2 {
+        let event = events.next().await.unwrap().unwrap();
+        let chunk: Option<Value> =
+            event.strip_prefix(b"data: ").and_then(|it| serde_json::from_slice(it).ok());
+        choices.extend(chunk.and_then(|it| it["choices"][0]["index"].as_u64()));
+    }
+}
+
 async fn run_of_three<'a>(square: &'a Square, runs: &mut Runs) -> Stepped<'a> {
     let mut run = Stepped::new(square, runs.next().await);
     run.made = 3;
@@ -276,13 +298,7 @@ async fn a_choice_that_fails_in_mid_stream_cuts_no_other_short() {
     let mut run = run_of_three(&square, &mut runs).await;
     let failing = run_of_three(&square, &mut runs).await;
     let mut events = response.await.unwrap();
-    let mut choices = std::collections::BTreeSet::new();
-    while choices.len() < 2 {
-        let event = events.next().await.unwrap().unwrap();
-        let chunk: Option<Value> =
-            event.strip_prefix(b"data: ").and_then(|it| serde_json::from_slice(it).ok());
-        choices.extend(chunk.and_then(|it| it["choices"][0]["index"].as_u64()));
-    }
+    read_both_choices(&mut events).await;
     drop(failing);
     let mut rest = std::pin::pin!(events.count());
     while tokio::select! { _ = &mut rest => false, _ = runs.next() => true } {}
@@ -309,6 +325,87 @@ async fn a_request_that_comes_before_a_closed_stream_is_claimed_gets_a_new_answe
     runs.release(job);
     let last = again.await.unwrap().fold(None, async |_, event| event.ok()).await;
     assert_eq!(last.unwrap(), "data: [DONE]\n\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_after_a_closed_stream_whose_run_has_stalled_is_streamed_and_can_be_closed() {
+    let (square, user, _, mut runs) = market().await;
+    let [gateway, _] = peers(&square, &user).await;
+    let first = send_stream(&gateway.clone().router(), 1, None);
+    let _stalled = run_of_three(&square, &mut runs).await;
+    first.await.unwrap().next().await.unwrap().unwrap();
+    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
+
+    let again = send_stream(&gateway.clone().router(), 1, None);
+    let mut run = run_of_three(&square, &mut runs).await;
+    let events = tokio::time::timeout(PATIENCE, again).await.expect("the stream is withheld");
+    let event = events.unwrap().next().await.unwrap().unwrap();
+    assert!(event.starts_with(b"data: "), "the stream is withheld: {event:?}");
+    run.end_when_permitted(3).await;
+    let id = run.job.id;
+    eventually("the claim", async || square.status(id).await.is_some()).await;
+    assert_eq!(square.client.answer(AnswerRef::Id(id)).await.unwrap().receipt.output_len, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_stream_whose_answer_was_made_whole_is_paid_once_though_its_claim_is_late() {
+    let (square, user, _, mut runs) = market().await;
+    let [gateway, _] = peers(&square, &user).await;
+    let first = send_stream(&gateway.clone().router(), 1, None);
+    let mut run = run_of_three(&square, &mut runs).await;
+    first.await.unwrap().next().await.unwrap().unwrap();
+    eventually("a permit to end", async || matches!(run.next(), Next::End(_))).await;
+    run.made = run.truth.len();
+    run.send(3);
+    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
+
+    let events = tokio::select! {
+        events = send_stream(&gateway.clone().router(), 1, None) => events.unwrap(),
+        _ = runs.next() => panic!("it has bought anew"),
+    };
+    run.finish(&run.job.order.task);
+    let last = events.fold(None, async |_, event| event.ok()).await;
+    assert_eq!(last.unwrap(), "data: [DONE]\n\n");
+    assert_eq!(square.client.overview().await.counts.claimed, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_choices_of_a_closed_stream_are_bought_again_all_or_none() {
+    let square = Square::open().await;
+    let mut runs = None;
+    square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let mut runs = runs.unwrap();
+    let user = square.party(PRICE.times(2) + Credits(8)).await;
+    let [gateway, _] = peers(&square, &user).await;
+    let first = send_stream(&gateway.clone().router(), 2, None);
+    let closed = [run_of_three(&square, &mut runs).await, run_of_three(&square, &mut runs).await];
+    read_both_choices(&mut first.await.unwrap()).await;
+    for mut run in closed {
+        run.end_when_permitted(3).await;
+    }
+    eventually("both are paid", async || square.client.overview().await.counts.claimed == 2).await;
+    eventually("both are free", async || gateway.unfinished() == 2).await;
+
+    let mut refusal = tokio::select! {
+        body = send_stream(&gateway.clone().router(), 2, None) => body.unwrap(),
+        _ = runs.next() => panic!("a choice is ordered, though the balance does not cover both"),
+    };
+    let refusal = refusal.next().await.unwrap().unwrap();
+    assert!(String::from_utf8_lossy(&refusal).contains("insufficient_quota"), "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_stopping_is_not_settled_until_a_closed_streams_run_may_end() {
+    let (square, user, _, mut runs) = market().await;
+    let [gateway, _] = peers(&square, &user).await;
+    let response = send_stream(&gateway.clone().router(), 1, None);
+    let mut run = run_of_three(&square, &mut runs).await;
+    let mut events = response.await.unwrap();
+    events.next().await.unwrap().unwrap();
+    gateway.wind_down();
+    drop(events);
+    gateway.until_settled().await;
+    assert!(matches!(run.next(), Next::End(_)), "the server has no permit");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -798,7 +895,6 @@ async fn a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_le
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the short answer is given out as whole")]
 async fn a_gateway_with_other_books_refuses_a_key_that_is_reused_without_its_stop_string() {
     assert_eq!(reuse_key_without_stop(true).await, 422, "the short answer is given out as whole");
 }

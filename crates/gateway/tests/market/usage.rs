@@ -45,8 +45,11 @@ pub async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
         on_purchase: Box::new(|_| {}),
     };
     let gateway = Gateway::open(square.client.clone(), config).await;
-    let folders =
-        Folders { data: dir.join("books"), spare: None, earlier: Some(dir.join("gateways")) };
+    let folders = Folders {
+        data: dir.join("books"),
+        earlier: Some(dir.join("gateways")),
+        ..Folders::default()
+    };
     gateway.log_purchases_in(folders).await;
     gateway
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
 use std::io::{BufReader, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -94,8 +94,22 @@ fn is_step_proof(saved: &str) -> anyhow::Result<bool> {
 pub fn save(path: &Path, json: &str) -> anyhow::Result<()> {
     check_is_replaceable(path)?;
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(json.as_bytes()))
-        .with_context(|| format!("cannot write {}", path.display()))
+    let write = |mut file: File| {
+        // A file that is there already keeps its mode. Some file systems have none to set.
+        if file.metadata()?.is_file() {
+            _ = file.set_permissions(PermissionsExt::from_mode(0o600));
+        }
+        file.write_all(json.as_bytes())
+    };
+    file.and_then(write).with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[test]
+fn a_file_that_is_saved_over_is_readable_only_by_its_owner() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_permissions(PermissionsExt::from_mode(0o644)).unwrap();
+    save(file.path(), "{}").unwrap();
+    assert_eq!(file.path().metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 /// Fails if `path` has anything but a receipt or a step proof, such as a key.

@@ -1,8 +1,7 @@
 //! The log of calls, from which a gateway learns what its predecessor and its peers were asked.
 //!
 //! Each process appends to files of its own in one folder, and reads all the others. A record is
-//! written before its purchase is ordered, so it outlasts a kill. It is not flushed. After a power
-//! cut a retry still finds an unfinished purchase by [its file](super::files), which is.
+//! flushed before its purchase is ordered. The retry of a call that was forgotten could get an earlier call's answer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
@@ -102,17 +101,19 @@ impl CallWriter {
             frames.extend(checksum(&body));
         }
         current.file.write_all_at(&frames, HEADER.len() + current.frames * FRAME_BYTES)?;
+        current.file.first().sync_data()?;
         current.frames += records.len();
         self.current = Some(current);
         Ok(())
     }
 
     fn make_file(&mut self) -> io::Result<OpenFile> {
-        fs::create_dir_all(&self.folder)?;
+        disk::make_folder(&self.folder)?;
         self.files_made += 1;
         let path = self.folder.join(format!("{}-{}.log", self.prefix, self.files_made));
         let file = TwinFile::open(&path)
             .and_then(|file| file.write_all_at(HEADER, 0).map(|()| file))
+            .and_then(|file| disk::flush(file.first(), &path).map(|()| file))
             .inspect_err(|_| _ = twin_file::remove(&path))?;
         self.files.push_back(path);
         if self.files.len() > FILES_KEPT {

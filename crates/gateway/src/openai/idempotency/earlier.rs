@@ -72,7 +72,7 @@ impl Arrival<'_> {
             if records.owner(*nonce).await?.is_none_or(|owner| owner == self.key_name) {
                 let fingerprint = fingerprint(self.user, self.key_name, body);
                 let key = PurchaseKey { user: self.user.key(), fingerprint, nonce: *nonce };
-                store.refile(key, file.clone()).await;
+                store.refile(key, file.clone()).await?;
             }
         }
         self.has_inherited = !found.is_empty();

@@ -46,6 +46,7 @@ use self::turns::Turns;
 use super::error::ApiError;
 use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::purchase_log::PurchaseLog;
+use crate::watchdog::Hung;
 
 /// OpenAI's and Anthropic's SDKs say in this header how many tries came before.
 const RETRY_COUNT: &str = "x-stainless-retry-count";
@@ -146,17 +147,18 @@ impl Arrival<'_> {
     }
 
     /// This or one of the next two must be called once, before the methods below them.
-    pub async fn note_body(&mut self, body: &[u8]) {
+    pub async fn note_body(&mut self, body: &[u8]) -> Result<(), Hung> {
         if self.is_counted() && self.retry_count > Some(0) {
-            self.idempotency.store.read_calls().await;
+            self.idempotency.store.read_calls().await?;
         }
         self.begin_try(body, true);
+        Ok(())
     }
 
     /// For a request that finds the gateway full. In an overload most do, so a lone gateway waits for no disk.
     pub async fn note_refusal(mut self, body: &[u8]) {
         match self.idempotency.store.had_peers() {
-            true => self.note_body(body).await,
+            true => _ = self.note_body(body).await,
             false => self.begin_try(body, true),
         }
     }
@@ -230,20 +232,23 @@ impl Arrival<'_> {
     pub async fn take(&mut self) -> Result<Ticket, ApiError> {
         let store = &self.idempotency.store;
         let ticket = match self.keyed_nonce {
-            Some(nonce) => Ticket::keyed(store, nonce),
+            Some(nonce) => Ticket::keyed(store, nonce, self.has_inherited),
             None => self.match_keyless(&self.keyless.expect("its body has been noted")).await?,
         };
         if let Some(waiter) = self.waiter.take() {
             store.with_table(|table| table.end_wait(waiter, true));
         }
         if self.key.is_none() {
-            store.write_calls().await;
+            store.watchdog.wait(store.write_calls()).await?;
         }
         Ok(ticket)
     }
 
     async fn match_keyless(&self, request: &Try) -> Result<Ticket, ApiError> {
         let store = &self.idempotency.store;
+        if store.watchdog.is_hung() {
+            return Err(Hung.into());
+        }
         let deadline = Instant::now() + HAND_OVER_TIMEOUT;
         loop {
             let ticket = match store.with_table(|table| table.choose(request)) {
@@ -254,10 +259,10 @@ impl Arrival<'_> {
                 Match::Resume(nonce, handle) => Ticket::resumed(store, request.key(nonce), handle),
             };
             let is_own = store.with_table(|table| table.is_own(request, ticket.nonce));
-            let mut outcome = ticket.lock().await;
+            let mut outcome = ticket.lock().await?;
             while outcome == Outcome::Held && !is_own && Instant::now() < deadline {
                 sleep(HAND_OVER_POLL).await;
-                outcome = ticket.lock().await;
+                outcome = ticket.lock().await?;
             }
             match outcome {
                 Outcome::Taken if store.with_table(|it| it.confirm(request, ticket.nonce)) => {
@@ -312,6 +317,12 @@ impl<'a> Renewal<'a> {
 impl Drop for Renewal<'_> {
     fn drop(&mut self) {
         self.renew();
+    }
+}
+
+impl From<Hung> for ApiError {
+    fn from(hung: Hung) -> Self {
+        Self::unavailable("disk_hung", hung)
     }
 }
 

@@ -22,6 +22,7 @@ use crate::disk;
 use crate::file_log::FileLog;
 use crate::openai::error::ApiError;
 use crate::purchase_log::{PurchaseLog, Unfinished};
+use crate::watchdog::{Hung, Watchdog};
 
 /// How often old purchases are forgotten and the peers' calls are read, if no request does that.
 const TIDIED_EVERY_S: u64 = 10;
@@ -56,6 +57,7 @@ pub struct Store {
     /// The locks on the files that requests here have saved.
     under_way: Mutex<Vec<Weak<Hold>>>,
     writing_calls: Batcher,
+    pub watchdog: Watchdog,
 }
 
 struct Disk {
@@ -77,6 +79,7 @@ impl Store {
             has_peers: AtomicBool::new(true),
             under_way: Mutex::default(),
             writing_calls: Batcher::default(),
+            watchdog: Watchdog::default(),
         }
     }
 
@@ -254,7 +257,7 @@ impl Store {
             let held = locks::held_in(&peers, user, fingerprint)?;
             io::Result::Ok((!peers.is_empty(), held, locks::free_in(&peers, user, fingerprint)?))
         };
-        let seen = spawn_blocking(look).await.map_err(|_| ApiError::stopping())?;
+        let seen = self.watchdog.run(look).await?;
         let (has_peers, held, free) = seen.map_err(|_| ApiError::out_of_files())?;
         let has_candidates = self.with_table(|table| {
             for (key, path, age) in free {
@@ -267,7 +270,7 @@ impl Store {
         });
         // A retry at a peer may have repeated one of them.
         if has_candidates {
-            self.read_calls().await;
+            self.read_calls().await?;
         }
         Ok(held.into_iter().collect())
     }
@@ -282,7 +285,7 @@ impl Store {
             return Ok(Vec::new());
         };
         let look = move || locks::free_in(&locks::peer_folders(&folder)?, user, fingerprint);
-        let at_peers = spawn_blocking(look).await.map_err(|_| ApiError::stopping())?;
+        let at_peers = self.watchdog.run(look).await?;
         let at_peers = at_peers.map_err(|_| ApiError::out_of_files())?;
         let mut found = Vec::from_iter(at_peers.into_iter().map(|it| (it.0.nonce, Some(it.1))));
         self.with_table(|table| {
@@ -295,7 +298,11 @@ impl Store {
     }
 
     /// Gives a purchase, and its call, the fingerprint of `key`. A `file` that is not free stays as it is.
-    pub async fn refile(self: &Arc<Self>, key: PurchaseKey, file: Option<PathBuf>) {
+    pub async fn refile(
+        self: &Arc<Self>,
+        key: PurchaseKey,
+        file: Option<PathBuf>,
+    ) -> Result<(), Hung> {
         let store = self.clone();
         let refile = move || {
             store.with_table(|table| table.refile_call(key));
@@ -318,14 +325,16 @@ impl Store {
                 });
             }
         };
-        _ = spawn_blocking(refile).await;
+        self.watchdog.run(refile).await
     }
 
     /// Tells the table of the calls that other gateways have logged.
-    pub async fn read_calls(self: &Arc<Self>) {
+    pub async fn read_calls(self: &Arc<Self>) -> Result<(), Hung> {
+        if self.disk.get().is_none() {
+            return Ok(());
+        }
         let store = self.clone();
-        OptionFuture::from(self.disk.get().map(|_| spawn_blocking(move || store.learn_calls())))
-            .await;
+        self.watchdog.run(move || store.learn_calls()).await
     }
 
     /// It blocks.

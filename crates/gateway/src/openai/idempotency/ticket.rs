@@ -12,6 +12,8 @@ use super::locks::{FileLock, Hold, Outcome, Removal};
 use super::store::{Handle, Store};
 use super::table::{Nonce, PurchaseKey};
 use super::turns::Turn;
+use crate::openai::error::ApiError;
+use crate::watchdog::Hung;
 
 /// If it is dropped unfinished, a retry can take its purchase up.
 pub struct Ticket {
@@ -20,6 +22,8 @@ pub struct Ticket {
     pub is_retry: bool,
     /// Whether an `Idempotency-Key` names it.
     pub has_key: bool,
+    /// Whether its key names a purchase of this release, whose id covers the request's shape.
+    pub has_shape: bool,
     store: Arc<Store>,
     /// None if the purchase needs no holding, or the request has let go of it.
     held: Mutex<Option<Held>>,
@@ -46,12 +50,20 @@ pub struct UnderWay {
 impl Ticket {
     /// For a purchase that its key or its call names, and that no other call can be given.
     pub(super) fn named(store: &Arc<Store>, nonce: Nonce) -> Self {
-        Self { nonce, is_retry: true, has_key: false, store: store.clone(), held: None.into() }
+        Self {
+            nonce,
+            is_retry: true,
+            has_key: false,
+            has_shape: false,
+            store: store.clone(),
+            held: None.into(),
+        }
     }
 
-    pub(super) fn keyed(store: &Arc<Store>, nonce: Nonce) -> Self {
+    pub(super) fn keyed(store: &Arc<Store>, nonce: Nonce, is_inherited: bool) -> Self {
         let mut ticket = Self::named(store, nonce);
         ticket.has_key = true;
+        ticket.has_shape = !is_inherited;
         ticket
     }
 
@@ -71,6 +83,7 @@ impl Ticket {
             nonce: key.nonce,
             is_retry,
             has_key: false,
+            has_shape: false,
             store: store.clone(),
             held: Some(held).into(),
         }
@@ -93,21 +106,30 @@ impl Ticket {
     }
 
     /// Tries to make a purchase that was remembered this request's alone.
-    pub(super) async fn lock(&self) -> Outcome {
-        let Some((handle, path, hold)) = self.file() else { return Outcome::Taken };
-        handle.file.clone().take(path, self.store.log(), !self.store.is_stopping(), hold).await
+    pub(super) async fn lock(&self) -> Result<Outcome, Hung> {
+        let Some((handle, path, hold)) = self.file() else { return Ok(Outcome::Taken) };
+        let taking =
+            handle.file.clone().take(path, self.store.log(), !self.store.is_stopping(), hold);
+        self.store.watchdog.wait(taking).await
     }
 
-    /// Lets a retry take the purchase up even if the gateway restarts. If this is false, the gateway is out of files,
-    /// and nothing may be ordered.
-    pub async fn save(&self) -> bool {
+    /// Lets a retry take the purchase up even if the gateway restarts. If this fails, nothing may be ordered.
+    pub async fn save(&self) -> Result<(), ApiError> {
         self.held.lock().iter_mut().for_each(|held| {
             held.may_be_ordered = true;
             self.store.add_copy(held.key);
         });
-        let Some((_, path, hold)) = self.file() else { return true };
+        let Some((_, path, hold)) = self.file() else { return Ok(()) };
         self.store.keep_dated(hold.clone());
-        FileLock::save(path, self.store.log(), hold).await
+        let saving = FileLock::save(path.clone(), self.store.log(), hold);
+        let saved = self.store.watchdog.wait(saving).await;
+        // It has no order. To make its file would leave one more thread waiting for the disk.
+        if saved.is_err() && !self.is_retry {
+            self.store.log().remove(&path);
+            self.give_up();
+            self.store.with_table(|table| table.void(self.nonce));
+        }
+        saved?.then_some(()).ok_or_else(ApiError::out_of_files)
     }
 
     /// See [`Handle::is_stuck`].
@@ -167,14 +189,20 @@ impl Ticket {
         Some(move |turn| {
             store.with_table(|table| finished.map(|finished| table.reopen(finished)));
             store.add_copy(held.key);
-            let ticket =
-                Self { nonce, is_retry: true, has_key: false, store, held: Some(held).into() };
+            let ticket = Self {
+                nonce,
+                is_retry: true,
+                has_key: false,
+                has_shape: false,
+                store,
+                held: Some(held).into(),
+            };
             kept.into_iter().for_each(Removal::call_off);
             match removal {
                 None => drop((ticket, turn)),
                 Some(removal) => drop(tokio::spawn(async {
                     removal.await;
-                    ticket.save().await;
+                    _ = ticket.save().await;
                     drop((ticket, turn));
                 })),
             }

@@ -5,7 +5,7 @@ use super::*;
 async fn sdk_try(gateway: &Idempotency, user: &Identity, count: u32) -> Ticket {
     let headers = header(RETRY_COUNT, &count.to_string());
     let ticket = send(gateway, user, &headers, b"hi").await.unwrap();
-    ticket.save().await;
+    ticket.save().await.unwrap();
     ticket
 }
 
@@ -27,6 +27,18 @@ async fn a_lost_response_is_repeated_by_the_next_gateway_and_by_a_peer() {
     assert_eq!(deliver(sdk_try(&next, &ann, 1).await).await, lost);
     assert_eq!(deliver(sdk_try(&peer, &ann, 2).await).await, lost);
     assert_ne!(deliver(sdk_try(&peer, &ann, 0).await).await, lost);
+}
+
+#[tokio::test]
+async fn a_call_outlasts_a_power_cut() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let mut ticket = sdk_try(&beside(cache.path(), 1), &ann, 0).await;
+    drop(ticket.finish_for_now(false));
+    crate::disk::power::cut(&cache.path().join("calls"));
+    let mut calls = Vec::new();
+    let mut reader = super::super::call_log::CallWriter::new(cache.path().join("calls")).reader();
+    reader.read(|call, _| calls.push(call));
+    assert!(!calls.is_empty(), "its retry would be taken for an earlier call's");
 }
 
 #[tokio::test]
@@ -65,7 +77,7 @@ async fn the_retry_of_a_refused_request_gets_no_choice_of_another_call() {
     let second_choice = async |count: &str| {
         let headers = header(RETRY_COUNT, count);
         let [mut first, mut second] = [(); 2].map(|()| gateway.arrive(&ann, KEY_NAME, &headers));
-        first.note_body(b"hi").await;
+        first.note_body(b"hi").await.unwrap();
         second.note_choice(&first, b"hi, again");
         deliver(second.take().await.unwrap()).await
     };

@@ -120,7 +120,7 @@ async fn a_refused_request_that_cannot_be_its_retry_keeps_no_purchase_waiting() 
     tokio::spawn(gateway.keep_time());
     let abandoned = choose(&gateway, &ann, b"hi").nonce;
     sleep(Duration::from_secs(200)).await;
-    gateway.arrive(&ann, KEY_NAME, &HeaderMap::new()).note_body(b"bad").await;
+    gateway.arrive(&ann, KEY_NAME, &HeaderMap::new()).note_body(b"bad").await.unwrap();
     drop(gateway.arrive(&ann, KEY_NAME, &header("idempotency-key", "key")));
     sleep(Duration::from_secs(140)).await;
     assert_ne!(choose(&gateway, &ann, b"hi").nonce, abandoned);

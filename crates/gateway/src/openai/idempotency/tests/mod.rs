@@ -64,7 +64,7 @@ async fn survey<F: Future<Output = bool>>(
     // Otherwise its end would renew all of its user's purchases.
     let waiter = arrival.waiter.take().unwrap();
     gateway.store.with_table(|table| table.end_wait(waiter, true));
-    arrival.note_body(body).await;
+    arrival.note_body(body).await.unwrap();
     arrival.survey(is_claimed).await
 }
 
@@ -72,7 +72,7 @@ async fn survey<F: Future<Output = bool>>(
 async fn take(gateway: &Idempotency, user: &Identity, body: &[u8]) -> Result<Ticket, ApiError> {
     let headers = HeaderMap::new();
     let mut arrival = gateway.arrive(user, KEY_NAME, &headers);
-    arrival.note_body(body).await;
+    arrival.note_body(body).await.unwrap();
     arrival.take().await
 }
 
@@ -84,7 +84,7 @@ async fn send(
     body: &[u8],
 ) -> Result<Ticket, ApiError> {
     let mut arrival = gateway.arrive(user, KEY_NAME, headers);
-    arrival.note_body(body).await;
+    arrival.note_body(body).await.unwrap();
     arrival.survey(|_| async { false }).await?;
     arrival.take().await
 }
@@ -123,6 +123,6 @@ async fn try_request(
 /// A purchase whose order has gone out.
 async fn ordered(gateway: &Idempotency, user: &Identity, body: &[u8]) -> Ticket {
     let ticket = request(gateway, user, body).await;
-    ticket.save().await;
+    ticket.save().await.unwrap();
     ticket
 }

@@ -9,8 +9,8 @@ async fn a_purchase_that_the_last_gateway_finishes_after_the_next_has_started_is
     let [last, next] = [1, 2].map(|seed| Idempotency::new([seed; 32]));
     last.remember_in(folder.path().join("gateway")).unwrap();
     let [mut delivered, cut_short] = [(); 2].map(|()| choose(&last, &ann, b"hi"));
-    delivered.save().await;
-    cut_short.save().await;
+    delivered.save().await.unwrap();
+    cut_short.save().await.unwrap();
     next.remember_in(folder.path().join("gateway")).unwrap();
     drop(delivered.finish_for_now(false));
     last.store.log().flush().await.unwrap();
@@ -29,7 +29,7 @@ async fn an_unfinished_purchase_outlasts_a_power_cut() {
     let [last, next] = [1, 2].map(|seed| Idempotency::new([seed; 32]));
     last.remember_in(folder.clone()).unwrap();
     let cut_short = choose(&last, &ann, b"hi");
-    cut_short.save().await;
+    cut_short.save().await.unwrap();
     crate::disk::power::cut(cache.path());
     next.remember_in(folder).unwrap();
     assert_eq!(choose(&next, &ann, b"hi").nonce, cut_short.nonce);
@@ -41,8 +41,8 @@ async fn after_a_restart_a_purchase_that_was_under_way_goes_before_a_later_one_t
     let [last, next] = [1, 2].map(|seed| Idempotency::new([seed; 32]));
     last.remember_in(folder.path().join("gateway")).unwrap();
     let [under_way, failed] = [(); 2].map(|()| choose(&last, &ann, b"hi"));
-    under_way.save().await;
-    failed.save().await;
+    under_way.save().await.unwrap();
+    failed.save().await.unwrap();
     failed.begin().end_unserved().await;
     next.remember_in(folder.path().join("gateway")).unwrap();
     assert_eq!(choose(&next, &ann, b"hi").nonce, under_way.nonce);
@@ -55,7 +55,7 @@ async fn another_gateway_takes_a_purchase_that_is_under_way_only_once_its_own_ha
         let cache = tempfile::tempdir().unwrap();
         let [first, other] = [1, 2].map(|seed| beside(cache.path(), seed));
         let cut_short = request(&first, &ann, b"hi").await;
-        cut_short.save().await;
+        cut_short.save().await.unwrap();
         let second_sample = request(&other, &ann, b"hi").await;
         assert!(!second_sample.is_retry);
 
@@ -75,7 +75,7 @@ async fn a_purchase_that_a_stopping_gateway_may_yet_finish_goes_to_no_other() {
     let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
     let [last, other] = [1, 2].map(|seed| beside(cache.path(), seed));
     let under_way = request(&last, &ann, b"hi").await;
-    under_way.save().await;
+    under_way.save().await.unwrap();
     last.wind_down();
     let _next = beside(cache.path(), 11);
     assert!(!request(&other, &ann, b"hi").await.is_retry);
@@ -86,7 +86,7 @@ async fn a_retry_takes_up_its_purchase_though_the_cache_was_wiped_under_its_gate
     let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
     let last = beside(cache.path(), 1);
     let cut_short = request(&last, &ann, b"hi").await;
-    cut_short.save().await;
+    cut_short.save().await.unwrap();
     kill(&last);
     let next = beside(cache.path(), 11);
     drop(cache);
@@ -99,7 +99,7 @@ async fn a_purchase_that_is_found_twice_goes_to_one_request() {
     let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
     let last = beside(cache.path(), 1);
     let cut_short = request(&last, &ann, b"hi").await;
-    cut_short.save().await;
+    cut_short.save().await.unwrap();
     kill(&last);
     let [next, other] = [11, 2].map(|seed| beside(cache.path(), seed));
     let _elsewhere = request(&other, &ann, b"hi").await;
@@ -307,9 +307,9 @@ async fn a_gateway_that_is_out_of_files_neither_takes_up_a_purchase_nor_buys_ano
         take(&first, &ann, b"taken").await.is_err(),
         take(&first, &ann, b"seen").await.is_err(),
         try_request(&first, &ann, b"unseen").await.is_err(),
-        !unsaved.save().await,
+        unsaved.save().await.is_err(),
     ];
-    let is_logged = logged.save().await;
+    let is_logged = logged.save().await.is_ok();
     drop(files);
     assert_eq!(refusals, [true; 4]);
     assert!(!request(&first, &ann, b"taken").await.is_retry, "two requests have one answer");
@@ -402,7 +402,7 @@ async fn gateways_that_share_a_cache_never_give_two_requests_one_purchase() {
                 assert!(used.lock().insert(ticket.nonce), "two requests have one answer");
                 match step % 4 {
                     0 => drop(ticket.save().now_or_never()),
-                    _ => assert!(ticket.save().await),
+                    _ => ticket.save().await.unwrap(),
                 }
                 match step % 5 {
                     0 => drop(ticket.finish_for_now(step % 2 == 0)),
