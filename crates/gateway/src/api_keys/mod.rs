@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{anyhow, ensure};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tollgate_protocol::{Credits, Identity};
 use tollgate_wire::{check_secret, decode_text, read_key, read_text};
 
@@ -25,6 +25,8 @@ use crate::disk;
 
 /// With a disk that hangs, a request goes ahead on the keys that were last read.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
+/// An order goes by a look that ended this lately, such as its own request's.
+const RECENT: Duration = Duration::from_millis(100);
 /// A file that changed this lately can change again and keep its times, so it is read at each look.
 const SETTLED_AFTER_S: u64 = 2;
 
@@ -42,6 +44,7 @@ pub struct ApiKey {
     pub user: Identity,
     /// The most that it may spend.
     pub limit: Option<Credits>,
+    hash: KeyHash,
 }
 
 /// Why a request's key cannot be used.
@@ -76,6 +79,7 @@ struct Source {
     last_read: Mutex<LastRead>,
     looks_begun: AtomicU64,
     looks_ended: watch::Sender<u64>,
+    waited_until: Mutex<Instant>,
     wake: std::sync::OnceLock<mpsc::Sender<()>>,
     is_reload_due: AtomicBool,
     has_problems: AtomicBool,
@@ -101,6 +105,7 @@ impl ApiKeys {
             last_read: last_read.into(),
             looks_begun: 0.into(),
             looks_ended: watch::Sender::new(0),
+            waited_until: Instant::now().into(),
             wake: <_>::default(),
             is_reload_due: false.into(),
             has_problems: false.into(),
@@ -125,6 +130,18 @@ impl ApiKeys {
         _ = wake.try_send(());
         let mut ended = source.looks_ended.subscribe();
         _ = timeout(LOOK_TIMEOUT, ended.wait_for(|&ended| ended > begun)).await;
+        *source.waited_until.lock() = Instant::now();
+    }
+
+    /// The limit that a request's `key` has by now, if it may still order. One that has been renamed, or given to
+    /// another user, keeps the old limit, since the request is charged to the old name.
+    pub async fn current_limit(&self, key: &ApiKey) -> Result<Option<Credits>, Denial> {
+        if self.0.source.as_ref().is_some_and(|it| it.waited_until.lock().elapsed() > RECENT) {
+            self.refresh().await;
+        }
+        let current = self.find_by_hash(key.hash)?;
+        let is_same = current.name == key.name && current.user.key() == key.user.key();
+        Ok(if is_same { current.limit } else { key.limit })
     }
 
     /// Reads the file and every key file again, changed or not.
@@ -136,7 +153,11 @@ impl ApiKeys {
 
     /// What `api_key` may do, as of the last [refresh](Self::refresh).
     pub fn find(&self, api_key: &str) -> Result<Arc<ApiKey>, Denial> {
-        let (keys, hash) = (self.0.keys.read(), hash(api_key));
+        self.find_by_hash(hash(api_key))
+    }
+
+    fn find_by_hash(&self, hash: KeyHash) -> Result<Arc<ApiKey>, Denial> {
+        let keys = self.0.keys.read();
         let denial =
             if keys.suspended.contains_key(&hash) { Denial::Suspended } else { Denial::Unknown };
         keys.valid.get(&hash).cloned().ok_or(denial)
@@ -174,7 +195,8 @@ impl ApiKeys {
 impl FromIterator<(String, Identity)> for ApiKeys {
     fn from_iter<I: IntoIterator<Item = (String, Identity)>>(users: I) -> Self {
         let key = |(api_key, user): (String, _)| {
-            (hash(&api_key), ApiKey { name: default_name(&api_key), user, limit: None }.into())
+            let hash = hash(&api_key);
+            (hash, ApiKey { name: default_name(&api_key), user, limit: None, hash }.into())
         };
         let keys = KeySet::new(users.into_iter().map(key).collect());
         Self(Shared { keys: keys.into(), source: None }.into())
@@ -281,7 +303,8 @@ impl LastRead {
                     first_user.get_or_insert_with(|| user.clone());
                     self.identities.insert(key_file, user.clone());
                     let name = name.unwrap_or_else(|| default_name(&api_key));
-                    valid.insert(hash(&api_key), ApiKey { name, user, limit }.into());
+                    let hash = hash(&api_key);
+                    valid.insert(hash, ApiKey { name, user, limit, hash }.into());
                 }
                 Err(error) => problems.push(format!("line {line}: {error}")),
             }

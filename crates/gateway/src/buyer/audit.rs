@@ -20,7 +20,8 @@ use tollgate_protocol::{
 
 use super::buying::Buying;
 use super::silence::JUDGE_PATIENCE;
-use super::{Bought, Buyer, Failure, Purchase, Route};
+use super::{Bought, Buyer, Failure, HeldCredits, Purchase, Route};
+use crate::purchase_log::audit_price;
 
 /// The most answers that one purchase buys in search of a right one.
 const MOST_ANSWERS: usize = 16;
@@ -99,8 +100,10 @@ impl Buyer {
             let lie = match Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
+                    let held = purchase.early_end.credits.as_deref();
                     let audited =
-                        timeout(patience, self.await_audit(bought, &following, patience)).await;
+                        timeout(patience, self.await_audit(bought, held, &following, patience))
+                            .await;
                     match audited.unwrap_or(Err(Failure::AuditOverdue { id })) {
                         Err(lie @ Failure::Challenged { .. }) => {
                             has_servers = purchase.servers.shun(server);
@@ -181,6 +184,7 @@ impl Buyer {
     async fn await_audit(
         &self,
         bought: Bought,
+        held: Option<&dyn HeldCredits>,
         feed: &Following,
         patience: Duration,
     ) -> Result<Bought, Failure> {
@@ -194,9 +198,11 @@ impl Buyer {
             let mut changes = feed.changes.subscribe();
             let view = self.client.agreed_answer(AnswerRef::No(answer)).await;
             let view = view.filter(is_ours).ok_or(Failure::Unserved)?;
+            held.inspect(|it| it.note_claim(id, view.receipt.price + audit_price(view.audit)));
             let status = view.audit.map(|audit| audit.status);
             // This comes first, so that a retry goes the same way even if the answer has since won its games.
             if matches!(view.status, Status::Overturned(_)) || costs_nothing(&view) {
+                held.inspect(|it| it.note_refund(id));
                 return Err(Failure::Challenged { id });
             }
             if has_passed(&view) && !is_past_other_seats {

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tollgate_client::Client;
-use tollgate_protocol::{Credits, EndPermit, Signed, StopRule, Task, Token};
+use tollgate_protocol::{AnswerId, Credits, EndPermit, Signed, StopRule, Task, Token};
 use tollgate_wire::Backoff;
 use tollgate_wire::market::Seller;
 
@@ -29,6 +29,12 @@ pub const FUNDED_AHEAD_TOKENS: u32 = 128;
 pub trait HeldCredits: Debug + Send + Sync {
     /// Takes what it can of `total`, and says how much it now has.
     fn grow_to(&self, total: Credits) -> BoxFuture<'_, Credits>;
+
+    /// The judge has taken this `price` for answer `id`, so the balance no longer has it.
+    fn note_claim(&self, id: AnswerId, price: Credits);
+
+    /// That price has come back, and is set aside again for the next answer.
+    fn note_refund(&self, id: AnswerId);
 }
 
 /// Takes an output's tokens one by one, and says whether they hold a stop string by now.

@@ -4,6 +4,8 @@ use futures::future::BoxFuture;
 use tollgate_protocol::{AnswerId, Credits, LogTime};
 use tollgate_wire::market::OnUnsent;
 
+use crate::api_keys::Denial;
+
 /// Where a buyer records its orders. A signed order can be claimed whatever becomes of its buyer, so the record comes first.
 pub trait OrderBook: Send + Sync {
     /// Durably records that answer `id` may cost up to `most`, if it is claimed before `expires_at`.
@@ -22,6 +24,9 @@ pub enum Unrecorded {
     /// The book cannot be read or written.
     #[error("the gateway cannot use its log of purchases; try again, or tell its operator")]
     Unavailable,
+    /// Its request's API key has gone since that arrived.
+    #[error("its API key may no longer buy")]
+    Denied(Denial),
     /// The order could pass a spending limit.
     #[error("this API key's other requests may use the rest of its limit; try again")]
     OverLimit,

@@ -21,16 +21,22 @@ pub async fn refresh_keys(State(keys): State<ApiKeys>, request: Request, next: N
 
 pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiError> {
     let found = secret(headers).map_or(Err(Denial::Unknown), |secret| keys.find(secret));
-    found.map_err(|denial| match denial {
-        Denial::Unknown => {
-            let message = "the API key is missing or wrong; send `Authorization: Bearer KEY`";
-            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+    Ok(found?)
+}
+
+impl From<Denial> for ApiError {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Unknown => {
+                let message = "the API key is missing or wrong; send `Authorization: Bearer KEY`";
+                Self::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+            }
+            Denial::Suspended => {
+                let message = "the gateway's API keys file is faulty, and this key is not in it; tell its operator";
+                Self::unavailable("api_keys_unreadable", message)
+            }
         }
-        Denial::Suspended => {
-            let message = "the gateway's API keys file is faulty, and this key is not in it; tell its operator";
-            ApiError::unavailable("api_keys_unreadable", message)
-        }
-    })
+    }
 }
 
 /// The key of a request that is denied only until the file is mended.

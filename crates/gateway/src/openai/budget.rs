@@ -8,9 +8,10 @@
 //! from a judge that is near. It waits for no other if the last reading, however old, was ample.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
 use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
+use super::retry_table::Nonce;
 use crate::buyer::HeldCredits;
 
 /// How long a balance is believed. It can be spent elsewhere at any time.
@@ -50,6 +52,8 @@ pub struct Budgets {
 pub struct Budget {
     read_balance: Box<dyn Fn() -> BoxFuture<'static, Credits> + Send + Sync>,
     ledger: Mutex<Ledger>,
+    /// By their purchases. A purchase is paid for once, so all its tries share one.
+    holds: Mutex<BTreeMap<Vec<Nonce>, Weak<Hold>>>,
     /// First come, first served. Only its holder asks the judge, and those behind it share the reading.
     line: tokio::sync::Mutex<()>,
     released: Notify,
@@ -73,8 +77,11 @@ pub struct Need {
 /// Credits that are set aside until this is dropped.
 pub struct Hold {
     budget: Arc<Budget>,
+    purchases: Vec<Nonce>,
+    need: Need,
     credits: Mutex<Credits>,
-    headroom: Credits,
+    /// How many of them each claim has taken.
+    claims: Mutex<BTreeMap<AnswerId, Credits>>,
     /// The balance, if it is under the most that the request can cost.
     pub short_balance: Option<Credits>,
 }
@@ -142,14 +149,21 @@ impl Budget {
         F: Future<Output = Credits> + Send + 'static,
     {
         let read_balance = Box::new(move || read_balance().boxed());
-        let (ledger, line, released) = Default::default();
-        Arc::new(Self { read_balance, ledger, line, released, is_judge_near })
+        let (ledger, holds, line, released) = Default::default();
+        Arc::new(Self { read_balance, ledger, holds, line, released, is_judge_near })
     }
 
     /// Waits until the other purchases leave enough. It holds nothing if the balance is under the least needed.
-    pub async fn hold(self: Arc<Self>, need: Need) -> Hold {
+    pub async fn hold(self: Arc<Self>, purchases: Vec<Nonce>, need: Need) -> Arc<Hold> {
         let mut since = Instant::now();
+        // Those in the line may be waiting for the earlier try to end. Or that try may be among them.
+        if let Some(shared) = self.of_earlier_try(&purchases, need) {
+            return shared;
+        }
         let _turn = self.line.lock().await;
+        if let Some(shared) = self.of_earlier_try(&purchases, need) {
+            return shared;
+        }
         self.read_if_near(since).await;
         loop {
             let released = self.released.notified();
@@ -157,13 +171,16 @@ impl Budget {
             match decision {
                 Decision::Hold { credits, short_balance } => {
                     self.renew_if_old();
-                    let budget = self.clone();
-                    return Hold {
-                        budget,
+                    let hold = Arc::new(Hold {
+                        budget: self.clone(),
+                        purchases: purchases.clone(),
+                        need,
                         credits: credits.into(),
-                        headroom: need.headroom,
+                        claims: Mutex::default(),
                         short_balance,
-                    };
+                    });
+                    self.holds.lock().insert(purchases, Arc::downgrade(&hold));
+                    return hold;
                 }
                 Decision::Read => self.read(need.least).await,
                 Decision::Wait => {
@@ -173,6 +190,12 @@ impl Budget {
                 }
             }
         }
+    }
+
+    fn of_earlier_try(&self, purchases: &[Nonce], need: Need) -> Option<Arc<Hold>> {
+        let hold = self.holds.lock().get(purchases)?.upgrade()?;
+        // Under a key that is reused, it may be for a smaller request.
+        (need.least <= hold.need.first).then_some(hold)
     }
 
     /// Has the balance read again for the next request.
@@ -259,10 +282,10 @@ impl Ledger {
 }
 
 impl Hold {
-    /// A purchase has ended at this `price`. One that failed may yet cost all that was held for it.
-    pub fn note_end(&self, price: Option<Credits>) {
-        let price = price.unwrap_or(*self.credits.lock());
-        self.budget.ledger.lock().paid += price;
+    /// A purchase that has failed may yet cost all that is held for it.
+    pub fn note_failure(&self) {
+        let credits = *self.credits.lock();
+        self.budget.ledger.lock().paid += credits;
     }
 
     /// With no reading to go by, the servers' own checks must do.
@@ -286,13 +309,38 @@ impl HeldCredits for Hold {
             self.grow_towards(total)
         })
     }
+
+    fn note_claim(&self, id: AnswerId, price: Credits) {
+        self.claims.lock().entry(id).or_insert_with(|| {
+            let mut credits = self.credits.lock();
+            let mut ledger = self.budget.ledger.lock();
+            let taken = price.min(*credits);
+            *credits -= taken;
+            ledger.held -= taken;
+            ledger.paid += price;
+            self.budget.released.notify_waiters();
+            taken
+        });
+    }
+
+    fn note_refund(&self, id: AnswerId) {
+        let taken = self.claims.lock().get_mut(&id).map(std::mem::take).unwrap_or_default();
+        let mut credits = self.credits.lock();
+        self.budget.ledger.lock().held += taken;
+        *credits += taken;
+    }
 }
 
 impl Drop for Hold {
     fn drop(&mut self) {
+        if let Entry::Occupied(entry) = self.budget.holds.lock().entry(self.purchases.clone())
+            && entry.get().strong_count() == 0
+        {
+            entry.remove();
+        }
         let mut ledger = self.budget.ledger.lock();
         ledger.held -= *self.credits.get_mut();
-        ledger.headroom -= self.headroom;
+        ledger.headroom -= self.need.headroom;
         self.budget.released.notify_waiters();
     }
 }
@@ -309,6 +357,10 @@ mod tests {
 
     use super::*;
 
+    fn any() -> Vec<Nonce> {
+        vec![tollgate_wire::random()]
+    }
+
     fn need(least: u64, first: u64, headroom: u64) -> Need {
         let [least, first, headroom, most] = [least, first, headroom, 1000].map(Credits);
         Need { least, first, headroom, most }
@@ -318,7 +370,8 @@ mod tests {
     async fn a_slow_judge_is_waited_for_unless_the_user_could_pay_when_last_seen() {
         let balance = Credits(10);
         let budget = Budget::new(Arc::default(), move || sleep(2 * TIMEOUT).map(move |()| balance));
-        let limit = async |least| budget.clone().hold(need(least, 100, 0)).await.short_balance;
+        let limit =
+            async |least| budget.clone().hold(any(), need(least, 100, 0)).await.short_balance;
         assert_eq!(limit(10).await, Some(balance));
         assert_eq!(limit(11).await, Some(balance));
         assert_eq!(limit(10).await, None);
@@ -336,7 +389,7 @@ mod tests {
             let balance = *read.lock();
             sleep(TIMEOUT / 2).map(move |()| balance)
         });
-        let limit = async || budget.clone().hold(need(1, 100, 0)).await.short_balance;
+        let limit = async || budget.clone().hold(any(), need(1, 100, 0)).await.short_balance;
         limit().await;
         sleep(100 * BELIEVED_FOR).await;
         *balance.lock() = Credits(7);
@@ -353,7 +406,7 @@ mod tests {
             sleep(takes).map(move |()| balance)
         });
         budget.read(Credits::ZERO).await;
-        budget.hold(need(1, 100, 0)).await.short_balance
+        budget.hold(any(), need(1, 100, 0)).await.short_balance
     }
 
     #[tokio::test(start_paused = true)]
@@ -377,7 +430,7 @@ mod tests {
         sleep(NEAR).await;
         let start = Instant::now();
         for _ in 0..10 {
-            budget.clone().hold(need(1, 100, 0)).await;
+            budget.clone().hold(any(), need(1, 100, 0)).await;
         }
         assert_eq!(start.elapsed(), NEAR);
     }
@@ -385,12 +438,30 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn newcomers_leave_room_to_grow_and_no_credit_is_held_twice() {
         let budget = Budget::new(Arc::default(), async || Credits(100));
-        let hold = || budget.clone().hold(need(1, 10, 40));
+        let hold = || budget.clone().hold(any(), need(1, 10, 40));
         let [first, second] = [hold().await, hold().await];
         assert!(timeout(10 * BELIEVED_FOR, hold()).await.is_err());
         assert_eq!(first.grow_to(Credits(60)).await, Credits(60));
         assert_eq!(second.grow_to(Credits(60)).await, Credits(40));
         drop(first);
         assert_eq!(second.grow_to(Credits(200)).await, Credits(100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_tries_grow_to_the_whole_balance_and_their_claim_counts_once() {
+        let budget = Budget::new(Arc::default(), async || Credits(100));
+        let hold = || budget.clone().hold(vec![[1; 16]], need(1, 10, 0));
+        let tries = [hold().await, hold().await];
+        let id = AnswerId([1; 32]);
+        let held = || budget.ledger.lock().held.0;
+        for hold in &tries {
+            assert_eq!(hold.grow_to(Credits(200)).await, Credits(100));
+        }
+        tries.iter().for_each(|hold| hold.note_claim(id, Credits(30)));
+        assert_eq!(held(), 70);
+        tries.iter().for_each(|hold| hold.note_refund(id));
+        assert_eq!(held(), 100);
+        drop(tries);
+        assert_eq!((held(), budget.holds.lock().len()), (0, 0));
     }
 }

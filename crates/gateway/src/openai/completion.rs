@@ -31,7 +31,7 @@ use super::request::{Endpoint, Prompt, Request};
 use super::retry_table::Nonce;
 use super::stop::Stops;
 use super::{Gateway, budget, logprobs, other_prompts};
-use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, Purchase, StopStrings};
+use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, HeldCredits, Purchase, StopStrings};
 use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
@@ -417,7 +417,8 @@ async fn route(
         payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?.pop();
     }
     if !is_funded {
-        payer.hold = Some(pricing.hold(payer.user().key(), pricing.need(lengths)?).await?);
+        payer.hold =
+            Some(pricing.hold(payer.user().key(), vec![nonce], pricing.need(lengths)?).await?);
     }
     let whole = pricing.quote(lengths)?;
     let balance = payer.hold.as_ref().and_then(|hold| hold.short_balance);
@@ -466,7 +467,10 @@ async fn buy(
         gateway.budgets.of(&gateway.client, user).doubt();
     }
     if let Some(hold) = &logged.payer.hold {
-        hold.note_end(result.as_ref().ok().map(payer::cost));
+        match &result {
+            Ok(bought) => hold.note_claim(bought.receipt.id, payer::cost(bought)),
+            Err(_) => hold.note_failure(),
+        }
     }
     match result {
         Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),

@@ -177,6 +177,7 @@ impl From<Unrecorded> for ApiError {
         match why {
             Unrecorded::Unavailable => Self::unavailable("no_usage", why),
             Unrecorded::OverLimit | Unrecorded::LimitHeld => Self::rate_limited(why),
+            Unrecorded::Denied(denial) => denial.into(),
             Unrecorded::Contested => Self::unavailable("unserved", why),
         }
     }

@@ -114,11 +114,17 @@ impl<'a> Pricing<'a> {
     }
 
     /// Sets credits of `user` aside, once its other requests leave enough.
-    pub async fn hold(&self, user: PartyKey, need: Need) -> Result<Arc<Hold>, ApiError> {
+    pub async fn hold(
+        &self,
+        user: PartyKey,
+        purchases: Vec<Nonce>,
+        need: Need,
+    ) -> Result<Arc<Hold>, ApiError> {
         let Gateway { client, budgets, .. } = self.gateway;
-        let hold = timeout(LONGEST_QUEUE_WAIT, budgets.of(client, user).hold(need)).await;
+        let hold =
+            timeout(LONGEST_QUEUE_WAIT, budgets.of(client, user).hold(purchases, need)).await;
         let message = "this user's other requests may use the rest of its balance; try again";
-        hold.map(Arc::new).map_err(|_| ApiError::rate_limited(message))
+        hold.map_err(|_| ApiError::rate_limited(message))
     }
 
     /// A payer for each of these purchases, with its part of the API key's limit and of a short balance.
@@ -140,7 +146,7 @@ impl<'a> Pricing<'a> {
             payer.reservation = Some(reservation);
         }
         let need = Need { least: sum(&shortest), first: most, headroom: Credits::ZERO, most };
-        let hold = self.hold(payer.user().key(), need).await?;
+        let hold = self.hold(payer.user().key(), all.iter().map(|it| it.0).collect(), need).await?;
         if let Some(balance) = hold.short_balance {
             if balance < need.least {
                 return Err(ApiError::unfunded(need.least, balance));

@@ -190,8 +190,9 @@ impl LoggedPurchase {
         if let Some(refunded) = refunded {
             _ = timeout(REFRESH_PATIENCE, log.refresh(refunded)).await;
         }
-        let recorded = log.record(order, origin.clone(), key.limit).await;
-        if let (Ok(Err(Unrecorded::OverLimit)), Some(limit)) = (&recorded, key.limit)
+        let limit = self.gateway.api_keys.current_limit(key).await.map_err(Unrecorded::Denied)?;
+        let recorded = log.record(order, origin.clone(), limit).await;
+        if let (Ok(Err(Unrecorded::OverLimit)), Some(limit)) = (&recorded, limit)
             && log.spent(origin.spender.clone()).await.is_ok_and(|it| it + order.most <= limit)
         {
             // Several that each kept a part and asked for more would wait for each other.

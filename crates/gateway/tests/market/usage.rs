@@ -29,6 +29,10 @@ pub fn write_secret(path: &Path, text: &str) {
 
 /// One user has two keys. `limited` can pay for three answers and a half.
 pub async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
+    start_with(square, user, Duration::from_secs(3)).await
+}
+
+pub async fn start_with(square: &Square, user: &Identity, audit_timeout: Duration) -> Arc<Gateway> {
     let dir = square.dir.path();
     _ = tollgate_wire::write_key(&dir.join("user.key"), user);
     let limited = json!({"key_file": "user.key", "name": "=1+\"ci\"", "limit": PRICE.0 * 7 / 2});
@@ -40,7 +44,7 @@ pub async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
         models: vec![square.offered_with(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap())],
         sellers: square.endpoints.clone(),
         users: ApiKeys::open(&dir.join("keys.json")).unwrap(),
-        audit_timeout: Duration::from_secs(3),
+        audit_timeout,
         seed: tollgate_wire::random(),
         on_purchase: Box::new(|_| {}),
     };
