@@ -143,6 +143,8 @@ and [rejoining](rejoining.md).
 | [lineage](lineage.md) | One signed answer to whether an entry was kept |
 | [limits-and-why-they-stay](limits-and-why-they-stay.md) | Each limit of the manual: removed, shown to be needed, or still open |
 | [missed-planted-bugs](missed-planted-bugs.md) | What the simulator lacked. Loosened checks were restored too: of [money and moves](loosened-checks-money-and-moves.md), [disputes](loosened-checks-disputes.md), [selling](loosened-checks-selling.md), [the books](loosened-checks-books.md), [the clock](loosened-checks-clock.md) and [lost disks](loosened-checks-history.md) |
+| [payout-model](payout-model.md) | A model check of bonds and payouts, on the rules themselves |
+| [leads-disputes](leads-disputes.md) | What came of the leads on disputes, and why some lies and costs stay |
 | [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |
@@ -187,6 +189,7 @@ and [rejoining](rejoining.md).
 | The [twelfth](twelfth-check.md), [thirteenth](thirteenth-check.md), [fourteenth](fourteenth-check.md), [fifteenth](fifteenth-check.md) and [sixteenth](sixteenth-check.md) checks | Testers attacked every part, and then the fixes |
 | The [seventeenth](seventeenth-check.md) check | Every token is read back while disks are lost, refilled, damaged and restored |
 | The [eighteenth](eighteenth-check.md) check, and [its fault workloads](final-fault-runs.md) | A leader whose segments hang, and buyers who retry in waves |
+| The [nineteenth](nineteenth-check.md) check | The failed scenarios again, four new ones, and fresh simulated runs |
 | [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 
 ## Bugs
@@ -513,7 +516,10 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | [Yes](../README.md#known-issues) |
 | [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../README.md#known-issues) |
 | [B130](bug-B130-an-accomplices-early-pass.md) | An accomplice's early pass delivered a wrong audited answer | [Yes](../README.md#known-issues) |
-| [B131](bug-B131-a-watcher-named-as-a-standby.md) | A watcher that was named as a standby volunteered in vain | [Yes](../README.md#known-issues) |
+| [B131](bug-B131-a-watcher-named-as-a-standby.md) | A watcher that was named as a standby volunteered in vain | No |
+| [B220](bug-B220-a-seats-report-held-its-own-stake.md) | A seat's report held the timeouts that would have freed its stake | No |
+| [B221](bug-B221-a-new-seat-skipped-waiting-lies.md) | A new seat passed over lies that still waited for an old one | No |
+| [B222](bug-B222-a-wrong-orphan-was-dropped.md) | A watcher found a late server's answer wrong, and did not challenge it | No |
 | [B140](bug-B140-backup-refuses-its-own-file.md) | After two true vouches, `backup` refused its own file | No |
 | [B141](bug-B141-a-failed-read-loses-tokens.md) | A read that failed once could lose tokens for good | No |
 | [B142](bug-B142-restore-admits-a-removed-reader.md) | A restore let a removed reader read again | [Yes](../README.md#known-issues) |

@@ -93,7 +93,7 @@ The argument above ends a game. It does not overturn an answer, or take a bond f
 
 **A mistake on the way.** Every watcher hears of every late server. The first version held a seat's reports back for calls on other models too, which it never answers. Reading found that.
 
-**Model checks.** `frontier::timeouts` has one honest seat that is away for a whole allowance, beside hostile ones that come and go. The tree's search, with the wait, shows that it is added once and changes no verdict. Neither has money, so the return of bonds is checked by the rules' reference in random play.
+**Model checks.** `frontier::timeouts` has one honest seat that is away for a whole allowance, beside hostile ones that come and go. The tree's search, with the wait, shows that it is added once and changes no verdict. Neither has money, so [bonds and payouts](payout-model.md) have their own.
 
 **Cost.**
 
@@ -105,4 +105,12 @@ The argument above ends a game. It does not overturn an answer, or take a bond f
 
 **Tests.** rules `timeouts`; player `a_watcher_that_missed_a_call_for_volunteers_would_report_past_it_only_once_it_has_enrolled`; the simulator's kind `calls`.
 
-**What is left.** The game is still lost. An auditor that times out loses its seat's bond, which also stands for the audits that it has missed, and a volunteer loses its own. A right answer falls if its server and every defender are away for too long.
+## A volunteer's bond
+
+A volunteer has half an allowance. One that was away for longer lost its bond to a false challenger, though another defender then saved the answer. That bond now waits for the verdict too, and comes back if the answer stands.
+The rule was first stated in [the model check](payout-model.md), which failed until the judge followed it.
+
+It gives a false volunteer no delay that it could not have for nothing before, since one that stalled on a right answer was released when the challenger lost. It does spare those that defended a lie whose challengers all timed out.
+`a_volunteer_is_paid_though_one_that_is_out_made_the_same_move_first` had required the loss. It now requires that this volunteer neither loses nor gains.
+
+**What is left.** The game is still lost, and a right answer falls if its server and every defender are away for too long. A seat that times out loses its bond. That also stands for all the audits that it has held up, which no one verdict excuses.

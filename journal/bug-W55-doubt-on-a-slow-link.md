@@ -1,6 +1,6 @@
 # W55: on a slow link, sound lines were doubted and their work was dropped
 
-**Open.** A watcher on such a link now keeps nearly all of its allowance while it runs. But a start still takes many round trips, and TCP can still hold a move back.
+**Open.** A watcher on such a link now keeps nearly all of its allowance while it runs. But a start still takes some round trips, and TCP can still hold a move back.
 
 **Found by** a tester of the parties, on real processes.
 
@@ -110,13 +110,22 @@ So few lies stood that these runs show only the time. The machine was very busy,
 **Cost.** The checks' first reads now share the link with the games' first reads, and more games are open sooner. Either may be why two runs spent more allowance, which was not traced.
 A find may be replayed before it is challenged. After a loss at the judge, a few answers are replayed twice.
 
+## Two round trips to the first challenge
+
+The checks still waited in a row for the feed, an overview, the notes and the tokens. Their challenges then waited for the bookmark to be held to the log, and for the stake, the speed and the seat.
+
+A watcher with a bookmark now uses the overview of its first reads, and asks for the notes and for the tokens of the 16 oldest answers together. Each transcript is still held to its note.
+If those first reads show no speed to declare and no seat to take, a lie is challenged as soon as it is found. It came from the judge in this life, so it does not rest on the bookmark. That makes two round trips of five.
+
+It costs up to 16 transcripts at each start. A watcher with no bookmark waits for the feed as before, since it would count as missed what closed during its own tests.
+
+`a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most` was expected to fail, and passes. It first gave three: the tests' judge took a batch only after it had answered the last one, which no real link does. It now takes them as they come.
+
 ## What is left
 
 - A restart is [time away](bug-W25-away-past-the-allowance.md). A connection takes three round trips, and up to 2.5 s more if its call outlasts 2 s. The first move arrives four and a half round trips later: the first reads, the feed, the duties, the transcripts and the move.
-- The first new challenge is sent five round trips after the connection: the first reads, the feed, the overview, the last closed answer and the claims. It takes six with earlier finds, and nine or ten for a key that must also change its speed and take a seat.
-  A lie whose window closes meanwhile stands if the watcher has no seat. Finality now [waits for every seat](bug-N14-half-of-the-seats-pass-a-lie.md), where it waited for half. To make the checks' own four together was not tried.
-  `a_start_on_a_slow_link_challenges_an_open_lie_after_two_round_trips_at_most` is expected to fail.
+- The first new challenge takes five round trips with no bookmark, and nine for a key that must change its speed and take a seat. A lie whose window closes before it is sent stands if the watcher has no seat.
 - TCP can hold a line back for a round trip. BBR does so every 10 to 20 s, and the traces showed late news in those spells. So a response window under two round trips still costs some allowance, which grows back by only 1%.
-  To follow the feed at two replicas would hide that, at twice the cost to the judge, and was not tried. `news_that_one_line_holds_back_for_a_round_trip_still_leaves_time_for_a_move` is expected to fail.
+  To follow the feed at two replicas was not built. It would double the judge's cost for feeds, and both lines cross the one slow link, where a loss can hold both back. `news_that_one_connection_holds_back_for_a_round_trip_still_leaves_time_for_a_move` is expected to fail.
 - A move takes two round trips if its transcript is not at hand: at a server that has dropped it, or for an audit that is drawn again, or whose claim comes through a mirror. So may one that is owed just as the feed changes its pace.
 - A line that was once quick, and has become slow, is still doubted after four beats. So is any line whose pulses are held back for two round trips.

@@ -24,8 +24,8 @@ So a fix must refuse or put off an honest auditor, raise every seat's bond, or c
 | A seat is drawn no more once its bond is used up | Not built. Some hundreds of audits on `tiny` would steer draws from a poor honest seat to accomplices, which changes verdicts |
 | The bond is at least the price of a horizon | Not built. On `tiny` an honest seat would risk 7,200,000 to earn 16 a pass, and one bond would still buy that time in each round and for each server. An operator can have it with `--bond-replays` |
 
-**To try.** The server could pay for that time, but only if one of its answers falls. An honest server then pays nothing. The collateral of its right answers would have to stay locked for as long as any game is open on another,
-and a dishonest seat could add to what one outage costs it.
+**Why the server cannot be made to pay.** It could be charged for that time if one of its answers falls. But take a cheater whose accomplice challenges all its right answers, and which lets its lie time out.
+And take an honest server whose enemy does the same, and which loses one answer in an outage. The judge sees the same acts, so one seat bond would let that enemy fine an honest server for a horizon. To charge only after a lost step charges nobody, since a cheater chooses how it loses.
 
 ## A third attempt: demand the unpaid moves later
 

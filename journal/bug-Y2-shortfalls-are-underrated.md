@@ -14,5 +14,12 @@ To keep the worst of the claims that may be overdue would keep the worst ever so
 **Cost.** A server that restarts at a raised speed sells no short or steered answer, and raises its speed no further, until most of what it inherited has settled. A review of its speed takes one more read.
 
 **What stays open.** Each answer counts for one move a round, and challengers can scatter. Each further move gets its own time, and finds the trace in hand, so only an answer that is mostly fixed work falls short again.
-No sum can bound that, since challengers can be any number. The only cure that I found is to declare no more than the rate of the shortest answers, which would undo [the speed of long batches](speed-of-long-batches.md).
-Each such challenger loses its bond. This gap has no test.
+No sum can bound that, since challengers can be any number. The expected failure is `the_slack_covers_challengers_who_scatter_over_the_shortest_answer`.
+
+That test's rates are made up: a 7B server has 20 floors on the shortest move, and declares 50. A further move on a prompt of one token then needs 106 ms, and is given 93. So 785 such moves at once use up 10 s of slack, and over a million the allowance. Each challenger loses its bond.
+
+| Cure | Why not |
+|---|---|
+| Sell no answer whose further moves fall short | Calculated at those rates, with the usual margin: no prompt of under 8 tokens could be sold. The limit grows with the speed, so a GPU would refuse ordinary chats until all its answers had settled |
+| Declare no more than the rate of the shortest answers | It would undo [the speed of long batches](speed-of-long-batches.md) |
+| Give a further move its fixed work at floor speed | It is sound, and is left to try. That time must be paid for, so every fee, bond and collateral of a fast server would rise. Not built |

@@ -8,6 +8,9 @@
 //! - A server that has missed a deadline is out only when the frontier has passed the call for volunteers,
 //!   or [one more allowance](Frontier::holds_timeout) has gone.
 //!
+//! A seat that is behind with the answers can [report the calls alone](Reporter::report_calls). It may be
+//! waiting for stake to challenge a lie with, which only those timeouts would free.
+//!
 //! A report proves nothing, so no number of them can stand in for that of one honest seat. A seat that is
 //! dead or hostile delays payments until its allowance is spent, and then it is gone.
 //!
@@ -29,8 +32,8 @@ pub struct Frontier {
 /// One seat's reports, while it is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Reporter {
-    /// When it was taken.
-    since: LogTime,
+    /// When it was taken, until it reports calls alone. No earlier release's seat has.
+    answered_before: LogTime,
     checked_before: LogTime,
     deadline: LogTime,
     allowance: Allowance,
@@ -74,7 +77,8 @@ impl Frontier {
     pub fn seat(&mut self, params: &GameParams, now: LogTime, allowance: Allowance) -> Reporter {
         // Answers that were claimed in this very millisecond wait again, but their windows are open.
         self.before = self.before.min(now);
-        let mut seat = Reporter { since: now, checked_before: now, deadline: now, allowance };
+        let mut seat =
+            Reporter { answered_before: now, checked_before: now, deadline: now, allowance };
         seat.set_deadline(params, now);
         seat
     }
@@ -98,11 +102,16 @@ impl Frontier {
         self.before = self.before.max(reached);
     }
 
+    /// The frontier for timeouts, if every seat has [answered](Reporter::answered_before) the calls before this time.
+    pub fn for_calls(self, answered_before: LogTime) -> Self {
+        Self { before: self.before.max(answered_before) }
+    }
+
     /// Has the answers whose windows are open wait for a seat, unless it has reported past them. Only an
     /// upgrade calls this: earlier rules passed answers without some seats, and dated others too late.
     pub fn reopen(&mut self, params: &GameParams, now: LogTime, seat: &mut Reporter) {
         let oldest_open = LogTime(now.after(1).0.saturating_sub(params.challenge_window_ms));
-        if seat.checked_before == seat.since && seat.since > oldest_open {
+        if seat.checked_before == seat.answered_before && seat.checked_before > oldest_open {
             seat.checked_before = oldest_open;
             seat.set_deadline(params, now);
         }
@@ -121,6 +130,32 @@ impl Reporter {
         self.checked_before
     }
 
+    /// How far it has reported the calls for volunteers, alone or with the answers.
+    pub fn answered_before(self) -> LogTime {
+        self.answered_before.max(self.checked_before)
+    }
+
+    /// The seat has dealt with the calls before `answered_before`. That moves neither finality nor its deadline.
+    pub fn report_calls(
+        &mut self,
+        now: LogTime,
+        answered_before: LogTime,
+    ) -> Result<(), BadReport> {
+        self.check_report(now, self.answered_before(), answered_before)?;
+        self.answered_before = answered_before;
+        Ok(())
+    }
+
+    fn check_report(self, now: LogTime, from: LogTime, to: LogTime) -> Result<(), BadReport> {
+        if to <= from {
+            return Err(BadReport::Repeated);
+        }
+        if to > now {
+            return Err(BadReport::Early);
+        }
+        if now > self.deadline { Err(BadReport::Late) } else { Ok(()) }
+    }
+
     /// The seat has dealt with the answers that were claimed before `checked_before`.
     pub fn report(
         &mut self,
@@ -128,15 +163,7 @@ impl Reporter {
         now: LogTime,
         checked_before: LogTime,
     ) -> Result<(), BadReport> {
-        if checked_before <= self.checked_before {
-            return Err(BadReport::Repeated);
-        }
-        if checked_before > now {
-            return Err(BadReport::Early);
-        }
-        if now > self.deadline {
-            return Err(BadReport::Late);
-        }
+        self.check_report(now, self.checked_before, checked_before)?;
         self.allowance.spend(params, now, self.deadline);
         self.checked_before = checked_before;
         self.set_deadline(params, now);

@@ -237,6 +237,14 @@ pub enum Transaction {
         /// As for a volunteer.
         contest: AssertionNo,
     },
+    /// A [`Report`](Self::Report) of the calls for volunteers alone. It lets servers time out, and makes no
+    /// answer final.
+    ReportCalls {
+        /// The model's root.
+        model: Root,
+        /// The seat has answered the calls before this log time.
+        answered_before: LogTime,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -315,6 +323,7 @@ impl Transaction {
             | Self::Defend { .. }
             | Self::Prove { .. }
             | Self::Pass { .. }
+            | Self::ReportCalls { .. }
             | Self::Report { .. } => TrafficClass::Moves,
             Self::Challenge { .. }
             | Self::ChallengeMany { .. }
@@ -367,6 +376,7 @@ impl Transaction {
             | Self::Pass { .. }
             | Self::Seat { .. }
             | Self::SuspendSeat { .. }
+            | Self::ReportCalls { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Admit { .. }
@@ -414,6 +424,7 @@ impl Transaction {
             | Self::Register(_)
             | Self::Seat { .. }
             | Self::SuspendSeat { .. }
+            | Self::ReportCalls { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Admit { .. }
@@ -483,6 +494,7 @@ impl Transaction {
             | Self::Pass { .. }
             | Self::Seat { .. }
             | Self::SuspendSeat { .. }
+            | Self::ReportCalls { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Admit { .. }

@@ -255,6 +255,9 @@ impl<S: Store> Rules<S> {
             Transaction::SuspendSeat { version, model } => {
                 self.state.suspend_seat(party, *version, *model)
             }
+            Transaction::ReportCalls { model, answered_before } => {
+                self.state.report_calls(party, *model, *answered_before)
+            }
             Transaction::Report { model, checked_before } => {
                 self.state.report(party, *model, *checked_before)
             }

@@ -107,14 +107,12 @@ impl Frontiers {
 
     pub fn report(
         &mut self,
-        params: &GameParams,
-        now: LogTime,
         seat: SeatId,
         reports: &mut Reports,
-        checked_before: LogTime,
+        report: impl FnOnce(&mut Reporter) -> Result<(), BadReport>,
     ) -> Result<(), Refusal> {
         let Reports::Owed(mut reporter) = *reports else { return Err(Refusal::OutOfTurn) };
-        reporter.report(params, now, checked_before).map_err(|bad| match bad {
+        report(&mut reporter).map_err(|bad| match bad {
             BadReport::Repeated => Refusal::Repeated,
             BadReport::Early => Refusal::Malformed(bad.to_string()),
             BadReport::Late => Refusal::Late,
@@ -172,14 +170,25 @@ impl Frontiers {
         !self.stale.is_empty()
     }
 
-    /// Moves one frontier on, if any may move. Gives the number of seats that it has looked at.
-    pub fn advance_one(&mut self, params: &GameParams, now: LogTime) -> Option<usize> {
+    /// Moves one frontier on, if any may move, and that model's time in `answered_before`. Gives the number of
+    /// seats that it has looked at.
+    pub fn advance_one(
+        &mut self,
+        params: &GameParams,
+        now: LogTime,
+        answered_before: &mut BTreeMap<ModelNo, LogTime>,
+    ) -> Option<usize> {
         let model = self.stale.pop_front()?;
         let frontier = self.by_model.get_mut(&model).expect("a stale model has had a seat");
         let seats = self.reporters.range((model, AccountNo(0))..=(model, AccountNo(u32::MAX)));
         let from = frontier.before();
         let mut count = 0;
-        frontier.advance(seats.map(|(_, &reporter)| reporter).inspect(|_| count += 1));
+        let mut answered = now;
+        frontier.advance(seats.map(|(_, &reporter)| reporter).inspect(|reporter| {
+            count += 1;
+            answered = answered.min(reporter.answered_before());
+        }));
+        answered_before.insert(model, answered);
         if frontier.before() > from && from.after(params.challenge_window_ms) < now {
             self.late_moves.insert(model, now);
         }

@@ -48,13 +48,21 @@ pub(crate) async fn run(
             position(client, player_runtime, marks),
             join_all(parties.iter().map(|party| seat_of(party, model))),
         );
-        let checked_before = checked_before.min(player_runtime.answered_calls_before().await);
-        let plans = planners.iter_mut().zip(seats);
-        let plans = Vec::from_iter(plans.map(|(it, seat)| it.plan(now, checked_before, seat)));
+        let answered_before = player_runtime.answered_calls_before().await.min(now);
+        let mut plans = vec![];
+        let mut reports = vec![];
+        for ((party, planner), seat) in parties.iter().zip(&mut planners).zip(seats) {
+            let plan = planner.plan(now, checked_before.min(answered_before), seat);
+            if let Some(checked_before) = plan.report {
+                reports.push(party.transact(Transaction::Report { model, checked_before }));
+            }
+            let reached = plan.report.or(seat.map(|it| it.checked_before));
+            if reached.is_some_and(|reached| planner.poll_calls(answered_before, reached)) {
+                reports.push(party.transact(Transaction::ReportCalls { model, answered_before }));
+            }
+            plans.push(plan);
+        }
         marks.set_passed_before(plans.iter().map(|it| it.passed_before).fold(now, Ord::min));
-        let reports = parties.iter().zip(&plans).filter_map(|(party, plan)| {
-            Some(party.transact(Transaction::Report { model, checked_before: plan.report? }))
-        });
         // A refusal means that the seat is gone, or has said as much before. The next plan will know.
         join_all(reports).await;
         let wait_ms = plans.iter().map(|it| it.wait_ms).min().unwrap_or_default();

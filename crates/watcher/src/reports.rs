@@ -19,6 +19,7 @@ pub(crate) struct ReportPlanner {
     params: GameParams,
     planned_at: Option<LogTime>,
     pace: Pace,
+    calls_reported_before: LogTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +37,7 @@ enum Pace {
 pub(crate) struct Plan {
     /// The report to send, if there is anything new to say.
     pub report: Option<LogTime>,
-    /// Answers that were claimed before this do not wait for the seat once their windows have closed.
+    /// Answers that were claimed before this are given up once their windows have closed.
     pub passed_before: LogTime,
     /// When to plan again.
     pub wait_ms: u64,
@@ -44,7 +45,24 @@ pub(crate) struct Plan {
 
 impl ReportPlanner {
     pub fn new(params: GameParams) -> Self {
-        Self { params, planned_at: None, pace: Pace::OnTime }
+        Self { params, planned_at: None, pace: Pace::OnTime, calls_reported_before: LogTime(0) }
+    }
+
+    fn usual_wait_ms(&self) -> u64 {
+        // A call for volunteers comes half an allowance before the timeout that waits for this report.
+        let for_calls_ms = (self.params.allowance_ms / 8).max(self.params.response_window_ms / 2);
+        (self.params.challenge_window_ms / 4).min(for_calls_ms).min(LONGEST_WAIT_MS)
+    }
+
+    /// Whether to report alone that the calls before `answered_before` are dealt with, since the seat's reports
+    /// of answers have only `reached` so far. Timeouts would otherwise wait, and with them the seat's own stake.
+    pub fn poll_calls(&mut self, answered_before: LogTime, reached: LogTime) -> bool {
+        let is_due = answered_before.since(reached.max(self.calls_reported_before))
+            > self.usual_wait_ms() / 2;
+        if is_due {
+            self.calls_reported_before = answered_before;
+        }
+        is_due
     }
 
     /// The watcher has dealt with the answers that were claimed before `checked_before`, and the judge has
@@ -57,9 +75,7 @@ impl ReportPlanner {
     ) -> Plan {
         let GameParams { challenge_window_ms: window_ms, response_window_ms, .. } = self.params;
         let was_away = self.planned_at.replace(now).is_none_or(|at| now.since(at) > window_ms / 2);
-        // A call for volunteers comes half an allowance before the timeout that waits for this report.
-        let for_calls_ms = (self.params.allowance_ms / 8).max(response_window_ms / 2);
-        let usual_wait_ms = (window_ms / 4).min(for_calls_ms).min(LONGEST_WAIT_MS);
+        let usual_wait_ms = self.usual_wait_ms();
         let Some(seat) = seat else {
             self.pace = Pace::OnTime;
             // It may take a seat at any moment, and later answers would wait for that.
@@ -89,7 +105,8 @@ impl ReportPlanner {
         };
         Plan {
             report: (reach > seat.checked_before).then_some(reach),
-            passed_before: reach.max(seat.checked_before).max(seat.frontier),
+            // A new seat counts as having reported up to its start, but may challenge what others still hold.
+            passed_before: reach.max(seat.frontier),
             wait_ms,
         }
     }
@@ -129,7 +146,7 @@ mod tests {
             let view = ReportView {
                 checked_before: self.reporter.checked_before(),
                 deadline: self.reporter.deadline(),
-                frontier: LogTime(0),
+                frontier: self.reporter.checked_before(),
             };
             let plan = self.planner.plan(self.now, checked_before, Some(view));
             if let Some(report) = plan.report {
@@ -196,6 +213,29 @@ mod tests {
         let mut seat = Seat::new(0);
         (0..100).for_each(|_| seat.step(LogTime(0)));
         assert!(seat.now <= seat.reporter.deadline());
+    }
+
+    #[test]
+    fn a_new_seat_goes_on_checking_the_answers_that_an_older_one_holds() {
+        let now = LogTime(50_000);
+        let frontier = LogTime(1000);
+        let seat = ReportView {
+            checked_before: now,
+            deadline: now.after(WINDOW_MS + ALLOWANCE_MS),
+            frontier,
+        };
+        let plan = Seat::new(ALLOWANCE_MS).planner.plan(now, frontier, Some(seat));
+        assert_eq!((plan.report, plan.passed_before), (None, frontier));
+    }
+
+    #[test]
+    fn calls_are_reported_alone_only_while_the_reports_of_answers_trail() {
+        let mut planner = Seat::new(ALLOWANCE_MS).planner;
+        let now = LogTime(WINDOW_MS);
+        assert!(!planner.poll_calls(now, LogTime(now.0 - 100)));
+        assert!(planner.poll_calls(now, LogTime(0)));
+        assert!(!planner.poll_calls(now.after(100), LogTime(0)));
+        assert!(planner.poll_calls(now.after(planner.usual_wait_ms()), LogTime(0)));
     }
 
     #[test]

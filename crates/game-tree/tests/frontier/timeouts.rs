@@ -15,6 +15,7 @@ struct State {
     now: LogTime,
     frontier: Frontier,
     seats: [Option<Reporter>; 2],
+    answered_before: LogTime,
     called_at: Option<LogTime>,
     has_volunteer: bool,
     /// The ticks in which the honest seat has left a call unanswered or a report unsent.
@@ -29,6 +30,10 @@ enum Action {
         seat: usize,
         checked_before: u64,
     },
+    ReportCalls {
+        seat: usize,
+        answered_before: LogTime,
+    },
     /// The hostile seat is left, or is taken by a new key.
     Swap,
     Tick,
@@ -41,7 +46,10 @@ impl Orphan {
     fn lateness(&self, state: &State) -> (u64, bool) {
         let Some(called_at) = state.called_at else { return (0, false) };
         let deadline = called_at.after(ALLOWANCE / 2);
-        let is_held = state.frontier.holds_timeout(&self.0, state.now, called_at, deadline);
+        let is_held = state
+            .frontier
+            .for_calls(state.answered_before)
+            .holds_timeout(&self.0, state.now, called_at, deadline);
         (state.now.since(deadline), state.now > deadline && !is_held)
     }
 }
@@ -54,7 +62,15 @@ impl Model for Orphan {
         let now = LogTime(0);
         let mut frontier = Frontier::default();
         let seats = [Some(frontier.seat(&self.0, now, Allowance::default())); 2];
-        vec![State { now, frontier, seats, called_at: None, has_volunteer: false, away: 0 }]
+        vec![State {
+            now,
+            frontier,
+            seats,
+            answered_before: now,
+            called_at: None,
+            has_volunteer: false,
+            away: 0,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -70,6 +86,11 @@ impl Model for Orphan {
             seat: HONEST,
             checked_before: unanswered.unwrap_or(state.now).0,
         });
+        actions.push(Action::ReportCalls {
+            seat: HONEST,
+            answered_before: unanswered.unwrap_or(state.now),
+        });
+        actions.push(Action::ReportCalls { seat: HOSTILE, answered_before: state.now });
         actions.extend(
             (1..=state.now.0)
                 .map(|checked_before| Action::Report { seat: HOSTILE, checked_before }),
@@ -84,6 +105,9 @@ impl Model for Orphan {
             Action::Volunteer => state.has_volunteer = true,
             Action::Report { seat, checked_before } => {
                 state.seats[seat].as_mut()?.report(&self.0, now, LogTime(checked_before)).ok()?;
+            }
+            Action::ReportCalls { seat, answered_before } => {
+                state.seats[seat].as_mut()?.report_calls(now, answered_before).ok()?;
             }
             Action::Swap => {
                 if state.seats[HOSTILE].take().is_none() {
@@ -102,6 +126,8 @@ impl Model for Orphan {
             }
         }
         state.frontier.advance(state.seats.into_iter().flatten());
+        let answered = state.seats.into_iter().flatten().map(Reporter::answered_before).min();
+        state.answered_before = state.answered_before.max(answered.unwrap_or_default());
         (state.away <= ALLOWANCE).then_some(state)
     }
 
@@ -117,8 +143,14 @@ impl Model for Orphan {
             Property::always("PromptSeatsDelayNothing", |model: &Self, state: &State| {
                 let (late, is_out) = model.lateness(state);
                 let mut seats = state.seats.iter().flatten();
-                is_out || late == 0 || seats.any(|it| Some(it.checked_before()) <= state.called_at)
+                is_out || late == 0 || seats.any(|it| Some(it.answered_before()) <= state.called_at)
             }),
+            Property::sometimes(
+                "a seat that holds answers back holds no timeout",
+                |model: &Self, state: &State| {
+                    model.lateness(state) == (1, true) && state.frontier.before() == LogTime(0)
+                },
+            ),
             Property::sometimes("only the wait saves the answer", |model: &Self, state: &State| {
                 model.lateness(state).0 > 0 && !state.has_volunteer
             }),

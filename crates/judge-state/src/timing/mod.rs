@@ -94,7 +94,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         Transaction::Publish { .. } => "a publication",
         Transaction::Pass { .. } => "a pass",
         Transaction::Seat { .. } | Transaction::SuspendSeat { .. } => "a change of seat",
-        Transaction::Report { .. } => "a seat's report",
+        Transaction::Report { .. } | Transaction::ReportCalls { .. } => "a seat's report",
         Transaction::Issue { .. }
         | Transaction::Register(_)
         | Transaction::Amend { .. }

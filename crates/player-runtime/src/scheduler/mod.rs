@@ -120,8 +120,8 @@ fn bytes_of(transcript: &Transcript) -> usize {
     size_of_val(transcript) + size_of_val(&prompt[..]) + size_of_val(&output[..])
 }
 
-/// Whether it is an audit that the judge has demanded. An orphan is replayed in the same way, but is not
-/// challenged if it is wrong, so no check may leave its answer to that replay.
+/// Whether it is an audit that the judge has demanded. An orphan is replayed in the same way, but is
+/// dropped if its contest ends, so no check may leave its answer to that replay.
 pub(crate) fn is_audit(pending_move: &PendingMove) -> bool {
     pending_move.turn == Turn::Audit && pending_move.sequence.is_some()
 }

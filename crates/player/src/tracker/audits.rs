@@ -93,13 +93,13 @@ impl GameTracker {
     /// Takes in what a replay has led to: a pass or a challenge.
     pub(super) fn replayed(&mut self, answer: AnswerNo, transaction: Transaction) {
         let is_right = matches!(transaction, Transaction::Pass { .. });
-        let was_orphan = self.orphan_replayed(answer, is_right);
+        self.orphan_replayed(answer, is_right);
         let is_lone_watcher = self.keys.len() == 1 && self.is_watching();
         let audit = match self.audits.get_mut(&answer) {
             Some(audit @ Audit { stage: AuditStage::Replaying, .. }) => audit,
-            // The audit was taken away just as it found a lie. A lone party's checks have left the answer
-            // to that audit, so it challenges as if they had found the lie. A crowd's leave it nothing.
-            None if !is_right && !was_orphan && is_lone_watcher => {
+            // It is an orphan, or its audit was taken away just as it found a lie. A lone party's checks may never
+            // come to the answer, so it challenges as if they had. A crowd's caller chooses its challengers.
+            None if !is_right && is_lone_watcher => {
                 if !self.has_stopped_challenging && !self.settled.contains(answer) {
                     self.enter_or_park(PartyNo(0), answer);
                 }

@@ -119,9 +119,9 @@ impl GameTracker {
         }
     }
 
-    /// A replay has shown whether an answer is right. Says whether that was an orphan.
-    pub(super) fn orphan_replayed(&mut self, answer: AnswerNo, is_right: bool) -> bool {
-        let Some(orphan) = self.orphans.get_mut(&answer) else { return false };
+    /// A replay has shown whether an answer is right.
+    pub(super) fn orphan_replayed(&mut self, answer: AnswerNo, is_right: bool) {
+        let Some(orphan) = self.orphans.get_mut(&answer) else { return };
         (orphan.is_replaying, orphan.is_right) = (false, is_right);
         if is_right {
             self.enrolments.push(VOLUNTEER, self.now, answer);
@@ -129,7 +129,6 @@ impl GameTracker {
             self.orphans.remove(&answer);
             self.forget_replay(answer);
         }
-        true
     }
 
     pub(super) fn poll_enrolments(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {

@@ -1,7 +1,7 @@
 //! A party that is away for longer than its allowance loses its game. That costs no right answer, and saves no lie.
 
 use tollgate_player::Role;
-use tollgate_protocol::{AnswerNo, By, Side, Status, Verdict};
+use tollgate_protocol::{AnswerNo, By, Side, Status, Transaction, Verdict};
 
 use crate::world::{HONEST, PARAMS, SERVER, World};
 use crate::{
@@ -106,4 +106,16 @@ fn a_watcher_that_missed_a_call_for_volunteers_would_report_past_it_only_once_it
     }
     assert_eq!(games(&world, answer, WATCHER).len(), 1);
     assert_saved_by_the_watcher(world, answer);
+}
+
+#[test]
+fn a_lie_that_is_replayed_for_its_late_server_falls_though_its_challenger_times_out() {
+    let mut world = World::new(0);
+    let answer = world.sell(false, false);
+    world.must(RIVAL, Transaction::challenge(answer));
+    world.add(VOLUNTEERS, &[WATCHER], HONEST.clone());
+    let deadline = world.rules.next_move(answer).unwrap().deadline;
+    world.run_until(|world| deadline.since(world.rules.now()) <= PARAMS.allowance_ms / 8);
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    assert_eq!(world.settle(answer), FALLS_BY_STEP);
 }

@@ -142,7 +142,8 @@ fn a_watcher_defends_the_right_answer_of_a_lost_server_and_not_the_wrong_one() {
     assert_eq!(world.processes[watcher].replays, 0, "the server is not late yet");
     assert_eq!(world.settle(wrong), Status::Overturned(By::Timeout));
     assert_eq!(world.settle(right), Status::Final);
-    assert_eq!(games(&world, wrong, WATCHER), []);
+    let sides = Vec::from_iter(games(&world, wrong, WATCHER).iter().map(|game| game.side));
+    assert_eq!(sides, [Side::Challenger]);
     let won = Some(Verdict { winner: Side::Server, by: By::Step });
     assert_eq!(games(&world, right, WATCHER)[0].verdict, won);
     world.assert_idle();

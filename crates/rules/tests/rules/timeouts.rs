@@ -61,6 +61,29 @@ fn a_silent_cheater_falls_soon_after_the_last_seat_has_reported() {
 }
 
 #[test]
+fn a_seat_that_reports_calls_alone_lets_a_silent_cheater_fall_and_no_lie_become_final() {
+    let lie = Run::lying(9, 20);
+    let (mut room, answer) = beside_an_absent_seat(&lie);
+    let unchallenged = room.sell(&lie);
+    miss_deadline(&mut room, SERVER, answer);
+    let report =
+        |answered_before| Transaction::ReportCalls { model: TOY.manifest.root(), answered_before };
+    let now = room.rules.now();
+    assert!(matches!(room.refusal(WATCHER, &report(now.after(1))), Refusal::Malformed(_)));
+    assert_eq!(room.refusal(RIVAL, &report(now)), Refusal::OutOfTurn);
+    let reports = room.seat(WATCHER).unwrap().reports;
+    room.must(WATCHER, report(now));
+    assert_eq!(room.refusal(WATCHER, &report(now)), Refusal::Repeated);
+    room.wait(0);
+    room.restart();
+    room.wait(SETTINGS.response_window_ms / 4);
+    assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
+    assert_eq!(room.seat(WATCHER).unwrap().reports, reports);
+    room.wait_until(room.answer(unchallenged).receipt.window_closes_at.after(1));
+    assert_eq!(room.status(unchallenged), Status::Pending);
+}
+
+#[test]
 fn a_seat_that_never_reports_adds_to_a_verdict_just_what_the_outlook_says() {
     let (mut room, answer) = beside_an_absent_seat(&Run::lying(9, 20));
     let outlook = Outlook::new(&room.genesis.settings, &TOY.manifest, LENGTHS, 1, None).unwrap();

@@ -21,8 +21,8 @@ pub fn convert(mut state: State) -> io::Result<State> {
     let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.take(GENESIS)?)?;
     state.put(GENESIS, encode(&(FORMAT, &genesis)));
     if let Some(finality) = state.singles.get_mut(&b"finality"[..]) {
-        // No model is known to have lost a seat.
-        *finality = with_end(finality, &encode(&0_u32));
+        // No model is known to have lost a seat, and no seat has reported calls alone.
+        *finality = with_end(finality, &encode(&[0_u32; 2]));
     }
 
     let mut store = Scratch::default();

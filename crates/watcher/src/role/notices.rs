@@ -67,6 +67,9 @@ pub fn listener(
                 if is_right {
                     tracing::info!(%answer, "right, and its server is late; volunteering");
                     adopted.extend((answer < first_new).then_some(answer));
+                } else {
+                    tracing::info!(%answer, "wrong, and its server is late; challenging");
+                    bookmark.hold(answer);
                 }
             }
             Notice::Enrolled(_) => _ = volunteered.fetch_add(1, Ordering::Relaxed),

@@ -108,6 +108,7 @@ fn transaction(transaction: &Transaction) -> Value {
         | Transaction::Admit { .. }
         | Transaction::Publish { .. }
         | Transaction::MakePublic
+        | Transaction::ReportCalls { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),
     };

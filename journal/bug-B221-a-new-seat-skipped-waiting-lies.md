@@ -1,0 +1,15 @@
+# B221: a new seat passed over lies that still waited for an old one
+
+**Found by** an independent test of disputes, on real processes.
+
+**How it showed.** The only watcher was lost, and 300 lies waited for its seat past their windows. The operator seated another under a new key. That counted nearly all as missed, and they became final when the dead seat was barred.
+
+**Cause.** A watcher gave up each closed window that its own report had passed. A new seat counts as having reported up to its start. The judge goes by the frontier, and would have taken the challenges.
+
+**Fix.** It gives up only what the frontier has passed, or what it has chosen to report past unchecked.
+
+**Cost.** A new seat starts with that backlog, and holds its own reports back meanwhile, as after an absence.
+
+**Limits.** The old seat must stay until the new one has caught up. And the new key must be permitted before it starts, since a watcher with no seat passes over closed windows for good. The manual gives that order.
+
+**Test.** watcher `a_new_seat_goes_on_checking_the_answers_that_an_older_one_holds`. The planner's other tests gave a lone seat a frontier of 0, and now give it that seat's report, as the judge does.
