@@ -41,9 +41,7 @@ class Readers:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE_S) as response:
             return json.load(response)["tokens"]
 
-    def content(self, id: str, user: str, timeout: float) -> tuple[Any, Any]:
-        """Only a gateway that has sold an answer knows whose it is."""
-        gateway = self.market.nodes[self.clients.sold_at[id]]
+    def content(self, gateway: Any, id: str, user: str, timeout: float) -> tuple[Any, Any]:
         return get((gateway.host, 8400), f"/v1/answers/{id}/content", timeout, {"Authorization": "Bearer sk-" + user})
 
     def pry(self, outsider: Any) -> None:
@@ -51,9 +49,10 @@ class Readers:
         stranger, party = Judge(self.market), Judge(self.market, outsider)
         while not self.clients.is_over:
             id, user = self.clients.some_receipt()
-            status, _ = self.content(id, "user-1" if user == "user-0" else "user-0", 1)
+            gateway = random.choice(self.market.live(self.market.of("gateway")))
+            status, _ = self.content(gateway, id, "user-1" if user == "user-0" else "user-0", 1)
             if status and id not in self.clients.published:
-                self.note("pry", way="another user's API key", back=now(), got=status == 200)
+                self.note("pry", way="another user's API key", at=gateway.name, back=now(), got=status == 200)
             no = max(0, len(self.clients.claims) - random.choice([0, 1, 2, 10, 300]))
             ways = {"no key, by number": (stranger, transcripts_of([no])),
                     "no key, from a number on": (stranger, field(7, field(1, no))),
@@ -94,7 +93,8 @@ class Readers:
         self.read_back(self.market.live(self.market.judges), "at the end")
         contents = []
         for id, user in dict(self.clients.receipts).items():
-            status, got = self.content(id, user, PATIENCE_S)
+            # Only a gateway that has sold an answer knows whose it is.
+            status, got = self.content(self.market.nodes[self.clients.sold_at[id]], id, user, PATIENCE_S)
             contents.append({"id": id, "status": status, "tokens": got["tokens"] if status == 200 else None})
         self.note("contents", contents=contents, log_time=Judge(self.market).overview()["now"])
         self.read_usage()
