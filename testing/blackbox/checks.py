@@ -671,14 +671,15 @@ def pays_once(r):
     standing = r.standing()
     for n, attempts in r.attempts.items():
         purchase, answers = r.purchases[n], sorted(standing.get(n, []), key=lambda end: end["no"])
-        # A stream that was closed after its first tokens is paid for as far as it went, and the same request then buys anew.
-        answers = [end for end in answers if not (r.is_ended_early(r.claims[end["id"]])
-                                                  and not any(a["outcome"] == "ok" and end["id"] in a["ids"] for a in attempts))]
         delivered = {a["ids"][-1] for a in attempts if a["outcome"] == "ok" and a["ids"]}
-        # Each hang-up can excuse one answer, which was claimed by then.
-        for a in attempts[:-1] if not purchase["key"] else []:
-            if a["outcome"] == "hung-up" and answers and answers[0]["id"] not in delivered and r.looks_delivered(a, answers[0]):
-                answers = answers[1:]
+        # Each hang-up that was followed by a retry can excuse one answer. Those that read an id choose first.
+        hang_ups = [a for a in attempts[:-1] if a["outcome"] == "hung-up" and not purchase["key"]]
+        for a in sorted(hang_ups, key=lambda a: not a["ids"]):
+            # A stream that was closed after its first tokens is paid for as far as it went, and the same request then buys anew.
+            short = [end for end in answers if end["id"] not in delivered and r.is_ended_early(claim := r.claims[end["id"]]) and a in r.closed_streams(claim)]
+            crossed = [end for end in itertools.takewhile(lambda end: end["id"] not in delivered, answers) if r.looks_delivered(a, end)]
+            if short or crossed:
+                answers.remove(min(short + crossed, key=lambda end: (end["id"] not in a["ids"], end["no"])))
         story = lambda: f"purchase {n} (key {purchase['key']}, {purchase['habit']}), {[(a['gateway'], a['outcome'], a['code'], [i[:8] for i in a['ids']]) for a in attempts][-4:]}"
         yield unless(len(answers) <= 1, lambda: f"paid for answers {[end['no'] for end in answers]}: {story()}")
         refused = attempts[-1]["outcome"] == "error" and attempts[-1]["status"] not in (429, 503, 504) and attempts[-1]["code"] in ("overturned", "audit_failed", "unaudited", "idempotency_key_reused")

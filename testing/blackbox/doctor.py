@@ -1,5 +1,6 @@
 """Shows that each check can fail: a record that held is spoiled in one place, and the check must then find it."""
 import json
+from collections.abc import Callable
 
 import checks
 
@@ -219,6 +220,26 @@ def _(r, events):
                         and len(r.standing()[c["n"]]) == 2 and not r.faults(c["back"] - 3, c["back"] + 5))
     other = next(e for e in reversed(r.of["census"]) if not e["refunded"] and r.claims[e["id"]]["n"] != claim["n"])
     r.claims[other["id"]]["n"] = claim["n"]
+
+
+def pay_beside_a_reset(is_short: bool, is_last_try: bool) -> Callable[[checks.Record, list[dict]], None]:
+    """A buyer resets a stream before it has read the id. It pays for that short claim, and for one more that it never gets."""
+    def spoil(r: checks.Record, events: list[dict]) -> None:
+        paid = [r.claims[end["id"]] for end in sorted(r.ends.values(), key=lambda end: end["no"]) if not end["refunded"]]
+        claim = [c for c in paid if r.is_ended_early(c) and [a["outcome"] for a in r.attempts[c["n"]]] == ["hung-up", "ok"]][-1]
+        reset, retry = r.attempts[claim["n"]]
+        reset.update(ids=[], text="", arrived="unread")
+        other = next(c for c in paid if c["n"] != claim["n"])
+        other.update({key: claim[key] for key in ("n", "seed", "salt", "back")}, limit=claim["limit"] if is_short else r.full_limit(claim))
+        if is_last_try:
+            events.remove(retry)
+            r.ends[retry["ids"][-1]]["refunded"] = True
+    return spoil
+
+
+spoils("pays-once", "one hang-up pays for two short claims")(pay_beside_a_reset(is_short=True, is_last_try=False))
+spoils("pays-once", "one hang-up pays for a short claim and a whole answer")(pay_beside_a_reset(is_short=False, is_last_try=False))
+spoils("pays-once", "a buyer who hangs up and never retries pays twice")(pay_beside_a_reset(is_short=False, is_last_try=True))
 
 
 @spoils("stalls", "log time runs through a stall")
