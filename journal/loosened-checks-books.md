@@ -22,6 +22,11 @@ That commit let `right-stands` and `wrong-falls` hold a short claim against the 
 But the commit also allowed a short claim for a buyer who had received no byte, which hid [B12](bug-B12-close-crosses-first-chunk.md). A hang-up after `nothing` now allows none.
 In return, `pays-once` leaves out a short claim whose first chunk had arrived unread, which it used to pass over by the excuse of time.
 
+An independent review found that this went too far. Every short claim was left out before the hang-ups were counted, so one hang-up could excuse several of them and a whole answer too, even if it was the last try.
+Now a hang-up excuses one answer, short or whole, and the last try excuses none. Three spoiled records in `doctor.py` passed before, and now fail. Real records of `early-ends`, `gateways` and `rush` still pass.
+
+The same review found that another user's API key was tried only at the gateway that had sold the answer. It goes to any live gateway again.
+
 ## Runs
 
 These are one run each, of an optimised debug build but for the first, at loads of about 200.

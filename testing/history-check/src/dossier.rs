@@ -83,14 +83,20 @@ impl<'h> Dossier<'h> {
         self.views.iter().flat_map(|(_, view)| &view.games)
     }
 
+    /// Its audit, each time that a feed told of it.
+    pub fn audit_events(&self) -> impl Iterator<Item = (&'h EventBatch, Audit)> {
+        self.news.iter().filter_map(|&(event_batch, news)| match news {
+            News::Audit(audit) => Some((event_batch, *audit)),
+            _ => None,
+        })
+    }
+
     /// Its audit, each time that anyone was told of it after the draw, and when.
     fn audit_news(&self) -> impl Iterator<Item = (Micros, Audit)> {
         let read =
             self.views.iter().filter_map(|(span, view)| Some((span.returned_us, view.audit?)));
-        let heard = self.news.iter().filter_map(|(event_batch, news)| match news {
-            News::Audit(audit) => Some((event_batch.returned_us, *audit)),
-            _ => None,
-        });
+        let heard =
+            self.audit_events().map(|(event_batch, audit)| (event_batch.returned_us, audit));
         read.chain(heard).filter(|(_, audit)| audit.is_drawn())
     }
 

@@ -12,6 +12,7 @@ mod history;
 mod line;
 mod report;
 mod seats;
+mod tenure;
 mod time;
 mod tree;
 

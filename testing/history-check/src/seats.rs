@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::Evidence;
 use crate::line::{Deed, Name, Role};
+use crate::tenure::{Holder, Vacancy};
 use crate::time::{HighWater, LogTime, Micros};
 
 pub struct Seats {
@@ -18,6 +19,9 @@ pub struct Seats {
 struct Seat {
     /// It certainly had its seat from the first log time to the second.
     tenure: Option<(LogTime, LogTime)>,
+    /// Once it is taken, a timeout certainly forces an audit up to this log time.
+    expected_until_ms: LogTime,
+    vacancies: Vec<Vacancy>,
     /// The furthest that it may have reported, by when the report was sent.
     sent: HighWater<Micros, LogTime>,
     /// The furthest that it had certainly reported, by log time.
@@ -42,7 +46,8 @@ impl Seats {
             let mut left_ms = LogTime::MAX;
             let mut sent = vec![];
             let mut acknowledged = vec![];
-            for attempt in attempts.get(key).into_iter().flatten() {
+            let attempts = attempts.get(key).map_or(&[][..], Vec::as_slice);
+            for attempt in attempts {
                 let span = attempt.batch.span;
                 match attempt.transaction.deed {
                     Deed::Seat { taken: true } if attempt.is_acknowledged() => {
@@ -61,16 +66,25 @@ impl Seats {
             // A process that was killed may have reported up to that moment, and left no line of it.
             let deaths = evidence.absences_of_party(key).filter(|it| it.is_death);
             sent.extend(deaths.map(|it| (Micros::MIN, evidence.latest_at(it.from_us))));
+            let holder = Holder { evidence, key: *key, attempts };
+            let mut expected_until_ms = LogTime::MAX;
+            // An honest party must keep its seat. An accomplice may let any deadline pass.
+            if evidence.role(key) == Some(Role::Accomplice) {
+                let safe_until_ms = holder.safe_until();
+                let wait_ms = evidence.history.run.genesis.terms.audit_wait_ms;
+                expected_until_ms = left_ms.min(safe_until_ms.saturating_add(wait_ms));
+                left_ms = left_ms.min(safe_until_ms);
+            }
             // The parties stop at the end of a run, so their seats may lapse during the final reads.
             if !kept.contains(key) {
                 let end_ms = evidence.reached.before(evidence.history.end_us).unwrap_or(0);
                 left_ms = left_ms.min(end_ms);
             }
-            // An accomplice may miss a report, and no line tells when it has lost its seat for that.
-            let is_honest = evidence.role(key) != Some(Role::Accomplice);
-            let taken_ms = taken_ms.filter(|_| is_honest && evidence.is_protected(key));
+            let taken_ms = taken_ms.filter(|_| evidence.is_protected(key));
             Seat {
                 tenure: taken_ms.map(|taken_ms| (taken_ms, left_ms)),
+                expected_until_ms,
+                vacancies: holder.vacancies(),
                 sent: HighWater::new(sent),
                 acknowledged: HighWater::new(acknowledged),
             }
@@ -91,9 +105,10 @@ impl Seats {
         self.all.contains_key(party)
     }
 
-    /// Whether some seat was certainly taken before this log time.
-    pub fn were_taken_before(&self, at_ms: LogTime) -> bool {
-        self.all.values().any(|seat| seat.tenure.is_some_and(|(from_ms, _)| from_ms < at_ms))
+    /// Whether all through this time some seat was certainly held, or lost within an audit's wait.
+    pub fn were_expected(&self, from_ms: LogTime, until_ms: LogTime) -> bool {
+        let mut expected = self.all.values().filter(|seat| until_ms <= seat.expected_until_ms);
+        expected.any(|seat| seat.tenure.is_some_and(|(taken_ms, _)| taken_ms < from_ms))
     }
 
     /// Whether the frontier may have passed a claim of `claimed_ms` by `now_ms`, of which a client was told
@@ -102,10 +117,12 @@ impl Seats {
         self.held(claimed_ms, now_ms).all(|it| it.sent.before(told_us) > Some(claimed_ms))
     }
 
+    /// Whether each seat has certainly reported past a claim of `claimed_ms` by `now_ms`, or has gone.
     pub fn must_have_passed(&self, claimed_ms: LogTime, now_ms: LogTime) -> bool {
         let by_ms = now_ms.saturating_sub(self.slack_ms);
         let has_reported = |it: &Seat| it.acknowledged.before(by_ms) > Some(claimed_ms);
-        self.all.values().all(has_reported)
+        let frees_it = |it: &Vacancy| it.from_ms < by_ms && claimed_ms < it.retaken_ms;
+        self.all.values().all(|seat| has_reported(seat) || seat.vacancies.iter().any(frees_it))
     }
 
     /// Whether every seat that has not reported past a claim of `claimed_ms` must be gone by `now_ms`.

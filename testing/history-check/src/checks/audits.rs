@@ -183,7 +183,9 @@ pub fn forced(evidence: &Evidence, finding: &mut Finding) {
                 holds,
                 "{party} pays for answer {answer}'s audit, and did not time out"
             );
-        } else if !timed_out.is_empty() && seats.were_taken_before(view.receipt.claimed_at_ms) {
+        } else if !timed_out.is_empty()
+            && seats.were_expected(view.receipt.claimed_at_ms, view.log_time_ms)
+        {
             let holds = view.audit.is_some_and(|audit| audit.is_drawn());
             require!(
                 finding,

@@ -10,6 +10,7 @@ mod limits;
 mod log;
 mod money;
 mod orphans;
+mod seats;
 
 use serde_json::json;
 use tollgate_history_check::check;

@@ -5,11 +5,11 @@ use serde_json::{Value, json};
 
 use crate::doctor::*;
 
-fn orphaned() -> History {
+pub fn orphaned() -> History {
     History::parse(include_str!("../testdata/orphaned.jsonl"))
 }
 
-fn saved() -> Value {
+pub fn saved() -> Value {
     json!({ "kind": "read", "status": "final", "games": { "side": "server", "by": "timeout" } })
 }
 
@@ -112,7 +112,10 @@ fn an_answer_waits_past_its_window_and_a_seat_may_challenge_it_only_until_the_se
         pending().repeat(transaction("challenge", "backed"), challenge)
     };
     challenged_by("watcher").breaks("challenge-window");
-    assert!(challenged_by("watcher").without(reports.clone()).keeps("challenge-window"));
+    let silent = || challenged_by("watcher").without(reports.clone());
+    let ample = json!({ "genesis": { "settings": { "allowance_ms": 60_000 } } });
+    assert!(silent().change(kind("run"), ample).keeps("challenge-window"));
+    silent().breaks("challenge-window");
     challenged_by("false_challenger").without(reports).breaks("challenge-window");
 }
 
