@@ -24,6 +24,6 @@ An independent review found two more. No line of a history tells when the judge 
 | `finality` let an answer wait for a seat that had gone, for up to an allowance (93acbbcd) | A seat stops counting once its leaving is acknowledged, once it must have missed a report, or once an audit of its own goes back to waiting. One that is taken again counts only for later claims. `challenge-window` goes by the same rule |
 | An accomplice's seat never counted as held (7280bc2f), so a judge could ignore it, and `forced-audit` was off where only accomplices sat | It counts until the first deadline for a report that it may have missed. If it has lost a bond, it counts only until its first game, or the first deadline of an audit that it has not passed. Timeouts must force audits for an audit's wait after that |
 
-The six tests in `doctored/seats.rs` fail with the old check. One older test had let a seat challenge long after its allowance had run out. It now requires that this is caught, and passes only with an ample allowance.
+The six tests in `doctored/seats.rs` fail with the old check. The new one raised no alarm on 23 real histories, 11 of them with false seats. One older test had let a seat challenge long after its allowance had run out. It now requires that this is caught, and passes only with an ample allowance.
 
 **Still loose.** A gap in the feed of audits may hide one, so an accomplice that has lost a bond then counts only for a response window after the first such claim. A seat that is lost in a defence, with no audit in hand, is awaited until it must have missed a report.
