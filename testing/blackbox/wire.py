@@ -403,7 +403,7 @@ class Signer:
         return body + secret + self.public + self.sign(message)
 
     def read_request(self, cluster, no):
-        body = struct.pack("<Q", no)
+        body = struct.pack("<QQ", no, 2**64 - 1)  # the answer, and the log time at which this expires
         return body + self.public + self.sign(derive("tollgate 1 read request", cluster + self.public + body))
 
     def sign(self, message):

@@ -101,6 +101,7 @@ pub fn by_code(by: By) -> u8 {
         By::Step => 0,
         By::Timeout => 1,
         By::Contradiction => 2,
+        By::Loss => 3,
     }
 }
 
@@ -115,7 +116,9 @@ pub fn status_codes(status: Status) -> (u8, Option<u8>) {
 
 pub fn maybe_by(row: &rusqlite::Row, column: usize) -> rusqlite::Result<Option<By>> {
     let code: Option<u8> = row.get(column)?;
-    Ok([By::Step, By::Timeout, By::Contradiction].into_iter().find(|&by| Some(by_code(by)) == code))
+    Ok([By::Step, By::Timeout, By::Contradiction, By::Loss]
+        .into_iter()
+        .find(|&by| Some(by_code(by)) == code))
 }
 
 /// The column `audit` holds a place in this list.

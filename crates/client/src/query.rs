@@ -22,6 +22,8 @@ use crate::{Client, RETRY_PAUSE};
 const NAMED_ANSWERS: usize = 1024;
 /// How often a reader that is not admitted asks again.
 pub(crate) const ADMISSION_POLL: Duration = Duration::from_secs(1);
+/// For how much log time a signed read is good.
+const READ_LIFETIME_MS: u64 = 120_000;
 /// How long a third replica has to settle a difference, before the first two are asked again.
 const THIRD_WORD: Duration = Duration::from_secs(2);
 /// On a slow link it gets more: four round trips for a connection, a first heartbeat and the query,
@@ -83,16 +85,24 @@ impl Client {
         answer: AnswerNo,
         reader: Option<&Identity>,
     ) -> Result<Option<Transcript>, Refusal> {
-        let query = match reader {
-            Some(it) => Query::SignedRead(it.sign(self.cluster(), ReadRequest { answer }).into()),
-            None => Query::Transcripts(Scope::Only(vec![answer])),
-        };
         let read = |reply| match reply {
             Reply::Transcripts(mut page) => Ok(page.items.pop()),
             Reply::Refused(refusal) => Err(refusal),
             _ => Ok(None),
         };
-        self.agreed(query, read, PartialEq::eq).await
+        let Some(reader) = reader else {
+            let query = Query::Transcripts(Scope::Only(vec![answer]));
+            return self.agreed(query, read, PartialEq::eq).await;
+        };
+        // A request expires on its way if that is slow, or if this client had yet to hear the time.
+        loop {
+            let request = ReadRequest { answer, expires_at: self.now().after(READ_LIFETIME_MS) };
+            let query = Query::SignedRead(reader.sign(self.cluster(), request).into());
+            match self.agreed(query, read, PartialEq::eq).await {
+                Err(Refusal::Late) => sleep(RETRY_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The same for an answer that `buyer` has bought, which is never refused.

@@ -24,6 +24,12 @@ pub fn settlement(status: Status, price: Credits, collateral: Credits) -> Option
                 "Final: nobody proved it wrong, and the server is paid {price} credits."
             ));
         }
+        Status::Overturned(By::Loss) => {
+            return Some(format!(
+                "Overturned: the judge lost its tokens, so nobody could check it. The user gets \
+                 {price} credits back, and the server keeps its collateral."
+            ));
+        }
         Status::Overturned(By::Step) => "the judge ran one instruction and found the server wrong",
         Status::Overturned(By::Timeout) => "the server did not defend it in time",
         Status::Overturned(By::Contradiction) => "the server signed other tokens than it claimed",

@@ -33,7 +33,7 @@ use crate::host::Pool;
 use crate::leadership::{
     LeaderTransfer, Monitor, watch_for_dead_end, watch_for_hung_flush, watch_for_slow_flush,
 };
-use crate::payloads::Payloads;
+use crate::payloads::{Payloads, void_lost_answers};
 use crate::recovery::Rejoin;
 use crate::recovery::fencing::{Fenced, Roster};
 use crate::recovery::stall_guard::StallGuard;
@@ -286,6 +286,7 @@ impl Replica {
             self.leadership.clone(),
         ));
         others(self.id).for_each(|peer| halt.spawn(self.admission.receipts.clone().follow(peer)));
+        halt.spawn(void_lost_answers(raft.clone(), self.payloads.clone()));
         halt.spawn(self.term_limit.clone().follow_peers(self.id));
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });

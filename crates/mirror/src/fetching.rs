@@ -176,12 +176,7 @@ async fn follow(
     while until.is_none_or(|until| Instant::now() < until) {
         let tip = parts.tip();
         let target = next_target(parts, &tip).await;
-        let reader = connection.get_or_insert_with(|| Reader {
-            stream: source.read(LogRequest::Entries { after: tip.index }),
-            records: VecDeque::new(),
-            patience: Patience::new(TIMEOUT),
-            lag: Duration::ZERO,
-        });
+        let reader = connection.get_or_insert_with(|| Reader::after(source, &tip));
         let mut stretch = Stretch::after(parts, &tip);
         if let Err(miss) = reader.fetch(&mut stretch, &tip, &target[0].body).await? {
             return stretch.discard().await.map(|()| Some(miss));
@@ -225,6 +220,21 @@ async fn next_target(parts: &Parts, tip: &Head) -> Signatures {
     }
 }
 
+/// Whether the entries that `source` has after `start` hash to `end`. None of them is kept.
+pub async fn links(source: &Source, start: &Head, end: &Head) -> bool {
+    let mut reader = Reader::after(source, start);
+    let mut log = start.log;
+    for _ in start.index..end.index {
+        match reader.next().await {
+            Ok(it) if it.commands.len() <= MAX_ENTRY_BYTES => {
+                log = Head::link(FORMAT, log, it.term, it.index, &it.commands);
+            }
+            _ => return false,
+        }
+    }
+    log == end.log
+}
+
 struct Reader {
     stream: BoxStream<'static, LogPart>,
     /// Those that have come ahead of their signatures.
@@ -235,6 +245,15 @@ struct Reader {
 }
 
 impl Reader {
+    fn after(source: &Source, head: &Head) -> Self {
+        Self {
+            stream: source.read(LogRequest::Entries { after: head.index }),
+            records: VecDeque::new(),
+            patience: Patience::new(TIMEOUT),
+            lag: Duration::ZERO,
+        }
+    }
+
     /// Reads the `stretch` from `tip` to `end`.
     async fn fetch(
         &mut self,

@@ -16,10 +16,10 @@ use tollgate_wire::{LogPart, LogRequest, Position};
 use crate::base::Base;
 use crate::evidence::is_fork;
 use crate::folder::Draft;
-use crate::frames;
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
 use crate::sources::{Patience, Source, Sources, ask_for_epoch};
+use crate::{fetching, frames};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -117,7 +117,7 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
         }
         let mut is_undone = false;
         if let Some(Download { rows, signatures, lineage }) = downloaded
-            && is_of_present_epoch(parts, sources, source, &signatures[0].body.head)
+            && is_of_present_log(parts, sources, source, &signatures[0].body.head).await
         {
             let head = signatures[0].body.head;
             let entry = |Head { term, index, .. }| Position { term, index };
@@ -137,10 +137,16 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
     Ok(Ok(()))
 }
 
-/// An upstream's snapshot must be of the epoch that the replicas have named, if that is not the first.
-fn is_of_present_epoch(parts: &Parts, sources: &Sources, source: &Source, head: &Head) -> bool {
+/// An upstream's snapshot must be of the epoch that the replicas have named, if that is not the first. One of
+/// an earlier epoch will do if the upstream's entries lead from it to a signed head of that epoch.
+async fn is_of_present_log(parts: &Parts, sources: &Sources, source: &Source, head: &Head) -> bool {
     let epoch = parts.tally.borrow().least_epoch();
-    !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch
+    if !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch {
+        return true;
+    }
+    let target = parts.tally.borrow().next_target(head).map(|signatures| signatures[0].body);
+    let Some(target) = target.filter(|it| it.epoch() == epoch) else { return false };
+    fetching::links(source, head, &target).await
 }
 
 struct Download {
@@ -163,7 +169,7 @@ async fn download(
     let is_later = |head: &Head| head.number > tip.number && !is_fork(&tip, head);
     let head = match patience.next(&mut stream).await {
         Some(LogPart::Start(head))
-            if is_later(&head) && is_of_present_epoch(parts, sources, source, &head) =>
+            if is_later(&head) && is_of_present_log(parts, sources, source, &head).await =>
         {
             head
         }

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AnswerNo, Signable};
+use crate::{AnswerNo, LogTime, Signable};
 
 /// The most keys that an operator can ever admit. The judge remembers those that were removed too.
 pub const MOST_READERS: usize = 65_536;
@@ -37,11 +37,13 @@ impl Access {
 }
 
 /// Asks for one transcript with its signer's rights. A gateway needs this, since it has one connection for all
-/// its users. Whoever holds a signed one can read that answer, so it is sent only to replicas.
+/// its users. Whoever holds a signed one can read that answer until it expires, so it is sent only to replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadRequest {
     /// The answer.
     pub answer: AnswerNo,
+    /// After this it is refused as [late](crate::Refusal::Late).
+    pub expires_at: LogTime,
 }
 
 impl Signable for ReadRequest {

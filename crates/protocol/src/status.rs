@@ -44,6 +44,8 @@ pub enum By {
     Timeout,
     /// The server signed a token that its claim does not hold.
     Contradiction,
+    /// Every replica has lost the answer's tokens, so nobody could check it. Nobody is at fault.
+    Loss,
 }
 
 macro_rules! words {
@@ -59,5 +61,5 @@ macro_rules! words {
 pub(crate) use words;
 
 words!(Side { Self::Server => "server", Self::Challenger => "challenger" });
-words!(By { Self::Step => "step", Self::Timeout => "timeout", Self::Contradiction => "contradiction" });
+words!(By { Self::Step => "step", Self::Timeout => "timeout", Self::Contradiction => "contradiction", Self::Loss => "loss" });
 words!(Status { Self::Pending => "pending", Self::Final => "final", Self::Overturned(_) => "overturned" });

@@ -315,6 +315,6 @@ fn check_serial(dispute: &Dispute, signer: Option<AccountNo>, serial: u32) -> Re
         Some(By::Timeout) if serial == next_serial => Ok(()),
         Some(By::Timeout) if serial < next_serial => Err(Refusal::TimedOut { next_serial }),
         None | Some(By::Timeout) => Err(Refusal::OutOfTurn),
-        Some(By::Step | By::Contradiction) => Err(Refusal::GameOver),
+        Some(By::Step | By::Contradiction | By::Loss) => Err(Refusal::GameOver),
     }
 }

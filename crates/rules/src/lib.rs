@@ -45,6 +45,7 @@ mod import;
 mod inline_vec;
 mod late_refund;
 mod ledger;
+mod lost_tokens;
 mod numbers;
 mod obligations;
 mod open_audits;
@@ -110,6 +111,11 @@ pub enum Entry {
         before: AnswerNo,
         /// Its random bytes.
         entropy: Entropy,
+    },
+    /// See [`Rules::void`].
+    Void {
+        /// The answer whose tokens no replica has.
+        answer: AnswerNo,
     },
 }
 

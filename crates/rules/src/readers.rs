@@ -4,6 +4,8 @@
 //! reader makes nobody forfeit. That opens no door to strangers, because only a key that may read an answer
 //! already can challenge it, volunteer for it, or take a seat.
 
+use std::ops::Bound;
+
 use tollgate_protocol::{
     Access, Admission, AnswerId, AnswerNo, MOST_READERS, PartyKey, Query, Refusal, Scope,
 };
@@ -130,6 +132,16 @@ impl<S: Store> Rules<S> {
             return Err(Refusal::NotAdmitted);
         }
         Ok(Query::Transcripts(Scope::Only(screened)))
+    }
+
+    /// The keys `after` this one that the operator has removed, in order, each with that decision's version.
+    pub fn removed_readers(
+        &self,
+        after: Option<PartyKey>,
+    ) -> impl Iterator<Item = (PartyKey, u64)> {
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let decisions = self.state.readers.admissions.range((from, Bound::Unbounded));
+        decisions.filter(|(_, it)| !it.is_admitted).map(|(&key, it)| (key, it.version))
     }
 
     /// The answer that was the `nth` to be published, counted from 0. A mirror that has missed some entries

@@ -200,7 +200,7 @@ impl State {
         answer.collateral - burned
     }
 
-    fn settle(&mut self, answer: &mut Answer, status: Status) {
+    pub fn settle(&mut self, answer: &mut Answer, status: Status) {
         assert_eq!(answer.settled, Status::Pending, "an answer is settled once");
         answer.settled = status;
         self.start_retention(answer);

@@ -464,6 +464,12 @@ impl Machine {
                 *time += stopwatch.total();
                 vec![]
             }
+            Entry::Void { answer } => {
+                let mut stopwatch = self.stopwatch("voiding an answer");
+                rules.void(*answer, &mut stopwatch);
+                *time += stopwatch.total();
+                vec![]
+            }
             Entry::Transactions { batch, skipped } => {
                 let signer = &batch.signer;
                 let runs = || batch.body.without(skipped);

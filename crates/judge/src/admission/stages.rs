@@ -141,6 +141,13 @@ impl Admission {
     ) -> Option<Result<(Vec<Outcome>, Option<Logged>), Refusal>> {
         let leading = self.leader()? == self.id;
         let (body, signer) = (&batch.signed.body, batch.signed.signer);
+        // A game or an audit that it took on now would let it read that answer after its removal.
+        if signer != self.machine.genesis.operator
+            && self.rejoin.barred_readers.has(signer, &self.machine).await.ok()?
+        {
+            let busy = Err(Refusal::Busy { retry_after_ms: 1000 });
+            return Some(Ok((vec![busy; body.transactions.len()], None)));
+        }
         let (class, has_claims) = (body.lane(), !batch.payloads.is_empty());
         // Log time is held back from now on, so that the wait for a signature check costs the party
         // none.

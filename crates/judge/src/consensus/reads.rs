@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tollgate_protocol::{Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Reply, Scope};
+use tollgate_protocol::{
+    Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Refusal, Reply, Scope,
+};
 use tollgate_wire::Unavailable;
 
 use crate::consensus::peer::Peers;
@@ -127,10 +129,20 @@ impl Reads {
                 if let Err(refusal) = request.verify(self.machine.genesis.cluster) {
                     return Ok(Reply::Refused(refusal));
                 }
+                if request.body.expires_at < self.machine.now() {
+                    return Ok(Reply::Refused(Refusal::Late));
+                }
                 (Query::Transcripts(Scope::Only(vec![request.body.answer])), Some(request.signer))
             }
             query => (query, asker.key()),
         };
+        if let (Query::Transcripts(_), Some(key)) = (&query, reader) {
+            let is_barred = self.rejoin.barred_readers.has(key, &self.machine).await;
+            if is_barred.map_err(|_| self.unavailable("has stopped"))? {
+                // Not a refusal, since the key may read its own purchases again in a moment.
+                return Err(self.unavailable("waits for the operator to remove this reader again"));
+            }
+        }
         let in_turn = async |queue: &ReadQueue, owner, query: Query| {
             let mut turn = queue.take(owner, query.weight()).await;
             self.machine.query(query, reader, move || turn.begin()).await

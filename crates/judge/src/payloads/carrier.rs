@@ -14,7 +14,8 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{KeptClaim, Refusal, Transcript};
+use tollgate_judge_state::payloads::read_transcript;
+use tollgate_protocol::{AnswerNo, KeptClaim, Refusal, Transcript};
 use tollgate_segments::Id;
 
 use super::commit_check::{CommitCheck, CommitMark};
@@ -28,7 +29,7 @@ use super::riders::Riders;
 use super::room::{self, ShortPeers};
 use super::transcripts;
 use super::verified::Verified;
-use crate::consensus::peer::{Peers, QUORUM, others};
+use crate::consensus::peer::{Peers, QUORUM, others, refuse};
 use crate::halt::Halt;
 use crate::proto::{self, Extent, Fetch, Push, response};
 use crate::state::{Lease, Machine};
@@ -214,6 +215,28 @@ impl Payloads {
             self.disk.hold_flushed(&mut ids, &mut held);
         }
         Ok(held)
+    }
+
+    /// Fails if this replica has the tokens of an answer that an uncommitted entry voids. A faulty `leader` could
+    /// otherwise undo any sale. It calls the entries up to `committed` so.
+    pub async fn check_voided(
+        &self,
+        voided: &[(u64, AnswerNo)],
+        leader: ReplicaId,
+        committed: u64,
+        own: Extent,
+    ) -> io::Result<()> {
+        for &(index, answer) in voided {
+            let claim = self.machine().with_rules(move |rules| rules.kept_claim(answer)).await?;
+            let Some(claim) = claim else { continue };
+            let kept = self.disk.with_store(move |store| read_transcript(store, &claim)).await?;
+            if kept.is_some()
+                && !self.commit_check.is_committed(index, leader, committed, own).await
+            {
+                return Err(refuse(leader, "it voids an answer whose tokens are here"));
+            }
+        }
+        Ok(())
     }
 
     /// Moves `ids` to `held` as their payloads arrive, and fetches the late ones from `source`. Fails if

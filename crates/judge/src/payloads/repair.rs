@@ -76,6 +76,11 @@ impl Repair {
         suspect_from.is_none() && !*self.is_sweeping.borrow()
     }
 
+    /// Up to `limit` of the answers from `first` on whose payloads every replica has said that it lacks.
+    pub(super) fn lost_from(&self, first: AnswerNo, limit: usize) -> Vec<AnswerNo> {
+        self.lost.lock().range(first.0..).take(limit).copied().map(AnswerNo).collect()
+    }
+
     pub async fn wait_until_whole(&self) {
         let mut sweeps = self.is_sweeping.subscribe();
         while !self.is_whole() {
@@ -181,6 +186,10 @@ impl Repair {
             self.disk.machine.meters.payloads_lost.set(self.lost.lock().len() as u64);
             let scrub = move |store: &Store| store.scrub(&live, first, SCRUB_BYTES);
             let Scrubbed { next, damaged } = self.disk.with_store(scrub).await?;
+            // A snapshot that came meanwhile has brought answers that the store has yet to hear of.
+            if !self.is_whole() {
+                continue;
+            }
             if let Some(&answer) = damaged.first() {
                 let count = damaged.len();
                 tracing::warn!(

@@ -408,7 +408,7 @@ fn describe_loss(reports: &[Report]) -> String {
         Disk::Whole => "",
         Disk::Blank | Disk::Restored => {
             " That disk had yet to refill, so some answers before it may have no tokens left. Nobody \
-             could read or check those, and they would become final."
+             could read or check those, so the pending ones would be overturned and refunded."
         }
     };
     format!(

@@ -25,6 +25,7 @@ mod hostile;
 mod instants;
 mod largest_disputes;
 mod least_stake;
+mod lost_tokens;
 mod made_up;
 mod memory;
 mod metering;

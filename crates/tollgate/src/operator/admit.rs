@@ -44,7 +44,7 @@ pub async fn execute(
     );
     removals::repeat_undone(office).await?;
     confirm(patiently(client, operator.admit(to, !remove)).await?)?;
-    removals::note(office, &operator, to).await;
+    removals::note(office, &operator, to, remove.then_some(removals::Right::Reading)).await;
     output.print(&Report { to, admitted: !remove })
 }
 

@@ -49,6 +49,8 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
     tollgate_judge::keep_backup(draft.path(), &file)
         .with_context(|| format!("cannot save {}", file.display()))?;
     let bytes = draft.keep()?.0.metadata()?.len();
+    // The directory may be read-only.
+    _ = super::removals::learn(office, replica).await;
     output.print(&Report { file, replica, index: position.index, bytes, lost_payloads })
 }
 

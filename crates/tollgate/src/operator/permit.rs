@@ -36,7 +36,7 @@ pub async fn execute(
     let operator = office.party()?;
     removals::repeat_undone(office).await?;
     confirm(patiently(operator.client(), operator.permit(to, !deny)).await?)?;
-    removals::note(office, &operator, to).await;
+    removals::note(office, &operator, to, deny.then_some(removals::Right::Seats)).await;
     output.print(&Report { to, granted: !deny })
 }
 

@@ -3,6 +3,9 @@
 //! A restore or a salvage may undo either, and nobody would miss that as they miss credits. So each is kept
 //! beside the operator's key with the version that it took, and is sent again to a judge that has not got that
 //! far. A later decision has a higher version, and stands.
+//!
+//! A restore takes versions back, so a backup of another history may have a higher one for an earlier decision. A
+//! removal therefore takes at least the first term of its epoch as its version, which is above all of those.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,11 +14,12 @@ use std::{fs, io};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tollgate_client::Party;
-use tollgate_protocol::{Admission, PartyKey, Permit, Refusal, Transaction};
-use tollgate_wire::Founding;
+use tollgate_judge::{Operator, OperatorError, RemovedReaders};
+use tollgate_protocol::{Admission, PartyKey, Permit, Refusal, TERMS_PER_EPOCH, Transaction};
+use tollgate_wire::{Founding, ReplicaId};
 
-use super::Office;
 use super::record::{RecordFile, save_json};
+use super::{Office, replicas, status};
 use crate::patience::patiently;
 
 const FILE: &str = "removals.json";
@@ -50,18 +54,42 @@ async fn decisions(operator: &Party, key: PartyKey) -> anyhow::Result<(Admission
     Ok((access.admission, account.map(|it| it.permit.unwrap_or(undecided))))
 }
 
+/// What a command has taken from a key.
+#[derive(Clone, Copy)]
+pub enum Right {
+    Reading,
+    Seats,
+}
+
 /// Keeps what the judge now says of `key`. The decision has been made, so a failure is only a warning.
-pub async fn note(office: &Office, operator: &Party, key: PartyKey) {
-    if let Err(why) = try_to_note(office, operator, key).await {
+pub async fn note(office: &Office, operator: &Party, key: PartyKey, taken: Option<Right>) {
+    if let Err(why) = try_to_note(office, operator, key, taken).await {
         eprintln!(
             "warning: cannot update {FILE} ({why:#}); run this command again after any restore"
         );
     }
 }
 
-async fn try_to_note(office: &Office, operator: &Party, key: PartyKey) -> anyhow::Result<()> {
+async fn try_to_note(
+    office: &Office,
+    operator: &Party,
+    key: PartyKey,
+    taken: Option<Right>,
+) -> anyhow::Result<()> {
     let _lock = RecordFile::lock(&office.dir)?;
-    let (admission, permit) = decisions(operator, key).await?;
+    let (mut admission, mut permit) = decisions(operator, key).await?;
+    let version = first_version_of_epoch(office);
+    match taken {
+        Some(Right::Reading) if !admission.is_admitted && admission.version < version => {
+            admission.version = version;
+            send(operator, Transaction::Admit { to: key, admission }).await?;
+        }
+        Some(Right::Seats) if permit.is_some_and(|it| !it.is_granted && it.version < version) => {
+            let permit = *permit.insert(Permit { version, is_granted: false });
+            send(operator, Transaction::Permit { to: key, permit }).await?;
+        }
+        _ => {}
+    }
     let old = Removals::read(&office.dir)?;
     let mut new = old.clone();
     let permit = permit.map_or((0, false), |it| (it.version, it.is_granted));
@@ -76,6 +104,42 @@ async fn try_to_note(office: &Office, operator: &Party, key: PartyKey) -> anyhow
     }
     if new != old {
         save_json(&office.dir, FILE, &new)?;
+    }
+    Ok(())
+}
+
+fn first_version_of_epoch(office: &Office) -> Version {
+    let term = status::survey(&office.cluster).serving().map(|(_, it)| it.term).max();
+    term.map_or(0, |term| term - term % TERMS_PER_EPOCH)
+}
+
+/// Keeps the removals of readers that `replica` has and this directory lacks. An earlier release or another copy
+/// of the directory has made those.
+pub async fn learn(office: &Office, replica: ReplicaId) -> anyhow::Result<()> {
+    office.operator()?;
+    let RemovedReaders(removed) = office.peers()?.removed_readers(replica).await?;
+    let _lock = RecordFile::lock(&office.dir)?;
+    let old = Removals::read(&office.dir)?;
+    let mut new = old.clone();
+    for (key, version) in removed {
+        new.readers.entry(key).and_modify(|it| *it = version.max(*it)).or_insert(version);
+    }
+    if new != old {
+        save_json(&office.dir, FILE, &new)?;
+    }
+    Ok(())
+}
+
+/// Has all five replicas refuse the removed readers. It must come before any new history begins.
+pub async fn announce(dir: &Path, operator: &Operator<RecordFile>) -> Result<(), OperatorError> {
+    // A file that cannot be read must not keep the judge down. `repeat_undone` reports it.
+    let readers = Vec::from_iter(Removals::read(dir).unwrap_or_default().readers);
+    for page in readers.chunks(RemovedReaders::PER_CALL) {
+        let signed = operator.identity.sign(operator.cluster, RemovedReaders(page.to_vec()));
+        for replica in replicas() {
+            let told = operator.peers.bar_readers(replica, &signed).await;
+            told.map_err(|why| OperatorError::Silent(replica, why))?;
+        }
     }
     Ok(())
 }

@@ -32,7 +32,10 @@ struct Report {
 
 pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     let operator = office.recovery()?;
-    let salvaging = operator.salvage(new_history_id(), args.accept_loss);
+    let salvaging = async {
+        removals::announce(&office.dir, &operator).await?;
+        operator.salvage(new_history_id(), args.accept_loss).await
+    };
     let Salvaged { source, history } = patiently_as_peer(salvaging).await??;
     if let Err(why) = removals::repeat_undone(office).await {
         eprintln!(

@@ -43,8 +43,9 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
         if past == REPLICAS || started.elapsed() > *args.timeout {
             output.print(&survey)?;
             ensure!(past == REPLICAS, "only {past} replicas serve and have caught up; stop none");
-            if let Some((_, status)) = survey.serving().next() {
-                // The directory may be read-only.
+            if let Some((replica, status)) = survey.serving().next() {
+                // The directory may be read-only, or lack the operator's key.
+                _ = removals::learn(office, replica).await;
                 _ = RecordFile::note_serving(
                     &office.dir,
                     status.term / TERMS_PER_EPOCH,
@@ -70,7 +71,11 @@ async fn begin_history_if_due(office: &Office) -> anyhow::Result<()> {
         return Ok(());
     }
     let Ok(operator) = office.recovery() else { return Ok(()) };
-    match patiently_as_peer(operator.begin_if_due(new_history_id())).await {
+    let beginning = async {
+        removals::announce(&office.dir, &operator).await?;
+        operator.begin_if_due(new_history_id()).await
+    };
+    match patiently_as_peer(beginning).await {
         Ok(Err(refusal @ OperatorError::Refused(_))) => Err(refusal.into()),
         _ => Ok(()),
     }

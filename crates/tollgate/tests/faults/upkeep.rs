@@ -267,3 +267,42 @@ async fn a_restore_lets_no_reader_or_auditor_back_in_that_the_operator_has_remov
         assert_eq!(client.account(key).await.unwrap().permit.unwrap().is_granted, is_allowed);
     }
 }
+
+/// An earlier release, or another copy of the directory, leaves no `removals.json` here.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_that_was_made_elsewhere_outlasts_a_restore_once_wait_has_run() {
+    let mut judges = Judges::start().await;
+    let key = Identity::from_secret([1; 32]).key();
+    judges.operate(&["admit", &key.to_string()]).unwrap();
+    let file = judges.layout.dir().join("backup").display().to_string();
+    judges.operate(&["backup", &file]).unwrap();
+    let operator = tollgate_wire::read_key(&Founding::operator_path(judges.layout.dir())).unwrap();
+    Client::connect(&judges.cluster()).party(operator).admit(key, false).await.unwrap();
+    judges.operate(&["wait"]).unwrap();
+
+    restore(&mut judges, &file);
+    assert!(!Client::connect(&judges.cluster()).access(key).await.reads_all());
+}
+
+fn restore(judges: &mut Judges, file: &str) {
+    judges.kill(&ALL);
+    ALL.into_iter().for_each(|replica| fs::remove_dir_all(judges.data(replica)).unwrap());
+    judges.operate(&["restore", file, "--data", &judges.data(0).display().to_string()]).unwrap();
+    ALL.into_iter().for_each(|replica| judges.boot(replica, Disk::Intact));
+    judges.operate(&["wait"]).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_between_two_restores_outranks_the_admission_in_the_newer_backup() {
+    let mut judges = Judges::start().await;
+    let key = Identity::from_secret([1; 32]).key();
+    let [older, newer] =
+        ["older", "newer"].map(|name| judges.layout.dir().join(name).display().to_string());
+    judges.operate(&["backup", &older]).unwrap();
+    judges.operate(&["admit", &key.to_string()]).unwrap();
+    judges.operate(&["backup", &newer]).unwrap();
+    restore(&mut judges, &older);
+    judges.operate(&["admit", &key.to_string(), "--remove"]).unwrap();
+    restore(&mut judges, &newer);
+    assert!(!Client::connect(&judges.cluster()).access(key).await.reads_all());
+}

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tollgate_client::Client;
 use tollgate_devnet::{Layout, Ports};
-use tollgate_protocol::{AnswerNo, Query, ReadRequest, Refusal, Reply, Scope, Signed};
+use tollgate_protocol::{AnswerNo, LogTime, Query, ReadRequest, Refusal, Reply, Scope, Signed};
 use tollgate_wire::{Cluster, Founding, new_identity, read_key};
 
 use crate::explorer::shown;
@@ -67,7 +67,8 @@ fn a_stranger_reads_no_prompt_until_it_is_admitted_or_the_buyer_publishes() {
 #[tokio::main(flavor = "current_thread")]
 async fn assert_raw_reads_are_refused(local: &Local) {
     let client = Client::connect(&Cluster::read(&Founding::cluster_path(local.dir)).unwrap());
-    let request = new_identity().sign(client.cluster(), ReadRequest { answer: AnswerNo(0) });
+    let request = new_identity()
+        .sign(client.cluster(), ReadRequest { answer: AnswerNo(0), expires_at: LogTime(u64::MAX) });
     let buyer = read_key(&Layout::key_path(local.dir, "user")).unwrap().key();
     let forged = Signed { signer: buyer, ..request.clone() };
     for (query, refusal) in [

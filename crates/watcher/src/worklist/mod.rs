@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use tollgate_client::News;
 use tollgate_protocol::{
-    AnswerNo, ClaimNote, Event, GameParams, Identity, LogTime, Page, Prefix, Status,
+    AnswerNo, By, ClaimNote, Event, GameParams, Identity, LogTime, Page, Prefix, Status,
 };
 
 use crate::Checked;
@@ -89,7 +89,9 @@ impl Worklist {
         match event {
             Event::Noted(notes) => notes.iter().for_each(|&note| self.handle_note(note)),
             Event::Claimed(summary) => self.handle_note(summary.note()),
-            Event::Settled { answer, server, status: Status::Overturned(_), .. } => {
+            Event::Settled { answer, server, status: Status::Overturned(by), .. }
+                if by != By::Loss =>
+            {
                 self.handle_overturned(answer, server.into());
             }
             _ => {}

@@ -90,7 +90,7 @@ macro_rules! enumerations {
 }
 
 enumerations! {
-    By { Step => Step, Timeout => Timeout, Contradiction => Contradiction }
+    By { Step => Step, Timeout => Timeout, Contradiction => Contradiction, Loss => Loss }
     AuditStatus {
         Undrawn => Undrawn,
         Waiting => Waiting,
@@ -113,7 +113,8 @@ enumerations! {
         Final => Final,
         Overturned(By::Step) => OverturnedByStep,
         Overturned(By::Timeout) => OverturnedByTimeout,
-        Overturned(By::Contradiction) => OverturnedByContradiction
+        Overturned(By::Contradiction) => OverturnedByContradiction,
+        Overturned(By::Loss) => OverturnedByLoss
     }
 }
 

@@ -70,6 +70,7 @@ pub fn check_books(
             Status::Overturned(By::Step) => "overturned by a step",
             Status::Overturned(By::Timeout) => "overturned by a timeout",
             Status::Overturned(By::Contradiction) => "overturned by a contradiction",
+            Status::Overturned(By::Loss) => "overturned by a loss of tokens",
             Status::Final | Status::Pending => "final answers",
         });
         history.story.count_many("refunds by challengers", answer.refunded_by.is_some().into());

@@ -18,7 +18,7 @@ use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use tollgate_protocol::{Refusal, all_valid};
+use tollgate_protocol::{AnswerNo, Refusal, all_valid};
 use tollgate_rules::Entry;
 use tollgate_segments::Id;
 
@@ -50,6 +50,8 @@ pub(crate) struct CheckedAppend {
     ticks: Vec<(u64, u64)>,
     /// For each claim: its entry's index, and its payload's id.
     claims: Vec<(u64, Id)>,
+    /// Each answer that it voids, with its entry's index.
+    voided: Vec<(u64, AnswerNo)>,
 }
 
 impl CheckedAppend {
@@ -62,8 +64,11 @@ impl CheckedAppend {
     ) -> io::Result<Self> {
         let claims = std::mem::take(&mut self.claims);
         let Append { vote, leader_commit, entries, .. } = &mut self.append;
+        let committed = leader_commit.map_or(0, |it| it.index);
+        if !self.voided.is_empty() {
+            payloads.check_voided(&self.voided, vote.leader_id.voted_for, committed, own()).await?;
+        }
         if let Some(last) = entries.last_mut().filter(|_| !claims.is_empty()) {
-            let committed = leader_commit.map_or(0, |it| it.index);
             let appended = Appended { leader: vote.leader_id.voted_for, committed, claims, riders };
             // They are all kept for as long as the last entry's are.
             raft::swap_payloads(last, payloads.take_appended(appended, own).await?);
@@ -182,6 +187,7 @@ fn check_order(append: &Append) -> Result<(), Refusal> {
 /// Checks every signature.
 fn check_commands(machine: &Machine, append: Append) -> Result<CheckedAppend, Refusal> {
     let (mut ticks, mut claims) = (vec![], vec![]);
+    let mut voided = vec![];
     let mut signatures = vec![];
     for (entry, commands) in append.entries.iter().zip(contents(&append)) {
         let mut ticked_ms = 0;
@@ -195,6 +201,7 @@ fn check_commands(machine: &Machine, append: Append) -> Result<CheckedAppend, Re
                 Command::Rules(Entry::Tick { step_ms }) => {
                     ticked_ms += step_ms.min(machine.genesis.settings.max_tick_ms);
                 }
+                Command::Rules(Entry::Void { answer }) => voided.push((entry.log_id.index, answer)),
                 Command::Rules(Entry::Draw { .. })
                 | Command::HashState
                 | Command::Checkpoint
@@ -204,5 +211,5 @@ fn check_commands(machine: &Machine, append: Append) -> Result<CheckedAppend, Re
         ticks.extend((ticked_ms > 0).then_some((entry.log_id.index, ticked_ms)));
     }
     all_valid(&machine.verify(&signatures))?;
-    Ok(CheckedAppend { append, ticks, claims })
+    Ok(CheckedAppend { append, ticks, claims, voided })
 }

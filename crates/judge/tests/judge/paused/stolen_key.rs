@@ -680,3 +680,14 @@ async fn a_member_cannot_use_up_the_terms() {
     let sale = timeout(30 * SECOND, bench.sell(1)).await;
     assert!(sale.is_ok(), "one member has used up the terms, and the judge has stopped");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_lets_no_leader_void_an_answer_whose_tokens_it_has() {
+    let bench = Bench::new().await;
+    let answer = bench.sell(0).await;
+    sleep(MOMENT).await;
+    let [.., thief, follower] = bench.roles();
+    let append = follower.append(thief.id, command(&Entry::Void { answer }));
+    assert!(!follower.answers(Caller::Replica(thief.id), Kind::Append(append)).await);
+    bench.assert_unharmed().await;
+}

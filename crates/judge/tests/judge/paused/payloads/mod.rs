@@ -8,6 +8,7 @@ use tollgate_protocol::{
 
 use super::*;
 
+mod readers;
 mod skipped;
 mod slow_flushes;
 
@@ -466,9 +467,8 @@ async fn a_replica_catches_up_though_the_leaders_reads_of_tokens_hang() {
     laggard.assert_holds(&sales).await;
 }
 
-/// Known issue N21. Nobody can check such an answer, and the rules do not know that.
+/// Nobody can check such an answer, so it must not become final.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an answer is pending without its tokens")]
 async fn a_salvage_from_a_disk_that_was_refilling_leaves_no_answer_pending_without_its_tokens() {
     let mut bench = Bench::new().await;
     let (answer, _) = bench.sell_many(0..1).await.remove(0);

@@ -1,0 +1,58 @@
+//! Rights to read that have ended.
+
+use tollgate_judge::RemovedReaders;
+use tollgate_protocol::{Admission, ReadRequest};
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_signed_read_is_of_no_use_once_it_has_expired() {
+    let bench = Bench::new().await;
+    let answer = bench.sell(0).await;
+    let reader = bench.server.identity();
+    let expires_at = bench.client.now().after(5000);
+    let request = reader.sign(genesis().cluster, ReadRequest { answer, expires_at });
+    let read = || bench.nodes[0].replica.query(Query::SignedRead(request.clone().into()));
+    assert!(matches!(read().await, Ok(Reply::Transcripts(page)) if page.items.len() == 1));
+    until(|| bench.nodes[0].now() > LogTime(130_000)).await;
+    assert!(read().await == Ok(Reply::Refused(Refusal::Late)));
+
+    // It signs its first request before it has heard the time.
+    let newcomer = Client::new(genesis(), Dialer(bench.switch.clone()), 0);
+    assert!(newcomer.bought_transcript(answer, reader).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_removal_the_state_lacks_neither_reads_nor_challenges() {
+    let bench = Bench::new().await;
+    let answer = bench.sell(0).await;
+    let reader = bench.test_market.party(&bench.client, 7).await;
+    let decide = async |version, is_admitted| {
+        let admission = Admission { version, is_admitted };
+        let decision = Transaction::Admit { to: reader.key(), admission };
+        bench.client.party(identity(0)).transact(decision).await.unwrap();
+    };
+    decide(10, true).await;
+    let node = &bench.nodes[0];
+    let replica = node.replica.as_party(reader.key());
+    let read = || replica.query(Query::Transcripts(Scope::Only(vec![answer])));
+    let record = Mutex::default();
+    let peers = crate::memory::operator(&bench.switch, &genesis(), identity(0), &record).peers;
+    let signed_by =
+        |signer| identity(signer).sign(genesis().cluster, RemovedReaders(vec![(reader.key(), 11)]));
+    peers.bar_readers(0, &signed_by(1)).await.unwrap_err();
+    assert!(matches!(read().await, Ok(Reply::Transcripts(_))));
+
+    peers.bar_readers(0, &signed_by(0)).await.unwrap();
+    assert!(read().await.is_err());
+    let challenge = Transaction::Challenge { answer, refunds: false };
+    let ack = node.submit(reader.identity(), vec![challenge], 1).next().await.unwrap();
+    let Response::Outcomes(outcomes) = ack.response else { panic!() };
+    assert!(matches!(outcomes[..], [Err(Refusal::Busy { .. })]));
+
+    decide(11, false).await;
+    assert!(read().await.is_ok());
+    assert_eq!(peers.removed_readers(0).await.unwrap(), signed_by(0).body);
+    decide(12, true).await;
+    assert!(matches!(read().await, Ok(Reply::Transcripts(_))));
+}
