@@ -23,7 +23,8 @@ use crate::proto::request::Kind as Asked;
 use crate::proto::response::Kind as Answer;
 use crate::proto::snapshot_part::End;
 use crate::proto::{
-    Append, Campaign, Extent, Forward, Forwarded, Nothing, Request, Response, SnapshotPart, Vote,
+    Append, Behind, Campaign, Extent, Forward, Forwarded, Nothing, Request, Response, SnapshotPart,
+    Vote,
 };
 use crate::state::Command;
 use crate::state_sync::snapshot_quorum::{Arrival, Inquiry};
@@ -139,7 +140,7 @@ impl Replica {
             Asked::Doubt(leader) => {
                 Answer::Candidacy(self.monitor.candidacy(&self.leader_transfer, leader).await?)
             }
-            Asked::Campaign(campaign) => self.vote(campaign).await?,
+            Asked::Campaign(campaign) => return self.vote(campaign).await,
             Asked::ReadIndex(_) => return Ok(self.lead_reads(only!(Asked::ReadIndex, all(first)))),
             Asked::RollCall(_) => {
                 Answer::Report(encode(&self.rejoin.answer_roll_call().await?).into())
@@ -290,6 +291,8 @@ impl Replica {
         append: AppendEntriesRequest<Types>,
     ) -> io::Result<AppendEntriesRequest<Types>> {
         self.stall_guard.wait_until_confirmed().await;
+        let leader = &append.vote.leader_id;
+        self.rejoin.leave_lost_campaign(leader.term, leader.voted_for).await?;
         let entries = append.entries.iter().map(|entry| entry.log_id);
         let entries = entries.chain(append.prev_log_id).chain(append.leader_commit);
         let entries = Vec::from_iter(entries.map(raft::position));
@@ -307,7 +310,7 @@ impl Replica {
         append
     }
 
-    async fn vote(&self, campaign: Campaign) -> io::Result<Answer> {
+    async fn vote(&self, campaign: Campaign) -> io::Result<Answers> {
         let request = VoteRequest::<Types>::decode(campaign)?;
         let term = request.vote.leader_id.term;
         let last = request.last_log_id.map(raft::position).unwrap_or_default();
@@ -319,7 +322,19 @@ impl Replica {
             true => self.raft.vote(request).await,
             false => self.raft.pre_vote(request).await,
         };
-        Ok(Answer::Ballot(ballot.map_err(io::Error::other)?.encode()))
+        let ballot = ballot.map_err(io::Error::other)?;
+        let is_early = campaign.binding && ballot.vote_granted && self.rejoin.is_behind(last);
+        let ballot = Answer::Ballot(ballot.encode());
+        if !is_early {
+            return Ok(stream::iter([Ok(ballot)]).boxed());
+        }
+        let behind = Behind {
+            last: self.host.log.state().last.index,
+            applied: self.machine.applied().index,
+        };
+        let rejoin = self.rejoin.clone();
+        let ballot = async move { rejoin.wait_for_log(term, last).await.map(|()| ballot) };
+        Ok(stream::iter([Ok(Answer::Behind(behind))]).chain(ballot.into_stream()).boxed())
     }
 
     async fn install(

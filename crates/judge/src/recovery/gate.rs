@@ -152,7 +152,8 @@ impl Gate {
     /// Whether to consider a candidate whose log ends at `last`, in a vote or a pre-vote.
     ///
     /// The bound alone makes a vote safe. Still, a replica that is behind abstains while the others
-    /// can do without it; after a power cut they cannot, and there is no leader to catch up from.
+    /// can do without it. After a power cut they cannot, and there is no leader to catch up from. It then
+    /// holds its ballot back until the candidate has sent it the log.
     pub fn admits_candidate(&self, last: Position) -> bool {
         match self {
             Self::Closed { .. } => false,

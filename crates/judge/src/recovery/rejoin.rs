@@ -129,6 +129,38 @@ impl Rejoin {
             && if is_binding { gate.admits_vote(term, last) } else { gate.admits_candidate(last) }
     }
 
+    /// Whether it has yet to catch up with a candidate whose log ends at `last`.
+    pub fn is_behind(&self, last: Position) -> bool {
+        !self.gate.borrow().is_open() && self.last_on_disk() < last
+    }
+
+    /// Waits until the disk holds the log up to `last`. Fails once the campaign in `term` is over.
+    pub async fn wait_for_log(&self, term: u64, last: Position) -> io::Result<()> {
+        while self.last_on_disk() < last {
+            if self.report().await?.term != term {
+                return Err(io::Error::other("a later campaign has begun"));
+            }
+            sleep(PAUSE).await;
+        }
+        self.halt.disk(self.log.sync().await)
+    }
+
+    /// Raft takes a candidate's log only as a leader's. If a rival then wins `term`, Raft would turn that `leader`
+    /// away for good. So this ends the term, and fails.
+    pub async fn leave_lost_campaign(&self, term: u64, leader: ReplicaId) -> io::Result<()> {
+        let vote = self.log.state().vote;
+        if !vote.is_some_and(|it| it.elected && it.term == term && it.replica != leader) {
+            return Ok(());
+        }
+        timeout(LEASE_TIMEOUT, self.raise_term(term + 1)).await??;
+        Err(io::Error::other("this replica has followed another in that term"))
+    }
+
+    /// Raft counts a snapshot from the moment that it takes it, which is before it is installed.
+    fn last_on_disk(&self) -> Position {
+        self.log.state().last.max(*self.machine.checkpoints().borrow())
+    }
+
     pub fn unix_time_s(&self) -> u64 {
         let even =
             || (Duration::from_micros(self.started_us) + self.started_at.elapsed()).as_secs();
@@ -461,10 +493,8 @@ impl Rejoin {
 
     /// Puts `gate` in force, once the disk holds all that it rests on.
     async fn move_gate(&self, mut gate: Gate, call: &RollCall) -> io::Result<()> {
-        // Raft counts a snapshot from the moment that it takes it, which is before it is installed.
         // What the log has been given is flushed along with the mark.
-        let on_disk = self.log.state().last.max(*self.machine.checkpoints().borrow());
-        gate.handle_log(call.own.last.min(on_disk));
+        gate.handle_log(call.own.last.min(self.last_on_disk()));
         if let Some(bound) = gate.bound() {
             self.raise_term(bound.term).await?;
             if !self.join(call.history(), false).await? {

@@ -289,7 +289,7 @@ impl Peers {
         self.wait_on(peer, Link::Control, question).await
     }
 
-    async fn wait_on(
+    pub(crate) async fn wait_on(
         &self,
         peer: ReplicaId,
         link: Link,

@@ -19,7 +19,7 @@ use crate::payloads::{Held, Payloads};
 use crate::{Host, ReplicaId};
 
 /// `openraft` limits a message to a number of entries, whatever their size.
-const MAX_APPEND_BYTES: usize = 256 << 10;
+pub const MAX_APPEND_BYTES: usize = 256 << 10;
 
 /// This many of the last entries are always in the log's cache, however large they are.
 const CACHED_ENTRIES: u64 = 64;

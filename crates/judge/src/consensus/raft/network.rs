@@ -1,5 +1,7 @@
 //! Raft's view of its peers.
 
+mod catch_up;
+
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -77,7 +79,7 @@ impl Connection {
         let (peers, question) = (&self.via.peers, request::Kind::Campaign(campaign));
         let answer = match campaign.binding {
             // A vote waits for the voter's disk, however slow that is.
-            true => peers.wait(self.peer, question).await,
+            true => self.wait_for_ballot(campaign).await,
             false => peers.ask(self.peer, question).await,
         };
         match answer? {
@@ -221,29 +223,38 @@ impl NetSnapshot<Types> for Connection {
         // The rows may be of a later entry. Raft goes on from this one, and the follower skips the rest.
         // An anchor's are of an earlier one. The follower then refuses an append, and Raft goes back.
         let index = snapshot.meta.last_log_id.map_or(0, |last| last.index);
-        let Connector { chooser, transfers, .. } = &self.via;
-        let sending = async {
-            let mut kept = transfers.keep(index);
-            let chosen = chooser.rows_for(self.peer, transfers.has_failed(self.peer)).await?;
-            if chosen.export.position.index < index {
-                kept = transfers.keep(chosen.export.position.index);
-            }
-            let installed = self.send_snapshot(vote, chosen, kept).await;
-            let rest = transfers.backoff_after(self.peer, installed.is_ok());
-            if !rest.is_zero() {
-                sleep(rest).await;
-            }
-            installed
-        };
         tokio::select! {
-            biased;
-            closed = cancel => Err(closed.into()),
-            installed = sending => installed.map_err(unreachable),
+                    biased;
+                    closed = cancel => Err(closed.into()),
+                    installed = self.choose_and_send(vote, index) => {
+         installed.map(|(response, _)| response).map_err(unreachable)
         }
+                }
     }
 }
 
 impl Connection {
+    /// Sends a snapshot, and keeps the log from `index` on meanwhile. Also gives the snapshot's own index.
+    async fn choose_and_send(
+        &self,
+        vote: VoteOf<Types>,
+        index: u64,
+    ) -> io::Result<(SnapshotResponse<Types>, u64)> {
+        let Connector { chooser, transfers, .. } = &self.via;
+        let mut kept = transfers.keep(index);
+        let chosen = chooser.rows_for(self.peer, transfers.has_failed(self.peer)).await?;
+        let sent_index = chosen.export.position.index;
+        if sent_index < index {
+            kept = transfers.keep(sent_index);
+        }
+        let installed = self.send_snapshot(vote, chosen, kept).await;
+        let rest = transfers.backoff_after(self.peer, installed.is_ok());
+        if !rest.is_zero() {
+            sleep(rest).await;
+        }
+        Ok((installed?, sent_index))
+    }
+
     async fn send_snapshot(
         &self,
         vote: VoteOf<Types>,

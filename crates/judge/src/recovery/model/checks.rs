@@ -3,7 +3,7 @@
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
 use super::rule::Rule;
-use super::{Budget, NO_LOSS, ONE_LEADER, PROGRESS, Scope};
+use super::{Budget, CAUGHT_UP, NO_LOSS, ONE_LEADER, PROGRESS, Scope};
 
 const ONE_BOOT: Budget = Budget {
     proposals: 1,
@@ -297,4 +297,12 @@ fn a_salvage_or_a_restore_at_any_moment_keeps_the_longest_log_and_all_that_follo
     breaks(Rule::VoteByOldBound, NO_LOSS, salvage);
     holds(safety(Budget { wipes: 1, restores: 1, waits: 1, ..budget }));
     holds(safety(Budget { proposals: 0, barriers: 0, wipes: 3, salvages: 2, ..budget }));
+}
+
+#[test]
+fn a_vote_that_does_not_wait_for_the_candidates_log_comes_early_after_a_power_cut() {
+    let scope =
+        Scope { progress: false, ..three(Budget { campaigns: 2, power_cuts: 1, ..ONE_BOOT }) };
+    holds(scope);
+    breaks(Rule::VoteEarly, CAUGHT_UP, scope);
 }

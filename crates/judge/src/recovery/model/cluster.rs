@@ -28,6 +28,8 @@ pub struct Cluster {
     won: u16,
     pub term_won_twice: bool,
     pub commits_diverged: bool,
+    /// Whether a candidate has counted the vote of a replica that had yet to catch up.
+    pub has_early_vote: bool,
     /// The operator's founding order, once it is signed.
     pub founding: Option<HistoryStart>,
 }
@@ -40,6 +42,8 @@ pub struct Replica {
     pub overwritten: Log,
     pub role: Role,
     pub gate: Gate,
+    /// The candidate that gets its vote in this term, once it has that one's log.
+    promised: Option<Id>,
     boot: u8,
     /// The answers so far to the roll call under way.
     pub call: Vec<Option<Report>>,
@@ -81,6 +85,7 @@ impl Cluster {
             won: 0,
             term_won_twice: false,
             commits_diverged: false,
+            has_early_vote: false,
             founding: None,
         }
     }
@@ -141,15 +146,32 @@ impl Cluster {
             && last >= voter.log.last()
     }
 
+    pub fn has_promised(&self, voter: Id, candidate: Id) -> bool {
+        let Replica { promised, term, .. } = self.replicas[voter];
+        promised == Some(candidate) && term == self.replicas[candidate].term
+    }
+
+    /// A voter that is behind only promises its vote. Each further step sends it an entry, and the last gets the vote.
     pub fn ask_vote(&mut self, candidate: Id, voter: Id) {
         let Replica { term, role: Role::Candidate { votes }, .. } = self.replicas[candidate] else {
             return;
         };
-        if !self.grants(voter, candidate, term) {
+        let was_promised = self.has_promised(voter, candidate);
+        if !was_promised && !self.grants(voter, candidate, term) {
             return;
         }
         self.exchange_rosters(candidate, voter);
         self.replicas[voter].follow(term);
+        let log = self.replicas[candidate].log;
+        let waits = !self.replicas[voter].gate.is_open() && self.rule != Rule::VoteEarly;
+        if was_promised {
+            self.copy_next_entry(log, voter);
+        }
+        if (was_promised || waits) && self.replicas[voter].log.last() < log.last() {
+            self.replicas[voter].promised = Some(candidate);
+            return;
+        }
+        self.has_early_vote |= !self.replicas[voter].gate.is_open();
         let votes = votes | 1 << self.place(voter);
         self.replicas[candidate].role = Role::Candidate { votes };
         if votes.count_ones() as usize >= self.quorum() {
@@ -177,16 +199,8 @@ impl Cluster {
             return;
         }
         self.exchange_rosters(leader, follower);
-        let replica = &mut self.replicas[follower];
-        replica.follow(term);
-        let sent = log.prefix(log.shared(replica.log) + 1);
-        if !replica.log.holds(sent) {
-            if !sent.holds(replica.log) {
-                replica.overwritten = replica.log;
-            }
-            replica.log = sent;
-            self.settle(follower);
-        }
+        self.replicas[follower].follow(term);
+        let sent = self.copy_next_entry(log, follower);
 
         let [own, other] = [leader, follower].map(|id| self.place(id));
         matched[own] = log.len();
@@ -199,6 +213,20 @@ impl Cluster {
         }
         matched[own] = 0;
         self.replicas[leader].role = Role::Leader { matched };
+    }
+
+    /// Gives `id` the first entry of `log` that it lacks, and returns `log` up to there.
+    fn copy_next_entry(&mut self, log: Log, id: Id) -> Log {
+        let replica = &mut self.replicas[id];
+        let sent = log.prefix(log.shared(replica.log) + 1);
+        if !replica.log.holds(sent) {
+            if !sent.holds(replica.log) {
+                replica.overwritten = replica.log;
+            }
+            replica.log = sent;
+            self.settle(id);
+        }
+        sent
     }
 
     fn commit(&mut self, log: Log) {
@@ -338,5 +366,6 @@ impl Replica {
     pub fn follow(&mut self, term: u8) {
         self.term = term;
         self.role = Role::Follower;
+        self.promised = None;
     }
 }

@@ -24,6 +24,7 @@ use crate::{Disk, Report, Standing};
 
 const NO_LOSS: &str = "no committed entry can be lost";
 const ONE_LEADER: &str = "a term has one leader";
+const CAUGHT_UP: &str = "a replica catches up before it votes";
 const PROGRESS: &str = "the cluster can recover";
 
 /// What may still happen.
@@ -224,6 +225,7 @@ impl Model for Scope {
         vec![
             Property::<Self>::always(NO_LOSS, |_, (cluster, _)| !cluster.can_lose_an_entry()),
             Property::<Self>::always(ONE_LEADER, |_, (cluster, _)| !cluster.term_won_twice),
+            Property::<Self>::always(CAUGHT_UP, |_, (cluster, _)| !cluster.has_early_vote),
             Property::<Self>::always(PROGRESS, |scope, (cluster, _)| {
                 !scope.progress || cluster.can_recover()
             }),
@@ -328,8 +330,9 @@ fn raft_steps(cluster: &Cluster, budget: Budget, id: Id, steps: &mut Vec<Step>) 
             return;
         }
         Role::Candidate { .. } => {
-            let voters =
-                cluster.callees(id).filter(|&voter| cluster.grants(voter, id, replica.term));
+            let voters = cluster.callees(id).filter(|&voter| {
+                cluster.grants(voter, id, replica.term) || cluster.has_promised(voter, id)
+            });
             steps.extend(voters.map(|voter| Step::AskVote { candidate: id, voter }));
         }
         Role::Follower => {}

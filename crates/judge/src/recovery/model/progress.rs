@@ -57,6 +57,9 @@ impl Cluster {
         self.campaign(leader);
         for &voter in alive {
             self.ask_vote(leader, voter);
+            while self.has_promised(voter, leader) {
+                self.ask_vote(leader, voter);
+            }
         }
         if !self.leads(leader) {
             return false;

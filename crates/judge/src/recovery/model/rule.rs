@@ -44,4 +44,6 @@ pub enum Rule {
     MixHistories,
     /// Vote by a bound from before a salvage, though the salvage goes on from a longer log.
     VoteByOldBound,
+    /// Vote as soon as the candidate's log reaches the bound, and catch up afterwards.
+    VoteEarly,
 }

@@ -217,9 +217,8 @@ async fn kills_wipes_and_power_cuts_need_no_operator_and_make_no_party_start_aga
     }
 }
 
-/// Known issue P15. A replica can catch up only from a leader, so it must first help to elect one.
+/// There is no leader to catch up from, so they get the log from the candidate.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "replicas have voted before they caught up")]
 async fn replicas_that_have_not_caught_up_elect_nobody() {
     let (mut hosts, mut all) = Hosts::split().await;
     for (place, process) in all.iter_mut().enumerate() {
@@ -236,4 +235,8 @@ async fn replicas_that_have_not_caught_up_elect_nobody() {
     assert!(behind.iter().all(|&process| hosts[process].log.state().last < last));
     let term = hosts[holder].log.state().last.term;
     assert!(term == last.term, "replicas have voted before they caught up");
+
+    behind.iter().for_each(|&process| hosts[process].cpu.resume());
+    sleep(A_WHILE).await;
+    assert!(all.iter().all(|&process| hosts[process].log.state().last.term > last.term));
 }
