@@ -81,6 +81,7 @@ and [rejoining](rejoining.md).
 | [restart-time](restart-time.md) | A restart that does not read every row, the store's cost for a claim, and 140 million answers on paper |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [histories](histories.md) | One signed order for founding, restore and salvage, in place of five mechanisms |
+| [leads-judge](leads-judge.md) | What became of each suspicion about the judge, backups and mirrors |
 | [upgrades](upgrades.md) | One backup by the old binary with its clock stopped, a new hash chain, kills, and every stored file |
 | [upgrade-from-the-oldest](upgrade-from-the-oldest.md) | Models that nothing can run any more, one shared key, earlier receipts, and retries whose id has changed |
 | [upgrade-onto-the-tree](upgrade-onto-the-tree.md) | Old games as dead assertions, open ones started again through the rules, and old parties refused |
@@ -331,7 +332,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../README.md#known-issues) |
 | [X11](bug-X11-counted-twice.md) | One replica counted twice, and two could be given one address | No |
 | [X12](bug-X12-judge-of-another-release.md) | Nothing said that the judge ran another release | No |
-| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](../README.md#known-issues) |
+| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | No |
 | [X14](bug-X14-receipt-with-other-tokens.md) | A saved receipt passed with other tokens | No |
 | [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
@@ -473,7 +474,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N18](bug-N18-a-volunteer-with-no-verdict.md) | A volunteer can have no verdict for a few ticks | No |
 | [N19](bug-N19-small-disks-beside-a-large-one.md) | Three small disks could fill beside a large one | No |
 | [N20](bug-N20-mirror-stops-after-two-vouches.md) | A mirror stops after two true vouches | No |
-| [N21](bug-N21-salvage-keeps-claims-without-tokens.md) | A salvage can keep claims whose tokens are gone | [Yes](../README.md#known-issues) |
+| [N21](bug-N21-salvage-keeps-claims-without-tokens.md) | A salvage can keep claims whose tokens are gone | No |
 | [N22](bug-N22-second-founding.md) | An old image of the operator's directory founds a second judge | [Yes](../README.md#known-issues) |
 | [N23](bug-N23-final-early-from-the-oldest-release.md) | An upgrade from 81b9cd0 makes pending answers final early | No |
 | [N24](bug-N24-cheating-that-costs-nothing.md) | Two kinds of cheating cost nothing | [Yes](../README.md#known-issues) |
@@ -529,6 +530,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B146](bug-B146-hung-reads-keep-a-laggard-out.md) | A leader whose reads hung kept a laggard out | No |
 | [B147](bug-B147-json-blames-replicas-for-a-restore.md) | `verify --json` blamed replicas for a restore | No |
 | [B148](bug-B148-vouch-for-disks-that-were-given-up.md) | A vouch for disks that a salvage had given up confirmed what was then lost | No |
+| [B200](bug-B200-signed-reads-never-expired.md) | A signed read never expired | No |
+| [B201](bug-B201-removal-between-two-restores.md) | A removal between two restores was lost | No |
 | [B150](bug-B150-blocked-leader-keeps-the-lead.md) | One replica's port or queue could stop log time for good | No |
 | [B151](bug-B151-failover-waits-for-the-clock.md) | Clients waited for a clock that was waiting for them | No |
 | [B170](bug-B170-permit-does-not-readmit.md) | A permit did not admit a watcher that had been removed | No |

@@ -8,6 +8,26 @@
 
 **Rejected.** Putting the removals in the order that begins the history. That would close the moment between the judge's first leader and the command's next call, but the order travels with every heartbeat between replicas.
 
-**What is left.** That moment, and removals that an old copy of the directory or an earlier release made. An independent test has shown the last. By reading, a bar on a key whose account was undone too is repeated only by a `wait` after that key has an account again.
-
 **Test.** tollgate `a_restore_lets_no_reader_or_auditor_back_in_that_the_operator_has_removed`.
+
+## The moment before the removal is repeated
+
+**Fix.** Before it signs a new history, the command gives all five replicas its signed list (`recovery::removed_readers`). Each refuses a listed key's reads and transactions for as long as its state admits that key at a lower version. Transactions count, because a game that the key began then would let it read that answer afterwards.
+
+**Rejected.** Refusing every reader until the operator has finished. If the command were killed, honest watchers would be kept out while log time ran. Keeping the list in the replica's record, which is written again at every change of the commit mark.
+
+**Cost.** One lookup in memory for each batch and each read of tokens. The list is in memory, so a replica that restarts before the removal has been repeated serves that reader until `wait` has run.
+
+**Test.** judge `a_reader_whose_removal_the_state_lacks_neither_reads_nor_challenges`. No test races a reader against the command on real processes.
+
+## Removals that were made elsewhere
+
+An independent test showed that a removal by an earlier release stayed undone. `wait` and `backup` now ask a replica for the removed readers, and add them to `removals.json`.
+
+**Test.** tollgate `a_removal_that_was_made_elsewhere_outlasts_a_restore_once_wait_has_run`.
+
+## What is left
+
+If all five disks are lost before this directory has run either command, nothing that takes part in the restore knows of the removal. The backup and the directory are then the same as if it had never been made, so no fix exists. Expected to fail: tollgate `a_removal_that_this_directory_never_heard_of_outlasts_a_restore`.
+
+Bars on seats are not learned in this way, and one on a key whose account was undone too is repeated only by a `wait` after that key has an account again. Neither lets anybody read.

@@ -18,3 +18,7 @@ At first that count was lost at a restart, and the archive then looked complete 
 **Cost.** None.
 
 **Test.** archive `a_public_text_that_the_judge_has_dropped_is_counted_once_and_for_good`. The first script looks for a row in `gaps`, and still fails. A copy restarts the mirror and reads `texts_missed`.
+
+**No fix exists for a mirror by itself.** The log holds only hashes of the tokens, and the judge must delete the tokens. A mirror that has an upstream could ask that for the texts, if it kept an archive and was up. That would be a new service of the relay, and was not built.
+
+Expected to fail: archive `a_mirror_that_was_down_for_the_retention_has_every_public_text`. It gives the archive the replicas' denial directly.

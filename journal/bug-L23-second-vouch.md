@@ -38,3 +38,5 @@ It takes the very next epoch, which is how parties know that they may go on. So 
 ## What is left
 
 If the operator's directory is from before that epoch too, nobody who takes part knows of it. `a_false_vouch_from_an_old_copy_of_the_operators_directory_uses_no_epoch_again` is expected to fail. By reading, nor is a vouch refused if one of the three had heard of the epoch and got none of its entries. That looks like the second of two vouches that are given together.
+
+**Why no fix exists for the first.** The three disks and the directory are then just as they were before the first vouch, which was true and had to be accepted. Only the clocks differ. A plain vouch cannot take its epoch from them, since the very next epoch is what tells parties that they may go on. An operator who is unsure has `--accept-loss`, which does. Either way one of the two epochs' entries are undone, since both were confirmed after the same entry.

@@ -1,11 +1,15 @@
-# N21: a salvage can keep claims whose tokens are gone (open)
+# N21: a salvage kept claims whose tokens were gone
 
 **Found by** going through what the journal admits: [payloads' durability](payload-durability.md).
 
-**How it shows.** Four disks are lost while the fifth is refilling. After the salvage an answer is pending, and no replica has its tokens.
+**How it showed.** Four disks are lost while the fifth is refilling. After the salvage an answer was pending, and no replica had its tokens. It would have become final unchecked. With a game or an audit open, an honest party would have timed out.
 
-**Cause.** A snapshot brings rows and no payloads. No copy of those tokens is left, so they cannot be saved. But the loss is only counted in `payloads_lost`, and the rules go on with an answer that nobody can check. `salvage` now says so before it is given `--accept-loss`, which is no fix.
+**Cause.** A snapshot brings rows and no payloads. No copy of those tokens is left, so they cannot be saved. But the loss was only counted in `payloads_lost`, and the rules never heard of it.
 
-**Considered, and not built.** An act by which the operator voids such answers. The rules cannot check that tokens are gone, so it would let the operator take any pending payment from an honest server. It also needs a fourth way for an answer to end, in every reader of verdicts.
+**Fix.** The leader asks every replica once more, and logs `Void` for each such answer that is pending. The rules overturn it by `loss`. The price, the collateral and the bonds in play go back, and its audit ends. The server's record is not marked. The same covers a backup that lacks tokens, and damage to every copy.
 
-**Test,** expected to fail: judge `a_salvage_from_a_disk_that_was_refilling_leaves_no_answer_pending_without_its_tokens`.
+**Rejected.** A transaction of the operator's. The rules cannot check that tokens are gone, so it could take any pending payment from an honest server, and windows would close while it waited for the refill. Followers can check: one that has applied the claim and has its tokens refuses the entry, unless that is committed.
+
+**Cost.** A fourth reason for a verdict, and a new command in the log. The server is not paid for its work. Fees that were burned stay so, and an audit that was passed stays paid for. An answer whose window closes before the leader's sweep has reached it is final. A mirror takes the replicas' word for the loss, as it does for the tokens.
+
+**Tests.** judge `a_salvage_from_a_disk_that_was_refilling_leaves_no_answer_pending_without_its_tokens` was expected to fail, and passes. judge `a_follower_lets_no_leader_void_an_answer_whose_tokens_it_has`, and rules `lost_tokens`.

@@ -48,6 +48,18 @@ fn no_altered_task_prompt_or_output_passes_for_the_claimed_one() {
     }
 }
 
+/// Known issue B59. The mirror runs the whole log, and by then the judge has dropped the tokens.
+#[test]
+#[should_panic(expected = "a public text is missing")]
+fn a_mirror_that_was_down_for_the_retention_has_every_public_text() {
+    let script = Script::with_a_publication();
+    let mut mirror = Mirror::new(&script);
+    mirror.run_to(script.entries.len());
+    mirror.recorder.flush(&mut mirror.rules).unwrap();
+    mirror.recorder.keep_tokens(vec![(AnswerNo(0), None)]).unwrap().wait().unwrap();
+    assert!(mirror.archive().tokens(AnswerNo(0)).unwrap().is_some(), "a public text is missing");
+}
+
 #[test]
 fn a_public_text_that_the_judge_has_dropped_is_counted_once_and_for_good() {
     let script = Script::with_a_publication();

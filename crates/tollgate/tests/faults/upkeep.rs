@@ -269,8 +269,7 @@ async fn a_restore_lets_no_reader_or_auditor_back_in_that_the_operator_has_remov
 }
 
 /// An earlier release, or another copy of the directory, leaves no `removals.json` here.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_removal_that_was_made_elsewhere_outlasts_a_restore_once_wait_has_run() {
+async fn assert_a_removal_made_elsewhere_outlasts_a_restore(runs_wait: bool) {
     let mut judges = Judges::start().await;
     let key = Identity::from_secret([1; 32]).key();
     judges.operate(&["admit", &key.to_string()]).unwrap();
@@ -278,10 +277,25 @@ async fn a_removal_that_was_made_elsewhere_outlasts_a_restore_once_wait_has_run(
     judges.operate(&["backup", &file]).unwrap();
     let operator = tollgate_wire::read_key(&Founding::operator_path(judges.layout.dir())).unwrap();
     Client::connect(&judges.cluster()).party(operator).admit(key, false).await.unwrap();
-    judges.operate(&["wait"]).unwrap();
+    if runs_wait {
+        judges.operate(&["wait"]).unwrap();
+    }
 
     restore(&mut judges, &file);
-    assert!(!Client::connect(&judges.cluster()).access(key).await.reads_all());
+    let access = Client::connect(&judges.cluster()).access(key).await;
+    assert!(!access.reads_all(), "a removed reader reads again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_that_was_made_elsewhere_outlasts_a_restore_once_wait_has_run() {
+    assert_a_removal_made_elsewhere_outlasts_a_restore(true).await;
+}
+
+/// Known issue B142. Neither the backup nor the directory has any trace of it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a removed reader reads again")]
+async fn a_removal_that_this_directory_never_heard_of_outlasts_a_restore() {
+    assert_a_removal_made_elsewhere_outlasts_a_restore(false).await;
 }
 
 fn restore(judges: &mut Judges, file: &str) {

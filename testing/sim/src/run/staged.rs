@@ -162,6 +162,36 @@ fn refilled_replicas_that_restart_as_the_last_holders_bring_the_judge_back() {
 }
 
 #[test]
+fn any_order_of_lagging_emptying_and_restarting_ends_in_a_judge_with_every_token() {
+    // The digits of each number choose the steps and their victims.
+    for (seed, plan) in [(0, "9265358979"), (1, "3238462643"), (2, "3832795028"), (3, "8419716939")]
+    {
+        let mut scenario = Scenario::draw(seed, Kind::Tokens);
+        scenario.errands.iter_mut().for_each(|errand| errand.at_ms /= 4);
+        let mut run = Run::calm(scenario);
+        let crash = |node, loss| Fault::Crash(node, Outage::PowerCut, loss);
+        run.put_off_healing(22_000);
+        for digit in plan.bytes().map(|it| usize::from(it - b'0')) {
+            let victim = Node::REPLICAS[digit % 5];
+            let others = Node::REPLICAS.into_iter().filter(|&node| node != victim);
+            let may_lose = others.clone().filter(|&node| run.survey.is_whole(node)).count() >= 3;
+            let loss = if may_lose { Loss::Everything } else { Loss::Unflushed };
+            match digit % 3 {
+                0 => run.strike(1500, crash(victim, Loss::Unflushed)),
+                1 => run.strike(50, crash(victim, loss)),
+                _ => {
+                    others.for_each(|node| run.strike(50, crash(node, Loss::Unflushed)));
+                    run.strike(50, crash(victim, loss));
+                }
+            }
+            run.pass(2000);
+        }
+        let record = run.finish();
+        assert_eq!(record.violation, None, "seed {seed}: {}", record.account);
+    }
+}
+
+#[test]
 fn a_leader_whose_disk_alone_is_slow_gives_way() {
     let busy =
         (0..).map(|seed| Scenario::draw(seed, Kind::Tokens)).filter(|it| it.errands.len() > 16);
