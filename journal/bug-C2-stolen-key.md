@@ -242,3 +242,9 @@ A party passed over every replica whose term was below the highest that any had 
 **Fix** (`client::health`). A replica also counts while most replicas keep up with a leader of its term. `a_party_reaches_a_second_replica_though_one_names_a_later_term` was expected to fail, and passes, now also for a party that does not watch all five.
 
 **Cost.** A party that hears three followers of a deposed leader uses them until one of them hears of the election.
+
+## A cure that is left to try
+
+A party need not compare two replicas at one instant, which is what failed [above](#lines-to-two-replicas). It could leave its replica every few minutes and read its duties afresh from another, as after a gap in its feed. A thief who does not lead could then cost it one such period for each move, out of an allowance of hours. A party that reaches one replica would stay there, as today.
+
+It was not built. Every party would read all its games again each period, which has to be measured in a storm. It does nothing against a thief who leads, and a watcher would not notice a note that was altered.

@@ -161,7 +161,9 @@ It followed a stale upstream as it was. This entry used to say that no fix exist
 
 **Test.** `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` was expected to fail, and passes.
 
-**Cost.** Those entries are read three times: before the download, after it, and to be kept.
+**Cost.** Those entries are read twice.
+
+**A first version failed its test.** It looked for the signed head only once, and made the whole check again after the download. By reading, an idle upstream is dialled again every 5 s, and its signatures are missing until it has been vetted.
 
 ## What is left
 

@@ -210,7 +210,7 @@ async fn follow(
     Ok(None)
 }
 
-async fn next_target(parts: &Parts, tip: &Head) -> Signatures {
+pub async fn next_target(parts: &Parts, tip: &Head) -> Signatures {
     let mut tally = parts.tally.subscribe();
     loop {
         if let Some(target) = tally.borrow_and_update().next_target(tip) {

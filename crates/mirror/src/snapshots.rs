@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::select_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_judge_state::host::Export;
 use tollgate_judge_state::state::Lineage;
 use tollgate_protocol::{Head, RowHasher, Signed, Snapshot};
@@ -18,7 +18,7 @@ use crate::evidence::is_fork;
 use crate::folder::Draft;
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
-use crate::sources::{Patience, Source, Sources, ask_for_epoch};
+use crate::sources::{Patience, SILENCE, Source, Sources, ask_for_epoch};
 use crate::{fetching, frames};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
@@ -110,14 +110,16 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
             most_bytes = most_bytes.min(UPSTREAM_BYTES);
         }
         let mut base = parts.base.lock().await;
+        let epoch_before = parts.tally.borrow().least_epoch();
         let downloaded = download(parts, sources, source, &base, most_bytes).await?;
         // A restore may have undone it on its way.
         if is_upstream && downloaded.is_some() {
             ask_for_epoch(parts, sources).await;
         }
+        let is_same_epoch = parts.tally.borrow().least_epoch() == epoch_before;
         let mut is_undone = false;
         if let Some(Download { rows, signatures, lineage }) = downloaded
-            && is_of_present_log(parts, sources, source, &signatures[0].body.head).await
+            && (is_same_epoch || is_of_present_log(parts, sources, source, &signatures[0].body.head).await)
         {
             let head = signatures[0].body.head;
             let entry = |Head { term, index, .. }| Position { term, index };
@@ -144,9 +146,12 @@ async fn is_of_present_log(parts: &Parts, sources: &Sources, source: &Source, he
     if !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch {
         return true;
     }
-    let target = parts.tally.borrow().next_target(head).map(|signatures| signatures[0].body);
-    let Some(target) = target.filter(|it| it.epoch() == epoch) else { return false };
-    fetching::links(source, head, &target).await
+    if head.epoch() > epoch {
+        return false;
+    }
+    // An upstream that has just been dialled again brings its signatures only once it has been vetted.
+    let Ok(target) = timeout(2 * SILENCE, fetching::next_target(parts, head)).await else { return false };
+    target[0].body.epoch() == epoch && fetching::links(source, head, &target[0].body).await
 }
 
 struct Download {
