@@ -485,7 +485,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` has never passed | [Yes](../README.md#known-issues) |
 | [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../README.md#known-issues) |
 | [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | No |
-| [P15](bug-P15-vote-before-catching-up.md) | A replica can vote before it has caught up | [Yes](../README.md#known-issues) |
+| [P15](bug-P15-vote-before-catching-up.md) | A replica voted before it had caught up, and answers while it refills | [Yes](../README.md#known-issues) |
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | [Yes](../README.md#known-issues) |
 | [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | [Yes](../README.md#known-issues) |
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |

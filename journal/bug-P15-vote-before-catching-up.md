@@ -1,15 +1,28 @@
-# P15: a replica can vote before it has caught up (open)
+# P15: a replica voted before it had caught up
 
 **Found by** a review of the design against the promise that a node with an old or empty disk catches up before it votes or answers.
 
-**How it shows.** After a power cut, one replica holds the latest entries and four are behind. They elect it before they have those entries. The review found this safe, since they vote only for a log that reaches their bound.
+**How it showed.** After a power cut, one replica holds the latest entries and four are behind. They elected it before they had those entries. The review found this safe, since they voted only for a log that reached their bound.
 
-**Cause.** A replica can catch up only from a leader. Copying the log from the peer that set the bound would need a new call and a new model check. No fix was tried.
+**Cause.** A replica could catch up only from a leader.
 
-**Answering while it refills.** A replica that has its log answers before it has every token, and fetches those that a read needs. It was also reported to be ready then. By reading, it is not: `/readyz` says that it is fetching tokens, and `operator wait` does not pass.
+**Fix** (`raft::network::catch_up`). A voter that is behind records its vote as before, but holds the ballot back, and says where its log ends. The candidate sends it the entries or a snapshot, as a leader would, but names no commit. The ballot follows once the voter's disk has the candidate's log. So every ballot that counts would have counted before.
 
-But it called itself whole if the last holder's disk failed a read. That was [B141](bug-B141-a-failed-read-loses-tokens.md), and is fixed.
+`openraft` takes entries only under an elected leader's vote, so the candidate uses the vote that would elect it. If a rival wins that term, the voter would turn it away for good. It therefore ends the term when it hears from such a leader.
 
-**What a copy before the vote needs.** `openraft` takes entries and snapshots only under an elected leader's vote. A made-up vote would turn away a real leader of the same term, and an empty disk needs a snapshot with its witnesses as well. That was not built.
+**The model came first.** It now has the promise, the copy of one entry at a time, and the property that no counted vote is early. The old rule breaks that property, and the new one keeps it with the others.
 
-**Test,** expected to fail: judge `replicas_that_have_not_caught_up_elect_nobody`.
+| Rejected | Why |
+|---|---|
+| Copying from the peer that set the bound, under a made-up vote | That vote would shut out the real leader of its term. Under the old leader's vote, the copy could overwrite what that leader had just sent |
+| Copying at the pre-vote | Nothing has been promised then, so two candidates could send their logs at once |
+
+**Cost.** After a power cut with stale disks, the election lasts as long as the copy. Nothing could be committed during that copy before either. A snapshot that is still on its way when the candidate wins is begun again. A voter names the candidate as its leader meanwhile, and serves no party.
+
+**Tests.** judge `replicas_that_have_not_caught_up_elect_nobody` was expected to fail, and passes. `a_vote_that_does_not_wait_for_the_candidates_log_comes_early_after_a_power_cut` is the model's.
+
+## Answering while it refills (open)
+
+A replica that has its log answers before it has every token, and fetches those that a read needs. Its answers are right. `/readyz` says that it is fetching tokens, and `operator wait` does not pass. To answer nothing meanwhile would take its port away for hours at full size, and the judge's only ports after a salvage.
+
+It once called itself whole if the last holder's disk failed a read. That was [B141](bug-B141-a-failed-read-loses-tokens.md), and is fixed.
