@@ -381,7 +381,7 @@ impl Replica {
             leader,
             is_unheard: self.clock.path_probe.is_unheard(now),
             is_cut_off: self.monitor.is_cut_off(),
-            lag: self.monitor.lag(),
+            lag: self.monitor.lag_under_any_leader(),
             applied,
             now,
             clock_pause,

@@ -119,7 +119,8 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
         let is_same_epoch = parts.tally.borrow().least_epoch() == epoch_before;
         let mut is_undone = false;
         if let Some(Download { rows, signatures, lineage }) = downloaded
-            && (is_same_epoch || is_of_present_log(parts, sources, source, &signatures[0].body.head).await)
+            && (is_same_epoch
+                || is_of_present_log(parts, sources, source, &signatures[0].body.head).await)
         {
             let head = signatures[0].body.head;
             let entry = |Head { term, index, .. }| Position { term, index };
@@ -150,7 +151,9 @@ async fn is_of_present_log(parts: &Parts, sources: &Sources, source: &Source, he
         return false;
     }
     // An upstream that has just been dialled again brings its signatures only once it has been vetted.
-    let Ok(target) = timeout(2 * SILENCE, fetching::next_target(parts, head)).await else { return false };
+    let Ok(target) = timeout(2 * SILENCE, fetching::next_target(parts, head)).await else {
+        return false;
+    };
     target[0].body.epoch() == epoch && fetching::links(source, head, &target[0].body).await
 }
 

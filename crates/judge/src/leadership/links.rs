@@ -67,6 +67,8 @@ pub struct LinkTable {
     /// When each ping of the leader fell due, and the index that the leader had applied by its
     /// answer. The last has no index until it is answered.
     leader_progress: VecDeque<(Instant, Option<u64>)>,
+    /// Since when it has lacked entries that an earlier leader had applied, and the last of those.
+    earlier_lag: Option<(Instant, u64)>,
     /// Since when every leader that has answered has said that it lacks a quorum.
     quorum_lost_at: Option<Instant>,
 }
@@ -82,9 +84,14 @@ impl LinkTable {
     pub fn handle_new_leader(&mut self, now: Instant, id: ReplicaId, leader: Option<ReplicaId>) {
         self.links = Default::default();
         self.awaited_ping = None;
-        self.leader_progress.clear();
+        let answered = self.leader_progress.drain(..).filter_map(|(at, index)| Some((at, index?)));
+        let earlier_lag = self.earlier_lag.into_iter().chain(answered);
+        self.earlier_lag = earlier_lag.reduce(|(since, _), (_, index)| (since, index));
         match leader {
-            Some(leader) if leader == id => self.quorum_lost_at = None,
+            Some(leader) if leader == id => {
+                self.quorum_lost_at = None;
+                self.earlier_lag = None;
+            }
             Some(_) => self.leader_progress.push_back((now, None)),
             None => {}
         }
@@ -117,7 +124,9 @@ impl LinkTable {
         self.awaited_ping = None;
         self.quorum_lost_at = applied.is_none().then(|| self.quorum_lost_at.unwrap_or(now));
         let mut answered = self.leader_progress.pop_back();
-        if applied.is_some() {
+        if let Some(reached) = applied {
+            // A new epoch may have undone those entries.
+            self.earlier_lag = self.earlier_lag.map(|(since, index)| (since, index.min(reached)));
             // A full list merges its newest two. The oldest gives the lag, and the newest its end.
             if self.leader_progress.len() >= SAMPLES {
                 answered = self.leader_progress.pop_back();
@@ -167,12 +176,19 @@ impl LinkTable {
         quickest.get(REPLICAS / 2 - 1).map_or(Duration::ZERO, |&&round_trip| round_trip)
     }
 
+    /// The same as [`lag`](Self::lag), but a change of leader does not start it again.
+    pub fn lag_under_any_leader(&mut self, now: Instant, applied: u64) -> Duration {
+        let lag = self.lag(now, applied);
+        self.earlier_lag.map_or(lag, |(since, _)| lag.max(now.saturating_duration_since(since)))
+    }
+
     /// How long ago the leader may have had an entry beyond those that this replica has `applied`.
     ///
     /// A leader without a quorum may have been replaced, so all the time since counts. A ping counts
     /// from when it fell due, because the thread that sends it can hang on a disk.
     pub fn lag(&mut self, now: Instant, applied: u64) -> Duration {
         self.leader_progress.retain(|(_, index)| index.is_none_or(|index| index > applied));
+        self.earlier_lag.take_if(|(_, index)| *index <= applied);
         let due_at = self.leader_progress.front().map(|(due_at, _)| *due_at);
         let since = due_at.into_iter().chain(self.quorum_lost_at).min();
         since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))

@@ -63,6 +63,11 @@ impl Monitor {
         self.links.lock().lag(now(), self.machine.applied().index)
     }
 
+    /// See [`LinkTable::lag_under_any_leader`].
+    pub fn lag_under_any_leader(&self) -> Duration {
+        self.links.lock().lag_under_any_leader(now(), self.machine.applied().index)
+    }
+
     /// See [`LinkTable::distance`].
     pub fn distance(&self) -> Duration {
         self.links.lock().distance()

@@ -112,3 +112,17 @@ async fn a_successor_that_has_restarted_since_it_was_chosen_does_not_campaign() 
     assert!(refusal.to_string().contains("rejoining"));
     assert_eq!(vote().await, before);
 }
+
+#[test]
+fn a_replica_that_is_far_behind_still_lags_after_it_has_lost_its_leader_for_a_moment() {
+    let start = Instant::now();
+    let later = start + 30_000 * MS;
+    let mut links = LinkTable::default();
+    links.handle_new_leader(start, 1, Some(0));
+    links.handle_leader_answer(start, Some(500));
+    links.handle_new_leader(later, 1, None);
+    links.handle_new_leader(later, 1, Some(0));
+    assert_eq!(links.lag_under_any_leader(later, 100), 30_000 * MS);
+    links.handle_leader_answer(later, Some(200));
+    assert_eq!(links.lag_under_any_leader(later, 200), Duration::ZERO, "a salvage undid the rest");
+}

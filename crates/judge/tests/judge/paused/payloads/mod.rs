@@ -496,3 +496,20 @@ async fn a_salvage_from_a_disk_that_was_refilling_leaves_no_answer_pending_witho
         "an answer is pending without its tokens"
     );
 }
+
+/// Known issue P15. It fetches the tokens that a read needs, so its answers are right.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it answers before it has every token")]
+async fn a_replica_answers_nobody_until_it_has_refilled() {
+    let mut bench = Bench::new().await;
+    bench.sell_many(0..1).await;
+    bench.purge_logs().await;
+    let newcomer = bench.roles()[4].id as usize;
+    bench.reboot(newcomer, false).await;
+    let node = &bench.nodes[newcomer];
+    node.cpu.stall(Pool::Segments);
+    sleep(30 * SECOND).await;
+    assert!(node.replica.status().is_refilling);
+    let reply = node.replica.query(Query::Overview).await;
+    assert!(reply.is_err(), "it answers before it has every token");
+}
