@@ -17,7 +17,7 @@ Each row was settled by reading the code and the entries that it links to. Nothi
 | An honest party must be fast and faultless, and show a ticket | **Stays.** A faulty machine sends a cheater's bytes, and a slow one a staller's. A clock that waited for unknown senders could be stopped by anyone |
 | An absent watcher can let a lie stand | **Removed** for honest seats that are at most half: finality [waits for every seat](bug-N14-half-of-the-seats-pass-a-lie.md). It **stays** past the allowance, or one dead seat would keep every server unpaid. **Open:** a watcher [gives up sooner](finality.md#when-a-watcher-gives-up), at a quarter or three quarters of what it has left |
 | Not any watcher can catch a lie | Admission **stays** in a private market: a replay needs the prompt, so whoever may check may read. `--public` lifts it. A stake **stays**, or false challenges would be free. **Open:** a cheater can tie up that stake, or flood the watcher, and most lone lies are never checked. Auditing every answer would end that, at a replay each |
-| A replica may vote or serve before it has caught up | **Open:** [P15](bug-P15-vote-before-catching-up.md). No fix has been built, and none is shown to be impossible |
+| A replica may vote or serve before it has caught up | The early vote is **removed**. Serving during a refill is **open**: [P15](bug-P15-vote-before-catching-up.md) |
 | Old images of three disks are not detected | **Stays.** All five disks are [bit for bit as after a power cut](bug-L3-advice-that-loses-data.md#what-no-replica-can-know). Those who take part in a `vouch` for such an image cannot know better either |
 | Refilling replicas and copied directories count as lost | **Stays** for a refill: until it ends that disk lacks tokens, and [two more losses can take the other copies](loosened-checks-history.md). It stays for a copy too, whose bytes do not tell its age. **Open:** how long a refill takes |
 | A restore or a salvage rolls back | **Stays,** since no copy of those entries is left. Three replicas that were given up [cannot know it behind a cut](bug-L26-three-that-wake.md#what-is-left). **Removed:** undone entries are [saved before they are overwritten](bug-X26-undone-after-a-restart.md#the-last-half-second), and parties that saw the change [do not go back](bug-L26-three-that-wake.md#parties-went-back-to-them) |
@@ -56,7 +56,7 @@ Each row was settled by reading the code and the entries that it links to. Nothi
 | Goal | Limit | Outcome |
 |---|---|---|
 | What is acknowledged survives the loss of any two replicas | A refilling replica or a copy counts as lost, and a stolen replica can log a claim without its tokens | The first two **stay**, as above. The last is **open**, under [C2](bug-C2-stolen-key.md) |
-| | L3, L23, L26, C2, X13, X26 and X30 were no longer called bugs | The first five are known issues again. [X26](bug-X26-undone-after-a-restart.md#the-last-half-second) is **removed**. So is [X30](bug-X30-undone-or-outvoted.md#what-is-left), but for a fork by old images that 4,096 elections follow |
+| | L3, L23, L26, C2, X13, X26 and X30 were no longer called bugs | The first four are known issues again, and [X13](bug-X13-stale-upstream.md) is fixed. [X26](bug-X26-undone-after-a-restart.md#the-last-half-second) is **removed**. So is [X30](bug-X30-undone-or-outvoted.md#what-is-left), but for a fork by old images that 4,096 elections follow |
 | Any watcher can catch a wrong answer | It must be admitted, and have free stake | **Stays,** as above |
 | An answer is final only after its window | `--close-windows`; and silent seats hold finality up | The first is [**removed** as a default](bug-N23-final-early-from-the-oldest-release.md). The second **stays**, and [has grown](bug-N14-half-of-the-seats-pass-a-lie.md): a lie can wait for an absent seat only if right answers do |
 | An honest party never loses | Only within an allowance | **Stays,** as above. A seat [no longer needs free stake](bug-N13-decoys-tie-up-a-volunteer.md) to defend an absent server |

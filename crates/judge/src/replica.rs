@@ -31,9 +31,10 @@ use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
 use crate::leadership::{
-    LeaderTransfer, Monitor, watch_for_dead_end, watch_for_hung_flush, watch_for_slow_flush,
+    LeaderTransfer, Monitor, void_lost_answers, watch_for_dead_end, watch_for_hung_flush,
+    watch_for_slow_flush,
 };
-use crate::payloads::{Payloads, void_lost_answers};
+use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
 use crate::recovery::fencing::{Fenced, Roster};
 use crate::recovery::stall_guard::StallGuard;

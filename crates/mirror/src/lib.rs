@@ -29,6 +29,7 @@ mod history;
 mod log;
 mod parts;
 mod quorum;
+mod reading;
 mod relay;
 mod snapshots;
 mod sources;

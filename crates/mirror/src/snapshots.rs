@@ -19,7 +19,7 @@ use crate::folder::Draft;
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
 use crate::sources::{Patience, SILENCE, Source, Sources, ask_for_epoch};
-use crate::{fetching, frames};
+use crate::{frames, reading};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -151,10 +151,10 @@ async fn is_of_present_log(parts: &Parts, sources: &Sources, source: &Source, he
         return false;
     }
     // An upstream that has just been dialled again brings its signatures only once it has been vetted.
-    let Ok(target) = timeout(2 * SILENCE, fetching::next_target(parts, head)).await else {
+    let Ok(target) = timeout(2 * SILENCE, reading::next_target(parts, head)).await else {
         return false;
     };
-    target[0].body.epoch() == epoch && fetching::links(source, head, &target[0].body).await
+    target[0].body.epoch() == epoch && reading::links(source, head, &target[0].body).await
 }
 
 struct Download {

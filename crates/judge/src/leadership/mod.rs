@@ -26,6 +26,7 @@ mod slow_flush;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod voiding;
 
 pub(crate) use self::dead_end::watch_for_dead_end;
 pub(crate) use self::hung_flush::watch_for_hung_flush;
@@ -33,3 +34,4 @@ pub(crate) use self::monitor::Monitor;
 pub(crate) use self::probe::survey;
 pub(crate) use self::slow_flush::watch_for_slow_flush;
 pub(crate) use self::transfer::LeaderTransfer;
+pub(crate) use self::voiding::void_lost_answers;

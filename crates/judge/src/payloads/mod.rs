@@ -15,7 +15,6 @@
 //! | [`fetch`] | Asks peers for payloads, and answers them |
 //! | [`commit_check`] | Finds out whether an entry is committed, without trusting the leader |
 //! | [`repair`] | Refills and scrubs the store, and deletes what is dead |
-//! | [`voiding`] | Has the rules undo the sales whose payloads no replica has |
 //! | [`room`] | Turns claims away before the disks are full |
 //! | [`export`] | Sends them to a backup |
 //! | [`transcripts`] | Joins the rules' headers with payloads, for readers |
@@ -35,7 +34,6 @@ mod riders;
 mod room;
 mod transcripts;
 mod verified;
-mod voiding;
 
 pub(crate) use self::carrier::{Appended, Payloads};
 pub(crate) use self::commit_check::CommitMark;
@@ -45,4 +43,3 @@ pub(crate) use self::prefixes::expanded_len;
 pub(crate) use self::push::PUSHES_AT_ONCE;
 pub(crate) use self::repair::Repair;
 pub(crate) use self::verified::Verified;
-pub(crate) use self::voiding::void_lost_answers;

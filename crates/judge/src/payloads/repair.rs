@@ -77,7 +77,7 @@ impl Repair {
     }
 
     /// Up to `limit` of the answers from `first` on whose payloads every replica has said that it lacks.
-    pub(super) fn lost_from(&self, first: AnswerNo, limit: usize) -> Vec<AnswerNo> {
+    pub fn lost_from(&self, first: AnswerNo, limit: usize) -> Vec<AnswerNo> {
         self.lost.lock().range(first.0..).take(limit).copied().map(AnswerNo).collect()
     }
 

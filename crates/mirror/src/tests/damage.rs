@@ -17,8 +17,8 @@ use tollgate_wire::{Dial, Judge, LogPart};
 
 use super::judge::{Script, Scripted, filler, issue, issue_to, issue_to_each, party, sign};
 use super::{Running, copy_of};
-use crate::fetching::MAX_STRETCH_BYTES;
 use crate::quorum::QUORUM;
+use crate::reading::MAX_STRETCH_BYTES;
 use crate::sources::SILENCE;
 use crate::tally::{HEADS_PER_SOURCE, Tally, Vote};
 use crate::{Kind, Status};

@@ -10,8 +10,8 @@ use tokio::time::sleep;
 use tollgate_protocol::{AnswerNo, AnswerRef, KeptClaim, Query, Reply, Status, encode};
 use tollgate_rules::{Entry, Rules, Store};
 
-use super::Payloads;
 use crate::consensus::raft::{Commands, Raft};
+use crate::payloads::Payloads;
 use crate::state::Command;
 
 /// Log time runs meanwhile, so this is short beside any window.
