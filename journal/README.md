@@ -332,7 +332,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../README.md#known-issues) |
 | [X11](bug-X11-counted-twice.md) | One replica counted twice, and two could be given one address | No |
 | [X12](bug-X12-judge-of-another-release.md) | Nothing said that the judge ran another release | No |
-| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | No |
+| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](../README.md#known-issues) |
 | [X14](bug-X14-receipt-with-other-tokens.md) | A saved receipt passed with other tokens | No |
 | [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |

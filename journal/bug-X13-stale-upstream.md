@@ -151,20 +151,15 @@ It followed a stale upstream as it was. This entry used to say that no fix exist
 
 **Cost.** A mirror can no longer run on an upstream alone, which the guide already advised against. The test and the fuzz target that did so now give it one replica, whose entries and rows are garbled.
 
-## A base from before an epoch that undid nothing
-
-**How it showed.** A sound mirror that reached one or two replicas stood still, if its next entry was gone and a new epoch had begun. It refused its upstream's base, which was of the old epoch. A tester found this cost of heeding so few replicas.
-
-**Fix.** The mirror reads the upstream's entries after such a base, and keeps none. If they hash to a signed head of the present epoch, the base is part of the present log, and the mirror takes it.
-
-**Rejected.** Taking one replica's word for where the old epoch ended. The hash needs nobody's.
-
-**Test.** `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` was expected to fail, and passes.
-
-**Cost.** Those entries are read twice.
-
-**A first version failed its test.** It looked for the signed head only once, and made the whole check again after the download. By reading, an idle upstream is dialled again every 5 s, and its signatures are missing until it has been vetted.
-
 ## What is left
 
-A mirror follows its upstream for the moment that a pulse takes to arrive, and if the only replicas that it hears have been given up ([L26](bug-L26-three-that-wake.md)). It hears the same then as if there had been no salvage.
+- A mirror follows its upstream for the moment that a pulse takes to arrive, and if the only replicas that it hears have been given up ([L26](bug-L26-three-that-wake.md)).
+- **A sound mirror that reaches one or two replicas stands still** if its next entry is gone and a new epoch has begun, though that epoch undid nothing. A tester found this cost of heeding so few replicas.
+  It refuses its upstream's base, which is of the old epoch, and goes on once it reaches three replicas, or that base is of the new one. It shows no wrong state.
+  A cure would hold the base aside until the entries after it had led to a head of the new epoch. That was not built. `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` is expected to fail.
+
+### A cure that was built, and undone
+
+The mirror read the upstream's entries after such a base, and kept none. If they hashed to a signed head of the present epoch, it took the base. That needs nobody's word.
+
+The first version failed the test in 2 runs of 2. By reading, an idle upstream is dialled again every 5 s, and its signatures are missing until it has been vetted, which takes 5 s more with two replicas. A second version waited for them, and passed 4 runs of 10 on a busy machine. The likely cause of the rest is that the new connection ends the snapshot's stream. That was not traced. What is left to try is to check the entries first, and only then ask for the snapshot again.

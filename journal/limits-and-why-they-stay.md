@@ -56,7 +56,7 @@ Each row was settled by reading the code and the entries that it links to. Nothi
 | Goal | Limit | Outcome |
 |---|---|---|
 | What is acknowledged survives the loss of any two replicas | A refilling replica or a copy counts as lost, and a stolen replica can log a claim without its tokens | The first two **stay**, as above. The last is **open**, under [C2](bug-C2-stolen-key.md) |
-| | L3, L23, L26, C2, X13, X26 and X30 were no longer called bugs | The first four are known issues again, and [X13](bug-X13-stale-upstream.md) is fixed. [X26](bug-X26-undone-after-a-restart.md#the-last-half-second) is **removed**. So is [X30](bug-X30-undone-or-outvoted.md#what-is-left), but for a fork by old images that 4,096 elections follow |
+| | L3, L23, L26, C2, X13, X26 and X30 were no longer called bugs | The first five are known issues again. [X26](bug-X26-undone-after-a-restart.md#the-last-half-second) is **removed**. So is [X30](bug-X30-undone-or-outvoted.md#what-is-left), but for a fork by old images that 4,096 elections follow |
 | Any watcher can catch a wrong answer | It must be admitted, and have free stake | **Stays,** as above |
 | An answer is final only after its window | `--close-windows`; and silent seats hold finality up | The first is [**removed** as a default](bug-N23-final-early-from-the-oldest-release.md). The second **stays**, and [has grown](bug-N14-half-of-the-seats-pass-a-lie.md): a lie can wait for an absent seat only if right answers do |
 | An honest party never loses | Only within an allowance | **Stays,** as above. A seat [no longer needs free stake](bug-N13-decoys-tie-up-a-volunteer.md) to defend an absent server |

@@ -29,7 +29,6 @@ mod history;
 mod log;
 mod parts;
 mod quorum;
-mod reading;
 mod relay;
 mod snapshots;
 mod sources;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::select_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tollgate_judge_state::host::Export;
 use tollgate_judge_state::state::Lineage;
 use tollgate_protocol::{Head, RowHasher, Signed, Snapshot};
@@ -16,10 +16,10 @@ use tollgate_wire::{LogPart, LogRequest, Position};
 use crate::base::Base;
 use crate::evidence::is_fork;
 use crate::folder::Draft;
+use crate::frames;
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
-use crate::sources::{Patience, SILENCE, Source, Sources, ask_for_epoch};
-use crate::{frames, reading};
+use crate::sources::{Patience, Source, Sources, ask_for_epoch};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -110,17 +110,14 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
             most_bytes = most_bytes.min(UPSTREAM_BYTES);
         }
         let mut base = parts.base.lock().await;
-        let epoch_before = parts.tally.borrow().least_epoch();
         let downloaded = download(parts, sources, source, &base, most_bytes).await?;
         // A restore may have undone it on its way.
         if is_upstream && downloaded.is_some() {
             ask_for_epoch(parts, sources).await;
         }
-        let is_same_epoch = parts.tally.borrow().least_epoch() == epoch_before;
         let mut is_undone = false;
         if let Some(Download { rows, signatures, lineage }) = downloaded
-            && (is_same_epoch
-                || is_of_present_log(parts, sources, source, &signatures[0].body.head).await)
+            && is_of_present_epoch(parts, sources, source, &signatures[0].body.head)
         {
             let head = signatures[0].body.head;
             let entry = |Head { term, index, .. }| Position { term, index };
@@ -140,21 +137,10 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
     Ok(Ok(()))
 }
 
-/// An upstream's snapshot must be of the epoch that the replicas have named, if that is not the first. One of
-/// an earlier epoch will do if the upstream's entries lead from it to a signed head of that epoch.
-async fn is_of_present_log(parts: &Parts, sources: &Sources, source: &Source, head: &Head) -> bool {
+/// An upstream's snapshot must be of the epoch that the replicas have named, if that is not the first.
+fn is_of_present_epoch(parts: &Parts, sources: &Sources, source: &Source, head: &Head) -> bool {
     let epoch = parts.tally.borrow().least_epoch();
-    if !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch {
-        return true;
-    }
-    if head.epoch() > epoch {
-        return false;
-    }
-    // An upstream that has just been dialled again brings its signatures only once it has been vetted.
-    let Ok(target) = timeout(2 * SILENCE, reading::next_target(parts, head)).await else {
-        return false;
-    };
-    target[0].body.epoch() == epoch && reading::links(source, head, &target[0].body).await
+    !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch
 }
 
 struct Download {
@@ -177,7 +163,7 @@ async fn download(
     let is_later = |head: &Head| head.number > tip.number && !is_fork(&tip, head);
     let head = match patience.next(&mut stream).await {
         Some(LogPart::Start(head))
-            if is_later(&head) && is_of_present_log(parts, sources, source, &head).await =>
+            if is_later(&head) && is_of_present_epoch(parts, sources, source, &head) =>
         {
             head
         }

@@ -173,6 +173,8 @@ async fn replicas_too_far_behind_for_the_log_catch_up_by_snapshot_and_then_hold_
     for replica in [empty, old] {
         assert_ne!(judges.status(replica).unwrap()["snapshots_installed"], 0);
     }
+    // A disk counts as lost until it has refilled, and the judge bears the loss of only two.
+    judges.operate(&["wait"]).unwrap();
     judges.kill(&[a, b]);
     traffic.flows().await;
     judges.kill(&ALL);
