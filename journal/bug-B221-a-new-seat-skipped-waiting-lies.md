@@ -7,9 +7,10 @@
 **Cause.** A watcher gave up each closed window that its own report had passed. A new seat counts as having reported up to its start. The judge goes by the frontier, and would have taken the challenges.
 
 **Fix.** It gives up only what the frontier has passed, or what it has chosen to report past unchecked.
+A watcher that is permitted only after its start has passed over the closed windows by then. So when it gets a seat, its checks go back for those.
 
 **Cost.** A new seat starts with that backlog, and holds its own reports back meanwhile, as after an absence.
 
-**Limits.** The old seat must stay until the new one has caught up. And the new key must be permitted before it starts, since a watcher with no seat passes over closed windows for good. The manual gives that order.
+**Limits.** The old seat must stay until the new one has caught up. The manual says so. What an earlier process passed over with no seat stays behind its bookmark.
 
-**Test.** watcher `a_new_seat_goes_on_checking_the_answers_that_an_older_one_holds`. The planner's other tests gave a lone seat a frontier of 0, and now give it that seat's report, as the judge does.
+**Tests.** watcher `a_new_seat_goes_on_checking_the_answers_that_an_older_one_holds` and `a_watcher_that_is_seated_after_its_start_goes_back_for_the_lies_that_still_wait`. The planner's other tests gave a lone seat a frontier of 0, and now give it that seat's report, as the judge does.

@@ -37,6 +37,8 @@ pub struct FarJudge {
     pub lies: Vec<AnswerNo>,
     /// Every transaction that it has been sent, and when that was sent.
     pub transactions: Arc<Mutex<Vec<(Transaction, Instant)>>>,
+    /// The log time. The lies were claimed at 0.
+    pub now: LogTime,
     dialled_at: Instant,
 }
 
@@ -54,6 +56,7 @@ impl FarJudge {
             cut_at,
             lies,
             transactions,
+            now: LogTime(0),
             dialled_at,
         }
     }
@@ -106,7 +109,13 @@ impl FarJudge {
                 (seat.version, seat.is_taken) = (version, false);
             }
         }
-        let response = Response::Outcomes(vec![Ok(Effect::Accepted); transactions.len()]);
+        let is_open = self.now.0 < GameParams::default().challenge_window_ms
+            || self.account.lock().unwrap().seats.iter().any(|seat| seat.reports.is_some());
+        let outcome = |transaction: &Transaction| match transaction {
+            Transaction::ChallengeMany { .. } if !is_open => Err(Refusal::Late),
+            _ => Ok(Effect::Accepted),
+        };
+        let response = Response::Outcomes(transactions.iter().map(outcome).collect());
         Ack { id, credit: None, response, entry: None }
     }
 
@@ -232,7 +241,7 @@ impl Judge for FarJudge {
     fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
         let period = pace.period(&GameParams::default());
         let heartbeat =
-            Heartbeat { term: 0, leader: Some(0), now: LogTime(0), lag_ms: 0, history: None };
+            Heartbeat { term: 0, leader: Some(0), now: self.now, lag_ms: 0, history: None };
         let judge = self.clone();
         stream::unfold(self.trip, move |wait| judge.clone().carry(wait, Some((heartbeat, period))))
             .boxed()
@@ -258,9 +267,10 @@ impl Judge for FarJudge {
                 is_public: false,
                 admission: Admission { version: 1, is_admitted: true },
             }),
+            Query::Staffing => Reply::Staffing(vec![]),
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
             Query::LateServers(_) => Reply::LateServers(Page { items: vec![], next: None }),
-            Query::Overview => Reply::Overview(overview(&self.lies)),
+            Query::Overview => Reply::Overview(Overview { now: self.now, ..overview(&self.lies) }),
             Query::Overturned { .. } => Reply::Overturned(Page { items: vec![], next: None }),
             Query::ClaimNotes(from) => {
                 let note = |it: Transcript| it.summary(&self.manifest.image).unwrap().note();
@@ -277,7 +287,7 @@ impl Judge for FarJudge {
 
     fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
         let cursor = Cursor::at(LAST_INDEX);
-        let event_batch = EventBatch { cursor, now: LogTime(0), gap: false, events: vec![] };
+        let event_batch = EventBatch { cursor, now: self.now, gap: false, events: vec![] };
         sleep(self.trip).map(|()| event_batch).into_stream().chain(stream::pending()).boxed()
     }
 }

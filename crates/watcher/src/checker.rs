@@ -65,6 +65,8 @@ pub(crate) struct Checker {
     unaudited: BTreeSet<AnswerNo>,
     progress: Progress,
     was_behind: bool,
+    /// Whether it has a new seat, and has yet to go back for the closed windows.
+    is_to_rewind: bool,
 }
 
 impl Checker {
@@ -102,6 +104,7 @@ impl Checker {
             unaudited,
             progress,
             was_behind,
+            is_to_rewind: false,
         }
     }
 
@@ -130,6 +133,7 @@ impl Checker {
                     self.check_unaudited(answer, found, sender.clone());
                 }
                 Some(Ok((fetch, found))) = fetches.join_next() => self.handle_fetched(fetch, found),
+                () = self.marks.newly_seated() => self.is_to_rewind = true,
                 news = feed.next() => self.handle_news(news),
                 Some(finding) = findings.recv() => self.handle_finding(finding),
             }
@@ -153,15 +157,26 @@ impl Checker {
             {
                 self.check(handful, sender.clone());
             }
-            while self.prefetch.has_room(Instant::now())
+            // No answer may be in hand twice, so what it has must end first.
+            let is_idle =
+                self.in_hand.is_empty() && self.prefetch.count() == 0 && fetches.is_empty();
+            if self.is_to_rewind && is_idle && reads.is_empty() && self.unaudited.is_empty() {
+                self.is_to_rewind = false;
+                self.worklist.rewind(now, &self.config.checked, ROOM_NOTES);
+            }
+            while !self.is_to_rewind
+                && self.prefetch.has_room(Instant::now())
                 && let Some(note) = self.worklist.take(now)
             {
-                self.prefetch.choose(note);
+                if !self.in_audit.contains(&note.answer) && !self.unaudited.contains(&note.answer) {
+                    self.prefetch.choose(note);
+                }
             }
             while let Some(fetch) = self.prefetch.poll_fetch(Instant::now()) {
                 fetches.spawn(self.fetch(fetch));
             }
             if reads.is_empty()
+                && !self.is_to_rewind
                 && let Some(read) = self.worklist.poll_read()
             {
                 reads.spawn(ask_judge(
@@ -302,7 +317,7 @@ impl Checker {
         let unchecked =
             firsts.into_iter().flatten().copied().fold(self.worklist.frontier(), Ord::min);
         // An audit keeps its own answer pending, so no report need wait for one.
-        self.marks.set_first_unchecked(unchecked);
+        self.marks.set_first_unchecked(if self.is_to_rewind { AnswerNo(0) } else { unchecked });
         let frontier = self.in_audit.first().map_or(unchecked, |&first| first.min(unchecked));
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
             tracing::warn!(missed, "windows have closed unchecked");

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::sync::Notify;
 use tollgate_client::{Client, Party};
 use tollgate_player_runtime::{Challenger, PlayerRuntime};
 use tollgate_protocol::{AnswerNo, AnswerRef, LogTime, ReportView, Root, Transaction};
@@ -15,6 +16,7 @@ use crate::reports::ReportPlanner;
 pub(crate) struct Marks {
     first_unchecked: AtomicU64,
     passed_before: AtomicU64,
+    seatings: Notify,
 }
 
 impl Marks {
@@ -26,6 +28,11 @@ impl Marks {
     /// Answers that were claimed from this time on may be challenged even after their windows.
     pub fn passed_before(&self) -> LogTime {
         LogTime(self.passed_before.load(SeqCst))
+    }
+
+    /// Returns once a party that had no seat has taken one.
+    pub async fn newly_seated(&self) {
+        self.seatings.notified().await;
     }
 
     pub fn set_passed_before(&self, time: LogTime) {
@@ -43,12 +50,16 @@ pub(crate) async fn run(
     let model = player_runtime.setup().manifest.root();
     let new_planner = |_| ReportPlanner::new(client.genesis().settings);
     let mut planners = Vec::from_iter(parties.iter().map(new_planner));
+    let mut seats_held = parties.len();
     while !parties.is_empty() {
         let ((now, checked_before), seats) = tokio::join!(
             position(client, player_runtime, marks),
             join_all(parties.iter().map(|party| seat_of(party, model))),
         );
         let answered_before = player_runtime.answered_calls_before().await.min(now);
+        let held_before = std::mem::replace(&mut seats_held, seats.iter().flatten().count());
+        // With a new seat, the checks are about to go back.
+        let checked_before = if seats_held > held_before { LogTime(0) } else { checked_before };
         let mut plans = vec![];
         let mut reports = vec![];
         for ((party, planner), seat) in parties.iter().zip(&mut planners).zip(seats) {
@@ -63,6 +74,9 @@ pub(crate) async fn run(
             plans.push(plan);
         }
         marks.set_passed_before(plans.iter().map(|it| it.passed_before).fold(now, Ord::min));
+        if seats_held > held_before {
+            marks.seatings.notify_one();
+        }
         // A refusal means that the seat is gone, or has said as much before. The next plan will know.
         join_all(reports).await;
         let wait_ms = plans.iter().map(|it| it.wait_ms).min().unwrap_or_default();

@@ -14,8 +14,8 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player_runtime::{Notice, Setup, Workers};
 use tollgate_protocol::{
-    By, Economics, Filing, GameParams, Identity, LogTime, Obligation, Order, Refusal, Root, Salt,
-    Sampling, Tariff, Task, Transaction,
+    By, Economics, Filing, GameParams, Identity, LogTime, Obligation, Order, Refusal, ReportView,
+    Root, Salt, Sampling, Tariff, Task, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
@@ -387,6 +387,33 @@ async fn a_lie_that_is_found_during_a_start_waits_for_the_stake_the_speed_and_th
 #[tokio::test(start_paused = true)]
 async fn checks_that_began_on_a_bookmark_that_the_judge_has_lost_go_back_for_what_it_passed() {
     restart_until_it_challenges(PASSED, LAST_INDEX + 1, true).await;
+}
+
+/// Another seat is away, and has held the lie past its window.
+#[tokio::test(start_paused = true)]
+async fn a_watcher_that_is_seated_after_its_start_goes_back_for_the_lies_that_still_wait() {
+    let data = tempfile::tempdir().unwrap();
+    let mut judge = FarJudge::new(TRIP);
+    judge.lies = vec![PASSED];
+    judge.now = LogTime(GameParams::default().challenge_window_ms + 1000);
+    let party = judge.client().party(new_identity());
+    let hooks = Timed { client: party.client().clone(), checks_began_at: OnceLock::new() };
+    let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
+    let starting = Starting::default();
+    let _running =
+        start(args, &probes, &hooks, pending().boxed().shared(), &starting).await.unwrap();
+    sleep(40 * TRIP).await;
+
+    judge.transactions.lock().unwrap().clear();
+    let reports = ReportView {
+        checked_before: judge.now,
+        deadline: LogTime(u64::MAX / 8),
+        frontier: LogTime(0),
+    };
+    judge.account.lock().unwrap().seats[0].reports = Some(reports);
+    let is_challenge =
+        |it: &(Transaction, Instant)| matches!(it.0, Transaction::ChallengeMany { .. });
+    until(async || judge.transactions.lock().unwrap().iter().any(is_challenge)).await;
 }
 
 /// A seat that is left behind is drawn for audits that nobody does, and loses its bond.

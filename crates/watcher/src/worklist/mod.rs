@@ -45,6 +45,8 @@ pub(crate) struct Worklist {
     missed: u64,
     /// See [`Config::first_unseen`](crate::Config::first_unseen).
     first_unseen: AnswerNo,
+    /// Answers before this one need no second look, if their windows were still open at that time.
+    dealt_with: (AnswerNo, LogTime),
 }
 
 impl Worklist {
@@ -71,11 +73,22 @@ impl Worklist {
             lag_ms: 0,
             missed: 0,
             first_unseen: from,
+            dealt_with: (AnswerNo(0), LogTime(0)),
         }
     }
 
     pub fn counting_misses_from(self, first_unseen: AnswerNo) -> Self {
         Self { first_unseen, ..self }
+    }
+
+    /// Begins again, for the answers whose windows have closed by `now` and those that it has yet to come to.
+    /// Only a seat can challenge the former, so a watcher that had none has passed them over.
+    pub fn rewind(&mut self, now: LogTime, checked: &Checked, room: usize) {
+        let frontier = self.frontier();
+        self.dealt_with = (frontier, now);
+        self.first_unseen = self.first_unseen.max(frontier);
+        self.sweep = Sweep::new(AnswerNo(0), checked.words(), room);
+        self.needs_overview = true;
     }
 
     pub fn handle_news(&mut self, news: News) {
@@ -279,7 +292,8 @@ impl Worklist {
         if !self.sweep.awaits(note.answer) {
             return;
         }
-        if (self.select)(note) {
+        let (before, open_at) = self.dealt_with;
+        if (note.answer >= before || note.window_closes_at <= open_at) && (self.select)(note) {
             self.triage.put(note);
         } else {
             self.sweep.strike(note.answer);
