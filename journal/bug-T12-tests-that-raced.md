@@ -21,3 +21,8 @@ Other tests of the gateway, of the market and of the parties also unwrapped the 
 **What is left.** Of eight runs with both new tests on two cores, stopped for five sixths of the time at a load of 260, one failed with `JudgeAway`, as in [T9](bug-T9-gateway-tests-on-a-starved-machine.md).
 
 A reviewer read the replacements. Each asserts what it did, and `act_once` excuses only `Repeated`, and only after a second batch.
+
+## An upgrade's probe of a lock
+
+upgrade `a_directory_that_is_in_use_or_of_the_other_role_is_refused` got another refusal than it expects, once in four runs on a busy machine. It does not print which, so the cause is by reading.
+An upgrade locks the old log's lock file to see that nobody has it, and closed it without unlocking. A child that another test was starting could keep that lock for a moment, and the log's reader does not wait. It now unlocks first.

@@ -103,6 +103,8 @@ impl DataDirectory {
         // The oldest release locks only its log. So does whoever reads that, so this lock is not kept.
         if let Ok(log) = File::open(self.path.join("log/LOCK")) {
             lock(&log).context(IN_USE)?;
+            // Closing it would leave it locked while a child that another thread is starting has a copy.
+            log.unlock()?;
         }
         let state = match File::open(self.path.join("state")) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
