@@ -8,4 +8,14 @@
 
 A third run of that seed, at a load of 187, kept every promise. Each start took under half a second, and the watcher ended with its whole allowance. Reading its start and its seat found no cause.
 
-**Test.** None, since it could not be staged.
+Two more runs of that seed held, one of them on two cores that builds were using too. Its record shows where the watcher's time goes:
+
+| Fault | Log time, in the four rounds |
+|---|---|
+| The restart, on a kept, empty or old disk | Under 0.1 s each |
+| The pause before it, which lasts until 60 lies are bought | 2.5, 2.8, 3.0 and 3.2 s |
+
+The response window is 3 s, and the watcher's allowance fell by 124 ms. So the disks were a wrong guess. On a host that buys half as fast, those pauses can use up the 5 s, as they [did on another seed](bug-W25-away-past-the-allowance.md#how-it-showed).
+That is the likely cause. It is not shown, since the first record is gone.
+
+**Test.** None of its own. The expected failure for that cause is `a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game`.

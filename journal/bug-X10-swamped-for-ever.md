@@ -38,3 +38,5 @@ The expected failure `an_audit_waits_a_bounded_time_though_a_former_seat_pays_to
 
 An audit was made to lapse a week after its claim, whoever was awaited. The expected failure then passed. But four tests failed, among them `no_flood_of_audits_buries_a_drawn_lie` and `no_flood_of_lies_buries_a_drawn_one`.
 Drawn audits lapsed beside an honest seat that was still at work. A lie that stands is worse than a payment that waits, so the limit was not kept.
+
+A review proposed the same limit, with a refund if a later audit fails. A final answer has released its collateral, so a cheater that floods for a week would risk only the price of each lie. To keep the collateral locked until that audit is today's wait under another name.
