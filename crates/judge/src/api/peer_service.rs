@@ -121,13 +121,7 @@ impl Replica {
             Asked::Fetch(request) => return Ok(self.payloads.serve(request)),
             Asked::Extent(_) => Answer::Extent(self.extent()),
             Asked::Footing(_) => Answer::Footing(encode(&self.footing()).into()),
-            Asked::Testify(entry) => {
-                let entry = raft::position(Wire::decode(entry)?);
-                // Recovery's verdict is about the log, so it must be read before the log is.
-                let is_open = self.rejoin.gate().is_open();
-                let testimony = self.witness.testify(entry, self.host.log.state().last, is_open)?;
-                Answer::Testimony(encode(&testimony).into())
-            }
+            Asked::Testify(entry) => self.testify(raft::position(Wire::decode(entry)?))?,
             Asked::Export(_) => return self.export().await,
             Asked::HandOver(wish) => {
                 self.admin_rate_limit.wait_to_hand_over().await;
@@ -228,6 +222,13 @@ impl Replica {
             RemovedReaders(rules.removed_readers(after).take(RemovedReaders::PER_CALL).collect())
         });
         Ok(Answer::RemovedReaders(encode(&page.await?).into()))
+    }
+
+    fn testify(&self, entry: Position) -> io::Result<Answer> {
+        // Recovery's verdict is about the log, so it must be read before the log is.
+        let is_open = self.rejoin.gate().is_open();
+        let testimony = self.witness.testify(entry, self.host.log.state().last, is_open)?;
+        Ok(Answer::Testimony(encode(&testimony).into()))
     }
 
     fn footing(&self) -> Footing {
