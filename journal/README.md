@@ -479,7 +479,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N23](bug-N23-final-early-from-the-oldest-release.md) | An upgrade from 81b9cd0 makes pending answers final early | No |
 | [N24](bug-N24-cheating-that-costs-nothing.md) | Two kinds of cheating cost nothing | [Yes](../README.md#known-issues) |
 | [N25](bug-N25-prefixes-shared-by-api-keys.md) | API keys of one user shared cached prefixes | [Yes](../README.md#known-issues) |
-| [N26](bug-N26-hung-file-system.md) | A hung file system holds up a gateway | [Yes](../README.md#known-issues) |
+| [N26](bug-N26-hung-file-system.md) | A hung file system holds up a gateway | No |
 | [N27](bug-N27-runs-that-are-not-paid.md) | A server can do work that is never paid | [Yes](../README.md#known-issues) |
 | [N28](bug-N28-misleading-messages.md) | Three messages misled | No |
 | [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` has never passed | [Yes](../README.md#known-issues) |
@@ -512,7 +512,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [A circular wait](bug-clock-waits-for-a-party-that-waits-for-it.md) | The clock waited for parties that were waiting for the clock | No |
 | [B100 and B101](bug-B100-calls-inside-structured-answers.md) | A structured answer was read as a call that no schema had held | No |
 | [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |
-| [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | [Yes](../README.md#known-issues) |
+| [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | No |
 | [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | [Yes](../README.md#known-issues) |
 | [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | [Yes](../README.md#known-issues) |
 | [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../README.md#known-issues) |
@@ -544,10 +544,12 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B74](bug-B74-only-books-in-a-cache.md) | A named cache held the only books | No |
 | [B79, B94 and the rest of B13](bug-B79-choices-paid-in-part.md) | Requests with several choices | No |
 | [B80](bug-B80-undone-answer-claimed-again.md) | An answer that a restore has undone could be claimed past its key's limit | [Yes](../README.md#known-issues) |
+| [B161, B162](bug-B161-B162-retries-across-midnight.md) | Retries across midnight | [Yes](../README.md#known-issues) |
+| [B180 to B188](bug-B180-to-B188-books-and-closed-streams.md) | The books, and closed streams; and [the leads](leads-books.md) beside them | No |
 | [B81](bug-B81-paused-peer.md) | A paused gateway stopped those that share its books | [Yes](../README.md#known-issues) |
 | [B93, B97 and B110](bug-B93-log-paired-by-inode.md) | Purchases that were only in the write-ahead log | No |
 | [S1](bug-S1-freezes-after-stalls.md) | Log time stood for over 5 s after stalls, clock jumps and cuts | No |
-| [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | [Yes](../README.md#known-issues) |
+| [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | No |
 | [B161 to B163](bug-B161-to-B163-dates-and-bounds.md) | Faults that the fixes of dates and bounds made | [Yes](../README.md#known-issues) |
 
 ## Decisions without a file of their own

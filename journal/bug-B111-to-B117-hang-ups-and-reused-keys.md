@@ -1,4 +1,4 @@
-# B111 to B117: hang-ups, unsent orders and reused keys (B116 partly open)
+# B111 to B117: hang-ups, unsent orders and reused keys
 
 **Found by** independent tests of whole markets and of the clients. B117 was a lead of an earlier one.
 
@@ -14,6 +14,6 @@
 
 **Rejected.** For B111, to take the nonce from a call that has ordered nothing: its retry may be ordering under it already. For B113, to forget a purchase whose claim is late: if the answer turned out whole, its retry would pay twice.
 
-**Cost.** Each hang-up flushes a note before its permit goes out, and waits at most a second for that. The retry in B113 is not streamed as it is made.
+**Cost.** Each hang-up flushes a note before its permit goes out, and waits at most a second for that. The retry in B113 was not streamed as it was made, which became [B119](bug-B119-stream-withheld-after-a-closed-one.md).
 
-**Still open.** A gateway with other books does not know B116's hash. The count would have to be in the id. `a_gateway_with_other_books_refuses_a_key_that_is_reused_with_more_choices` is expected to fail.
+**Other books.** A gateway with other books did not know B116's hash, so [the id now covers it](bug-N3-short-answer-for-a-reused-key.md). The test is `a_gateway_with_other_books_refuses_a_key_that_is_reused_with_more_choices`.

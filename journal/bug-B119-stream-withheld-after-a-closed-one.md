@@ -1,4 +1,4 @@
-# B119: a stream is withheld after a like one that stalled and was closed (open)
+# B119: a stream is withheld after a like one that stalled and was closed
 
 **Found by** an independent test of the fix for [B113](bug-B111-to-B117-hang-ups-and-reused-keys.md), which caused it.
 
@@ -6,4 +6,10 @@
 
 **Cause.** The first server may still claim the answer short, and the request can pass over it only before its first chunk.
 
-**Not tried.** Such a request could buy anew at once, but would pay twice if the first answer were then claimed whole. It has no test yet.
+**Fix.** No stream is withheld. The request waits two seconds for the closed stream's claim, and then buys anew. A hang-up's note now says whether the server went on to send the whole answer. Such a purchase is taken up, however late its claim.
+
+**Rejected,** by reasoning. Always to buy anew would pay twice for every short answer that is closed while the judge stalls. To stream the old purchase, and go on under a new one if it is cut, changes the id in mid-stream.
+
+**Cost.** The old order keeps its part of a key's limit until it is claimed or expires, so a tight limit can give the new request a 429. A server that had made the whole answer, and had not sent it, is paid for it beside the new one.
+
+**Tests.** `a_request_after_a_closed_stream_whose_run_has_stalled_is_streamed_and_can_be_closed` and `a_closed_stream_whose_answer_was_made_whole_is_paid_once_though_its_claim_is_late`.

@@ -8,6 +8,14 @@
 
 **Cost.** `SellRequest` has a new field, by which a server can tell a user's API keys apart. They no longer share a system prompt's prefix, and a replay no longer starts from its sale's.
 
-**Still open.** Replays are cached for each user, since the salt is in no claim. So the time that an ordered audit takes may still confirm a guess. What a step proof reveals is unchanged.
+**Replays** were still cached for each user, since that salt is in no claim, so an ordered audit's timing could confirm a guess. A replay now shares a prefix only with replays of the same purchase.
+A watcher therefore reads each turn of a chat whole, which prices and deadlines have always allowed for. That was not timed. The test is `a_replay_reuses_no_prompt_of_another_purchase_which_may_be_another_api_keys`.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| No prefixes for ordered audits alone | A small audit that queues behind an unaudited guess times that guess |
+| A tag of the API key in the task's salt | It would change the id of every purchase across the upgrade, and link a key's published answers |
+
+**Still open.** What a step proof reveals is unchanged.
 
 **Tests.** `a_sale_keeps_its_prompt_only_for_its_own_buyer` and `only_requests_with_one_api_key_and_cache_salt_share_prefixes`.

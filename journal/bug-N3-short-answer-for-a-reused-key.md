@@ -10,6 +10,11 @@ call holds credits that it will not use. Across an upgrade, a key that is reused
 **Fix,** of the first case. A gateway notes that a keyed answer with no limit has ended at a stop string, as it does for a hang-up. That costs a flushed file for each such answer.
 I rejected putting the stop strings in the id, since a retry across the upgrade would then have to look for two ids.
 
-**What stays open.** The log of purchases now [knows the stop strings too](bug-B111-to-B117-hang-ups-and-reused-keys.md), from before the order and for good. So the first case is left only at a gateway with other books. No fix was tried for the other two cases.
+**Second fix,** for a gateway with other books. The salt of a keyed purchase now covers its stop strings and its number of choices, and so its id does. The objection above had lapsed: an earlier release's purchases have other nonces, so they can keep their salts.
+A request with one choice and no stop string keeps its salt too.
 
-**Tests.** gateway `a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit`. `a_gateway_with_other_books_refuses_a_key_that_is_reused_without_its_stop_string` is expected to fail.
+**What stays open.** An earlier release's claim holds nothing of its stop strings, and its schema only as that release compiled it. A true retry and a reused key then show a gateway the same claim, and the retry must get it.
+An answer that ends in `length` while another call holds the credits says so, and is [N2](bug-N2-last-credits.md)'s subject.
+
+**Tests.** gateway `a_key_that_is_reused_without_its_stop_string_is_refused_even_with_no_length_limit` and `a_gateway_with_other_books_refuses_a_key_that_is_reused_without_its_stop_string`.
+`a_key_of_an_earlier_release_that_is_reused_without_its_stop_string_is_refused` is expected to fail.

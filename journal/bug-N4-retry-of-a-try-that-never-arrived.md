@@ -4,6 +4,7 @@
 
 **Cause.** The gateway sees a first try, and then a retry with the same body. It sees the same bytes if the first response was lost, and there the retry must get that answer. No gateway can tell the two apart. An `Idempotency-Key` does.
 
-The other parts of N4 could be fixed, and have not been tried: the table holds 131,072 calls, and calls are in the cache and are not flushed.
+A try that the gateway has forgotten has the same effect. So a call is now flushed before its order, which costs an SDK's request one more flush, shared with those beside it. That was not timed. The test is `a_call_outlasts_a_power_cut`.
+The table's 131,072 calls are a stated limit.
 
 **Test,** expected to fail: `a_retry_whose_first_try_never_arrived_gets_an_answer_of_its_own`.

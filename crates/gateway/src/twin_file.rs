@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -35,6 +35,11 @@ impl TwinFile {
 
     pub fn clear(&self) -> io::Result<()> {
         self.0.iter().try_for_each(|file| file.set_len(0))
+    }
+
+    /// Whether either copy has lost its name, as when a cache is cleaned.
+    pub fn is_removed(&self) -> bool {
+        self.0.iter().any(|file| file.metadata().is_ok_and(|it| it.nlink() == 0))
     }
 
     /// The copy to flush.

@@ -66,6 +66,7 @@ impl Writer {
     }
 
     fn write(&mut self, mut frames: Vec<u8>, must_flush: bool) -> io::Result<()> {
+        self.current.take_if(|(file, _)| file.is_removed());
         let is_broken = self.current.is_none();
         let is_full = self.current.as_ref().is_none_or(|(_, length)| *length >= self.segment_bytes);
         let is_new = is_full

@@ -45,10 +45,18 @@ impl Drop for HangUp {
         if let (Some(dispatch), Ok(runtime)) = (self.dispatch.take(), Handle::try_current())
             && !dispatch.must_run_on()
             && !dispatch.has_delivered_nothing()
-            && self.is_abandoned.send(true).is_ok()
         {
             let purchase = self.is_abandoned.clone();
+            let is_counted = dispatch.ticket.is_counted();
+            if purchase.send(!is_counted).is_err() {
+                return;
+            }
             runtime.spawn(async move {
+                // A proxy may pass a try's close on only after the SDK has retried, and that retry wants the whole answer.
+                if is_counted && dispatch.ticket.is_superseded().await {
+                    return;
+                }
+                _ = purchase.send(true);
                 let _ = timeout(SETTLING, purchase.closed()).await;
                 drop(dispatch);
             });

@@ -107,9 +107,10 @@ async fn no_choice_is_bought_unless_the_balance_covers_all_that_are_left_to_buy(
         _ => vec![],
     });
     sells_two.await;
+    let first = self::gateway(&square, &user).await;
     let other = self::gateway(&square, &user).await;
     for (gateway, server, status, n) in
-        [(&gateway, "fussy", 503, 2), (&other, "server", 200, 3), (&other, "server", 200, 3)]
+        [(&first, "fussy", 503, 2), (&other, "server", 200, 3), (&other, "server", 200, 3)]
     {
         let asked =
             post(gateway.clone(), Some("key"), json!({"n": 3, "provider": {"only": [server]}}));

@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tollgate_gateway::openai::{Config, Gateway};
-use tollgate_protocol::{Delivery, Token};
+use tollgate_protocol::{Delivery, Identity, Token};
 
 use crate::api::post_to;
 use crate::chats::marked;
@@ -28,13 +28,13 @@ fn chat(date: &str) -> Value {
     json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "date": date})
 }
 
-async fn gateway(square: &Square) -> Router {
+async fn gateway(square: &Square, user: &Identity) -> Router {
     let template = text("{{ strftime_now('%F') }}{{ messages[0].content }}");
     let tokenizer = marked().with("tokenizer.chat_template", template).on_disk().tokenizer();
     let config = Config {
         models: vec![square.offered_with(tokenizer.unwrap())],
         sellers: square.endpoints.clone(),
-        users: [("sk-test".to_owned(), square.party(PLENTY).await)].into(),
+        users: [("sk-test".to_owned(), user.clone())].into(),
         audit_timeout: Duration::ZERO,
         seed: tollgate_wire::random(),
         on_purchase: Box::new(|_| {}),
@@ -45,6 +45,17 @@ async fn gateway(square: &Square) -> Router {
 /// Either order may be claimed, so a retry that streamed another answer could end in `diverged`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_orders_the_answer_of_the_day_on_which_an_open_order_was_made() {
+    while !retry_an_open_order(false).await {}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the retry has ordered another answer")]
+async fn a_gateway_with_other_books_orders_the_answer_of_the_first_trys_day() {
+    while !retry_an_open_order(true).await {}
+}
+
+/// False if midnight has passed meanwhile, so that the first tries stand for none that stated no date.
+async fn retry_an_open_order(has_other_books: bool) -> bool {
     let square = Square::open().await;
     let (keep, mut deals) = mpsc::unbounded_channel();
     let server = square.rogue("server", move |deal| {
@@ -55,9 +66,10 @@ async fn a_retry_orders_the_answer_of_the_day_on_which_an_open_order_was_made() 
         }
     });
     server.await;
-    let api = gateway(&square).await;
+    let user = square.party(PLENTY).await;
+    let api = gateway(&square, &user).await;
     let date = yesterday();
-    let ask = async |date: &str, n: usize| {
+    let ask = async |api: &Router, date: &str, n: usize| {
         let mut body = chat(date);
         body["n"] = n.into();
         body["max_tokens"] = 9.into();
@@ -65,20 +77,25 @@ async fn a_retry_orders_the_answer_of_the_day_on_which_an_open_order_was_made() 
         post_to(api.clone(), CHAT, Some(&n.to_string()), body).await
     };
     for n in [1, 2] {
-        assert_eq!(ask(&date, n).await.status, 503);
+        assert_eq!(ask(&api, &date, n).await.status, 503);
     }
     if date != yesterday() {
-        // Midnight has passed, so those tries no longer stand for ones that stated no date.
-        return;
+        return false;
     }
+    let api = if has_other_books { gateway(&square, &user).await } else { api };
     deals.close();
     let id_of = |deal: Deal| json!(deal.order.id(square.client.cluster()));
     let ordered = Vec::from_iter(std::iter::from_fn(|| deals.try_recv().ok()).map(id_of));
     for n in [1, 2] {
-        let retried = ask("", n).await.parts.remove(0);
+        let retried = ask(&api, "", n).await.parts.remove(0);
+        assert!(retried["id"].is_string(), "{retried}");
         let last = retried.pointer("/choices/1/id").unwrap_or(&retried["id"]);
-        assert!(ordered.contains(&retried["id"]) && ordered.contains(last), "{retried}");
+        assert!(
+            ordered.contains(&retried["id"]) && ordered.contains(last),
+            "the retry has ordered another answer: {retried}"
+        );
     }
+    true
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -409,6 +409,23 @@ async fn a_gateway_that_is_stopping_is_not_settled_until_a_closed_streams_run_ma
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_late_close_of_a_first_try_does_not_end_its_retrys_run() {
+    let (square, user, _, mut runs) = market().await;
+    let [first, peer] = peers(&square, &user).await;
+    let lost = send_stream(&first.clone().router(), 1, Some(0));
+    let mut run = run_of_three(&square, &mut runs).await;
+    let mut lost = lost.await.unwrap();
+    lost.next().await.unwrap().unwrap();
+    let mut retry = send_stream(&peer.router(), 1, Some(1)).await.unwrap();
+    retry.next().await.unwrap().unwrap();
+    drop(lost);
+    first.until_settled().await;
+    assert_eq!(run.next(), Next::Run, "the order was shortened");
+    drop(retry);
+    run.end_when_permitted(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stream_with_an_idempotency_key_is_finished_for_its_retry() {
     let (square, user, gateway, mut runs) = market().await;
     let (mut run, events) = begin_stream(&square, &gateway, &mut runs, "key").await;
@@ -964,4 +981,19 @@ async fn a_server_runs_no_order_that_its_stop_rule_would_not_let_it_claim() {
         let first = square.seller(&server).sell(placed, PROMPT.to_vec()).next().await;
         assert!(matches!(first, Some(Delivery::Declined(Decline::Refused(_)))), "{first:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the short answer is given out as whole")]
+async fn a_key_of_an_earlier_release_that_is_reused_without_its_stop_string_is_refused() {
+    let square = Square::open().await;
+    let mut earlier = purchase_with_a_stop(&square, &square.server("server", |_| {}).await).await;
+    earlier.retry_for = PATIENCE;
+    let user = earlier.user.clone();
+    earlier.nonce = tollgate_gateway::openai::earlier_keyed_nonce(&user, b"key");
+    earlier.max_tokens = 16;
+    square.buyer.buy(earlier).await.unwrap();
+    let request = json!({"max_tokens": Value::Null, "ignore_eos": true});
+    let status = until_served(&gateway(&square, &user).await, "key", request).await;
+    assert_ne!(status, 200, "the short answer is given out as whole");
 }

@@ -85,7 +85,9 @@ impl CallWriter {
     fn try_append(&mut self, records: &[CallRecord]) -> io::Result<()> {
         // Readers remove a file that has lain unwritten, so none is written for that long.
         let is_usable = |it: &OpenFile| {
-            it.frames < FRAMES_PER_FILE && it.made_at.elapsed().is_ok_and(|age| age < KEPT_FOR / 2)
+            it.frames < FRAMES_PER_FILE
+                && it.made_at.elapsed().is_ok_and(|age| age < KEPT_FOR / 2)
+                && !it.file.is_removed()
         };
         // A failed write may leave part of a frame, so its file is not used again.
         let mut current = match self.current.take().filter(is_usable) {

@@ -113,6 +113,11 @@ pub fn is_entered(folder: &Path) -> bool {
     folder.with_added_extension(MARK).exists()
 }
 
+/// Whether a cleaner has removed `folder`, or its mark.
+pub fn is_cleaned(folder: &Path) -> bool {
+    !folder.exists() || !is_entered(folder) && !folder.with_added_extension("lock").exists()
+}
+
 /// The other gateways' folders. It blocks.
 pub fn peer_folders(own: &Path) -> io::Result<Vec<PathBuf>> {
     let Some(cache) = own.parent() else { return Ok(vec![]) };

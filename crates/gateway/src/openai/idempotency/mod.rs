@@ -233,7 +233,9 @@ impl Arrival<'_> {
         let store = &self.idempotency.store;
         let ticket = match self.keyed_nonce {
             Some(nonce) => Ticket::keyed(store, nonce, self.has_inherited),
-            None => self.match_keyless(&self.keyless.expect("its body has been noted")).await?,
+            None => {
+                self.match_keyless(&self.keyless.expect("its body has been noted")).await?.counted()
+            }
         };
         if let Some(waiter) = self.waiter.take() {
             store.with_table(|table| table.end_wait(waiter, true));

@@ -26,6 +26,8 @@ use crate::watchdog::{Hung, Watchdog};
 
 /// How often old purchases are forgotten and the peers' calls are read, if no request does that.
 const TIDIED_EVERY_S: u64 = 10;
+/// How often a gateway looks whether its cache has been cleaned.
+const RESTORED_EVERY_S: u64 = 2;
 /// How often the file of a purchase that is under way is dated, since a peer takes up no old one.
 const DATED_EVERY_S: u64 = 60;
 /// Small, since the next gateway reads the whole log while it waits for a purchase that is in it.
@@ -206,12 +208,31 @@ impl Store {
                 store.log().touch();
             }
             drop(under_way);
-            if second.is_multiple_of(TIDIED_EVERY_S)
-                && tidying.as_ref().is_none_or(|it| it.is_finished())
-            {
+            if tidying.as_ref().is_some_and(|it| !it.is_finished()) {
+                continue;
+            }
+            if second.is_multiple_of(TIDIED_EVERY_S) {
                 tidying = Some(spawn_blocking(move || store.tidy()));
+            } else if second.is_multiple_of(RESTORED_EVERY_S) && store.disk.get().is_some() {
+                // A disk that fails is warned of when a purchase is saved.
+                tidying = Some(spawn_blocking(move || _ = store.restore_folder()));
             }
         }
+    }
+
+    /// Puts back what a cleaner has removed, so that peers and the next gateway find its purchases. It blocks.
+    pub fn restore_folder(&self) -> io::Result<()> {
+        let folder = self.disk.get().map(|disk| &disk.folder);
+        let Some(folder) = folder.filter(|it| locks::is_cleaned(it)) else { return Ok(()) };
+        // In a folder that is still there, a missing file is one that a peer has taken.
+        if !folder.exists() {
+            disk::make_folder(folder)?;
+            let keys = self.with_table(|table| table.unfinished_keys());
+            let paths = Vec::from_iter(keys.iter().map(|key| files::path(folder, key)));
+            paths.iter().try_for_each(|path| disk::open(path).map(drop))?;
+            disk::flush_names(&paths)?;
+        }
+        locks::enter(folder)
     }
 
     /// It blocks.

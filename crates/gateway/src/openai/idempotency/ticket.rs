@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use tollgate_protocol::{Identity, encode};
 
 use super::locks::{FileLock, Hold, Outcome, Removal};
@@ -14,6 +16,9 @@ use super::table::{Nonce, PurchaseKey};
 use super::turns::Turn;
 use crate::openai::error::ApiError;
 use crate::watchdog::Hung;
+
+/// A closed stream's run goes on, at its user's cost, while the peers' calls are read.
+const CALLS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// If it is dropped unfinished, a retry can take its purchase up.
 pub struct Ticket {
@@ -24,6 +29,8 @@ pub struct Ticket {
     pub has_key: bool,
     /// Whether its key names a purchase of this release, whose id covers the request's shape.
     pub has_shape: bool,
+    /// Its call's count of retries when the request took the purchase, if its client counts them.
+    retry_count: Option<u32>,
     store: Arc<Store>,
     /// None if the purchase needs no holding, or the request has let go of it.
     held: Mutex<Option<Held>>,
@@ -55,6 +62,7 @@ impl Ticket {
             is_retry: true,
             has_key: false,
             has_shape: false,
+            retry_count: None,
             store: store.clone(),
             held: None.into(),
         }
@@ -84,9 +92,27 @@ impl Ticket {
             is_retry,
             has_key: false,
             has_shape: false,
+            retry_count: None,
             store: store.clone(),
             held: Some(held).into(),
         }
+    }
+
+    /// The same, once its call has the purchase.
+    pub(super) fn counted(mut self) -> Self {
+        self.retry_count = self.store.with_table(|table| table.retry_count(self.nonce));
+        self
+    }
+
+    /// Whether its client counts its retries.
+    pub fn is_counted(&self) -> bool {
+        self.retry_count.is_some()
+    }
+
+    /// Whether a later try of its call has come for the purchase, here or at a peer.
+    pub async fn is_superseded(&self) -> bool {
+        _ = timeout(CALLS_TIMEOUT, self.store.read_calls()).await;
+        self.store.with_table(|table| table.retry_count(self.nonce)) > self.retry_count
     }
 
     /// The seed of a request that names none. A retry must draw the same one.
@@ -194,6 +220,7 @@ impl Ticket {
                 is_retry: true,
                 has_key: false,
                 has_shape: false,
+                retry_count: None,
                 store,
                 held: Some(held).into(),
             };

@@ -107,6 +107,10 @@ impl Calls {
         }
     }
 
+    pub fn retry_count(&self, nonce: Nonce) -> Option<u32> {
+        self.by_nonce.get(&nonce).map(|call| self.records[call].0.retry_count)
+    }
+
     pub fn is_repeated(&self, nonce: Nonce) -> bool {
         self.by_nonce.get(&nonce).is_some_and(|call| self.records[call].0.is_repeated)
     }

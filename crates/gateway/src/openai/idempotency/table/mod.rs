@@ -312,6 +312,16 @@ impl<F: Clone + Default> Table<F> {
         self.purchases.unfinished()
     }
 
+    /// Those purchases.
+    pub fn unfinished_keys(&self) -> Vec<PurchaseKey> {
+        self.purchases.unfinished_keys()
+    }
+
+    /// That of the latest try of the call that has this purchase, if any has.
+    pub fn retry_count(&self, nonce: Nonce) -> Option<u32> {
+        self.calls.retry_count(nonce)
+    }
+
     fn nonce_of_call(&self, request: &Try) -> Option<Nonce> {
         self.calls.nonce(request.call?)
     }

@@ -62,6 +62,10 @@ impl<F: Clone> Purchases<F> {
         self.unfinished.len()
     }
 
+    pub fn unfinished_keys(&self) -> Vec<PurchaseKey> {
+        self.unfinished.iter().map(|(_, nonce)| self.all[nonce].key).collect()
+    }
+
     pub fn unfinished_of(&self, fingerprint: Fingerprint) -> Vec<(Nonce, F)> {
         self.like(fingerprint).map(|it| (it.key.nonce, it.file.clone())).collect()
     }

@@ -30,6 +30,23 @@ async fn a_lost_response_is_repeated_by_the_next_gateway_and_by_a_peer() {
 }
 
 #[tokio::test]
+async fn peers_know_one_anothers_purchases_again_after_their_cache_is_cleaned() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let shared = cache.path().join("gateways");
+    let [first, peer] = [1, 2].map(|seed| beside(&shared, seed));
+    let headers = header(RETRY_COUNT, "0");
+    let earlier = send(&first, &ann, &headers, b"earlier").await.unwrap();
+    earlier.save().await.unwrap();
+    std::fs::remove_dir_all(&shared).unwrap();
+    first.store.restore_folder().unwrap();
+
+    let lost = deliver(sdk_try(&first, &ann, 0).await).await;
+    assert_eq!(sdk_try(&peer, &ann, 1).await.nonce, lost);
+    let left = ordered(&first, &ann, b"left").await.nonce;
+    assert_eq!(request(&peer, &ann, b"left").await.nonce, left);
+}
+
+#[tokio::test]
 async fn a_call_outlasts_a_power_cut() {
     let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
     let mut ticket = sdk_try(&beside(cache.path(), 1), &ann, 0).await;
