@@ -461,7 +461,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N4](bug-N4-retry-of-a-try-that-never-arrived.md) | A retry whose first try never arrived gets another call's answer | [Yes](../README.md#known-issues) |
 | [N6](bug-N6-stop-strings-a-server-misses.md) | Tokens past a stop string that a server does not see, or ignores | [Yes](../README.md#known-issues) |
 | [N7](bug-N7-overloaded-gateway.md) | An overloaded gateway loses goodput, and closes connections unread | [Yes](../README.md#known-issues) |
-| [N8](bug-N8-ten-thousand-streams.md) | Of 11,000 streams, 5,628 ended whole | [Yes](../README.md#known-issues) |
+| [N8](bug-N8-ten-thousand-streams.md) | Of 11,000 streams, 5,628 ended whole | No |
 | [N9](bug-N9-orders-kept-out.md) | What is left of X45 | [Yes](../README.md#known-issues) |
 | [N10](bug-N10-balance-spent-elsewhere.md) | No 402 for a balance that was spent elsewhere | [Yes](../README.md#known-issues) |
 | [N11](bug-N11-held-text-dropped.md) | An answer that ended in `length` lost its last characters | No |
@@ -487,7 +487,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | No |
 | [P15](bug-P15-vote-before-catching-up.md) | A replica voted before it had caught up, and answers while it refills | [Yes](../README.md#known-issues) |
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | [Yes](../README.md#known-issues) |
-| [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | [Yes](../README.md#known-issues) |
+| [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | No |
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
 | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../README.md#known-issues) |
 | [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../README.md#known-issues) |
@@ -514,6 +514,11 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |
 | [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | No |
 | [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | [Yes](../README.md#known-issues) |
+| [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | [Yes](../README.md#known-issues) |
+| [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | No |
+| [B190](bug-B190-lane-that-slows-down.md) | A server that slows down loses the runs that it has taken | [Yes](../README.md#known-issues) |
+| [B191](bug-B191-real-market.md) | `real-market` has never passed | [Yes](../README.md#known-issues) |
+| [Leads about selling](leads-selling.md) | Prices, joined sales and quotes | No |
 | [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | [Yes](../README.md#known-issues) |
 | [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../README.md#known-issues) |
 | [B130](bug-B130-an-accomplices-early-pass.md) | An accomplice's early pass delivered a wrong audited answer | [Yes](../README.md#known-issues) |

@@ -14,9 +14,20 @@ An independent check of clients' records found B120 to B122, on real processes. 
 **Options rejected.** For B122 I first meant to queue a purchase whose order passes the limit. Four that each hold a quarter and need a third would then have waited for each other.
 For B123, a purchase could have turned to another server. But a crawling clock means an overloaded judge, and the first server may only be waiting for its receipt.
 
-**What is left, and the cost.**
-- The one request that finds the cheap server dead still gets a 503 with `Retry-After`.
-- If the dear server of B121 claims its shorter order after all, a stream that has had more tokens ends in `diverged`.
-- An order that is already signed at the old price keeps its part of the limit. If its server declines it and the price rises, it can still get a 429.
-- A second restart, before gateways have read the offers again, forgets the old price. An independent test showed that.
-- Purchases that used to wait out a crawling clock now get a 503. The limit on one read has no test.
+**The cost.** If the dear server of B121 claims its shorter order after all, a stream that has had more tokens ends in `diverged`.
+Purchases that used to wait out a crawling clock now get a 503. The limit on one read has no test.
+
+## What those fixes left
+
+Each of these tests failed before its fix.
+
+| Id | How it showed | Fix | Test, in the gateway |
+|---|---|---|---|
+| B120 | The one request that found the cheap server dead got a 503 | Once all that it can afford in full have failed it, a purchase goes to dearer ones, at a lower limit | `the_request_that_finds_the_only_affordable_server_dead` |
+| B120 | A request that was declined at the old price got a 429 at the new one, if its key's other requests held the limit | It gives up its part, and waits for up to two minutes | `a_request_that_was_ordered_before_a_rise_in_price` |
+| B125 | A second restart made a server forget the price that gateways had read | A gateway that is declined for its price reads that server's offer from the judge, and orders again. It does so once for each server | `a_request_that_is_declined_for_an_old_price` |
+
+For B125 I first meant to keep old prices on the server's disk. But that is only a cache, and a gateway can be late for other reasons.
+
+**The cost.** A chat that can afford its whole limit only at some servers reads the balance once more. A signed order keeps its part of a limit until it expires, so requests that all need more can wait for each other that long.
+A stated limit that the balance or the key covers only at the old price still gets a 503, and its retry a 402.

@@ -11,3 +11,7 @@
 
 **What stays open.** Such a user still gets its first 64 contexts, and then one order in ten minutes. A server forgets defaults when it restarts. Only a judge that held credits before each run could prevent that.
 To shut the user out for good would punish an honest race as hard. gateway `a_user_who_moves_its_balance_during_a_run_gets_no_token` is expected to fail.
+
+**Why no server can prevent it.** A stream's tokens go out before its claim. A user can spend its whole balance at a server of its own just before that claim lands, and until then it looks like any honest user.
+So whatever a server streams to the one, it streams to the other. To withhold the tokens of orders that are not streamed would pass that test and gain nothing, since the user says which are.
+A hold at the judge would cost every first token a log entry, and was not built.

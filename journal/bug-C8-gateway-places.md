@@ -80,3 +80,10 @@ I counted the next order in each server's backlog, so that a server that had pro
 The other tests of the directory passed, and `so_do_as_many_such_servers_as_it_has_places` still failed. The honest server's one sale was the oldest, so it came last of all. An attacker can arrange just that, so I undid the change.
 
 That test has 1,024 places. A gateway with 20,000 files now has over 10,000, and only keys by the thousand could hold one each. That is calculated, and no real gateway was filled.
+
+## Why a stricter pace is no cure
+
+A review proposed to demand more than a quarter of the floor speed. Whatever time T an order allows an honest server, a slow key can take as long, and until then the two send the same messages.
+So with K such keys and r requests a second, they hold the lesser of K and rT places before any is late. T cannot be under the time at the floor speed, so this gains a factor of four at most, and honest servers could batch no orders at that speed.
+
+To free a place sooner, a gateway must leave a server that is within its time. It would do the same to an honest one, whose run then goes unpaid. So no gateway can both keep its places against such keys and let every honest run be claimed.

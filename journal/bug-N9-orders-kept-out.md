@@ -1,12 +1,24 @@
-# N9: what is left of X45 (open)
+# N9: what is left of X45 (partly open)
 
-**Found by** the work on [X45](bug-X45-idle-and-full.md) and on [long batches](speed-of-long-batches.md), which list the cases.
+**Found by** the work on [X45](bug-X45-idle-and-full.md) and on [long batches](speed-of-long-batches.md).
 
-**How it shows.** An order with no length limit that outgrows a server's stake or speed is refused only in mid-output. A server whose speed has risen keeps a long or steered order out until a window after
-its last sale. The 422 `order_too_large` rests on one measurement. Many very short pending answers keep a server's speed from rising, and one that a dispute keeps open drops out of the shortfalls early.
+**How it showed.** A chat with no length limit that outgrew its server's stake or speed ended in `order_too_large` in mid-output, unpaid.
 
-**Cause** of the first: such a run takes its room as it grows. To take all at once would keep a server with a small stake from selling any default chat. No fix was tried for the others.
+**Cause.** Such a run takes its room as it grows. To take all at once would keep a server with a small stake from selling any default chat.
 
-The gateway could order again at the length that the server reached, and end in `length`. Any server could then choose where an answer ends and be paid, as in [B72](bug-B72-stopped-short-and-paid.md), so that was not built.
+**Fix.** If every server that was tried says so, the gateway orders again at the length that the best of them reached, and the answer ends in `length`.
+That had been rejected, since any server could then [stop short and be paid](bug-B72-stopped-short-and-paid.md). But stakes and declared speeds are public. The gateway believes a server only if the judge would refuse its claim of 512 tokens more.
 
-**Test.** gateway `an_order_with_no_limit_is_served_or_else_refused_before_any_token`, which is expected to fail. It shows the first case only.
+**Cost.** The server makes that answer twice. One that has declared less speed than it has can end an answer at that speed's cap.
+
+**Tests.** gateway `a_stream_with_no_limit_ends_with_a_receipt_where_no_server_can_back_more`, which failed before, and `a_server_that_only_says_that_it_can_back_no_more`.
+
+## What stays open
+
+A server whose speed has risen keeps a long or steered order out until a window after its last sale. Many very short pending answers keep its speed from rising.
+No server can mend that by itself. One declared speed sets the deadlines of all its answers, and the judge lowers none while any is pending. To sell an answer that it cannot replay at that speed would risk a forfeit.
+The judge would have to keep a speed for each answer, which was not tried.
+
+The 422 `order_too_large` also rests on the server's last measurement. If that alone is the reason, the judge cannot confirm it, so it can still come in mid-output.
+
+gateway `a_server_whose_speed_has_risen_takes_a_long_order_while_an_answer_is_pending` is expected to fail.

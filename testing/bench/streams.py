@@ -5,9 +5,9 @@
     testing/bench/streams.py
 
 It prints one JSON object. It fails unless so many streams were between their first token and their last at one
-moment, and every one ended whole. The gateway has its default settings. Streams pile up because they are opened faster
-than the servers finish them. Servers take only what they can finish in half a minute, so `--tokens` must suit the
-machine: too few and the streams end too soon, too many and they wait for their first token.
+moment, and every one ended whole. The gateway has its default settings. A toy model would finish a stream before
+the next had begun, so the servers share the scraps of one busy core until all have. They take only what they can
+finish in half a minute. With too many `--tokens` streams wait to begin, and with too few they end too soon.
 TOLLGATE names another binary.
 """
 
@@ -16,6 +16,7 @@ import asyncio
 import json
 import os
 import resource
+import subprocess
 import sys
 import time
 from collections import Counter
@@ -27,7 +28,8 @@ from overload import Market, claims, processor_s, running_market
 
 GOAL = 10_000
 OPENING_S = 40
-OPENED_PER_S = 900
+OPENED_PER_S = 800
+STREAMS_A_STEP = 10
 
 
 class Streams:
@@ -61,37 +63,40 @@ class Streams:
         self.ends["whole" if is_whole else f"{status} {message}"] += 1
 
     async def read_all(self, under_way: int, opening: int) -> None:
-        deadline = time.monotonic() + OPENING_S
+        cores = sorted(os.sched_getaffinity(0))
+        pin_lanes(self.market, cores[-1:], os.SCHED_IDLE)
+        busy = subprocess.Popen(["taskset", "-c", str(cores[-1]), "timeout", str(OPENING_S), "sha1sum", "/dev/zero"])
+        began_at = time.monotonic()
         async with asyncio.TaskGroup() as readers:
-            while self.most_open < GOAL and time.monotonic() < deadline:
-                readers.create_task(self.read(self.sent))
-                self.sent += 1
+            while self.most_open < GOAL and (seconds := time.monotonic() - began_at) < OPENING_S:
+                await asyncio.sleep(STREAMS_A_STEP / OPENED_PER_S)
+                if self.sent - self.begun >= opening or self.sent - self.ends.total() >= under_way:
+                    continue
+                for _ in range(STREAMS_A_STEP):
+                    readers.create_task(self.read(self.sent))
+                    self.sent += 1
                 if self.sent % 1000 == 0:
-                    seconds = time.monotonic() + OPENING_S - deadline
-                    print(f"{seconds:.1f} s: {self.sent} sent, {self.open} open", file=sys.stderr)
-                if self.sent % 15 == 0:
-                    await asyncio.sleep(15 / OPENED_PER_S)
-                while self.sent - self.begun >= opening or self.sent - self.ends.total() >= under_way:
-                    await asyncio.sleep(0.01)
+                    print(f"{seconds:.1f} s: {self.sent} sent, {self.begun} begun, {self.open} open", file=sys.stderr)
+            busy.terminate()
+            pin_lanes(self.market, cores, os.SCHED_OTHER)
 
 
-def confine_lanes(market: Market) -> None:
-    """The threads on which servers run the model share the last core, and all else the rest."""
-    *rest, last = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, rest)
-    for node in market["nodes"]:
-        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+def pin_lanes(market: Market, cores: list[int], policy: int) -> None:
+    """Moves the threads on which servers run the model."""
+    for server in (node for node in market["nodes"] if node["role"] == "server"):
+        for thread in Path(f"/proc/{server['pid']}/task").iterdir():
             # Other threads come and go.
             with suppress(FileNotFoundError, ProcessLookupError):
-                is_lane = (thread / "comm").read_text() == "lane\n"
-                os.sched_setaffinity(int(thread.name), [last] if is_lane else rest)
+                if (thread / "comm").read_text() == "lane\n":
+                    os.sched_setaffinity(int(thread.name), cores)
+                    os.sched_setscheduler(int(thread.name), policy, os.sched_param(0))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--streams", type=int, default=10_600, help="how many to have under way at once")
     parser.add_argument("--opening", type=int, default=2500, help="how many may await their first token")
-    parser.add_argument("--tokens", type=int, default=120)
+    parser.add_argument("--tokens", type=int, default=24)
     parser.add_argument("--servers", type=int, default=56, help="each thread of one holds 256 runs")
     args = parser.parse_args()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -99,7 +104,6 @@ def main() -> int:
 
     with running_market(args.servers) as market:
         gateway = next(node for node in market["nodes"] if node["role"] == "gateway")
-        confine_lanes(market)
         streams = Streams(market, args.tokens)
         began_at = time.monotonic()
         asyncio.run(streams.read_all(args.streams, args.opening))

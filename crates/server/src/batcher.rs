@@ -257,26 +257,32 @@ struct Spell {
     most_positions: usize,
 }
 
-/// Tells the lane's pace how far its runs have come in a spell.
+/// Tells the lane's pace how far its runs have come in a spell, and gives up those that must make room.
 fn measure(
-    slots: &mut [Slot],
+    slots: &mut Vec<Slot>,
     floor: FloorSpeed,
     Spell { busy, most_positions }: Spell,
     load: &Load,
 ) {
     let now = Instant::now();
     let mut work = Duration::ZERO;
-    let mut most_needed = 0.0_f64;
-    for slot in slots {
+    let mut needs = Vec::with_capacity(slots.len());
+    for slot in &mut *slots {
         let left = work_left(floor, &slot.job, slot.run.position());
         let position = slot.run.position();
         // A prefix from the cache makes a run leap, which is no work of the lane's.
         let from = std::mem::replace(&mut slot.measured, position)
             .max(position.saturating_sub(most_positions));
         work += work_left(floor, &slot.job, from).saturating_sub(left);
-        most_needed = most_needed.max(need_of(&slot.job, left, now));
+        needs.push(need_of(&slot.job, left, now));
     }
-    load.pace.lock().handle_progress(work, busy, most_needed);
+    load.pace.lock().handle_progress(work, busy, needs.iter().copied().fold(0.0, f64::max));
+    let late = load.pace.lock().poll_late(&needs, busy);
+    for place in late {
+        if !slots[place].run.is_finished() {
+            let _ = slots.remove(place).job.progress.send(Progress::GaveWay);
+        }
+    }
 }
 
 impl Slot<'_> {

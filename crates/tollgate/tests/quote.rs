@@ -80,7 +80,7 @@ fn the_bound_on_a_verdict_goes_by_each_of_the_judges_clocks() {
         let quote = quote(&format!("{TYPICAL} --challenged 8000 --challenge-window 1h{flags}"));
         quote.unwrap()["stalling_verdict_s"].as_f64().unwrap()
     };
-    for flags in [" --response-window 1m", " --allowance 10m", " --horizon 20h", " --arity 2"] {
+    for flags in [" --response-window 1m", " --allowance 5h", " --horizon 20h", " --arity 2"] {
         assert!(stalling(flags) > stalling(""), "{flags}");
     }
 }

@@ -213,3 +213,22 @@ async fn a_server_whose_key_has_retired_takes_no_more_orders() {
     eventually("it has noticed", async || server.is_withdrawn()).await;
     assert_eq!(runs.decline(order(&square, &user, &listing, 1)).await, Decline::NotOffered);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "OverCap")]
+async fn a_sale_is_claimed_though_another_process_with_its_key_has_lowered_the_speed() {
+    let (square, speed, long) = tight_square().await;
+    let user = square.party(PLENTY).await;
+    let provider = square.provider("server").await;
+    let mut config = square.config(&provider);
+    config.limits.speeds = Speeds::exactly(speed);
+    let mut runs = Runs::hold(&mut config);
+    let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+    let listing = square.list("server", &provider.identity, server);
+    let (sale, job) =
+        crate::batches::start(&mut runs, || long_order(&square, &user, &listing, long)).await;
+    square.client.party(provider.identity).declare(Speed::FLOOR).await.unwrap();
+    runs.release(job);
+    let end = last(sale).await;
+    assert!(matches!(end, Delivery::Receipt(_)), "{end:?}");
+}

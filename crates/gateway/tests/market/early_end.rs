@@ -881,7 +881,7 @@ async fn a_server_that_ignores_a_hang_up_is_not_paid_past_it() {
 }
 
 /// Asks again while a slow judge is in the way.
-pub async fn until_served(gateway: &Router, key: &str, extra: Value) -> u16 {
+async fn until_served(gateway: &Router, key: &str, extra: Value) -> u16 {
     let mut status = 0;
     eventually("the request is served", async || {
         status = post(gateway.clone(), Some(key), extra.clone()).await.status;

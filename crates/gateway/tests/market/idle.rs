@@ -91,3 +91,13 @@ async fn an_order_that_fits_at_no_speed_is_refused_for_good_and_the_server_measu
         while buy(&square, &listing, LONG).await.is_err() {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "cause: Speed")]
+async fn a_server_whose_speed_has_risen_takes_a_long_order_while_an_answer_is_pending() {
+    let params = GameParams { challenge_window_ms: 3_600_000, ..short_responses() };
+    let square = Square::open_with(params).await;
+    let (_, listing) = server(&square, "server", MOST, speeds(MOST)).await;
+    assert!(buy(&square, &listing, 1).await.is_ok());
+    buy(&square, &listing, LONG).await.unwrap();
+}

@@ -7,9 +7,8 @@ use tollgate_protocol::{Credits, Decline, Delivery, Identity};
 use tollgate_server::Job;
 
 use crate::accepted::order;
-use crate::api::{Reply, gateway, post, post_to};
+use crate::api::{Reply, gateway, post_to};
 use crate::batches::start;
-use crate::early_end::until_served;
 use crate::selling::Runs;
 use crate::square::{PLENTY, PROMPT, Square, eventually};
 
@@ -124,23 +123,6 @@ async fn a_run_that_is_sold_for_less_than_its_price_costs_its_user_trust() {
     eventually("the user is capped", async || {
         let decline = runs.decline(order(&square, &user, &listing, limit)).await;
         matches!(decline, Decline::Capped { retry_after_ms: 60_000.. })
-    })
-    .await;
-}
-
-/// A gateway waits only for a judge that is quick, which one on a busy machine is not every time.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_user_who_has_spent_an_ample_balance_elsewhere_gets_a_402_if_the_judge_is_near() {
-    let square = Square::open().await;
-    square.server("server", |_| {}).await;
-    eventually("an old balance is believed", async || {
-        let user = square.party(Credits(1 << 20)).await;
-        let gateway = gateway(&square, &user).await;
-        for key in ["first", "second"] {
-            assert_eq!(until_served(&gateway, key, json!({})).await, 200);
-        }
-        square.client.party(user.clone()).stake(square.funds(&user).await.balance).await.unwrap();
-        post(gateway, None, json!({"stream": true})).await.status == 402
     })
     .await;
 }

@@ -153,3 +153,16 @@ async fn a_run_that_outgrows_the_memory_is_stopped_at_no_cost_to_its_users_trust
     expect_receipt(neighbour).await;
     stall.complete(&user, 1, rest).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "its work is lost")]
+async fn a_run_that_has_begun_is_claimed_though_another_holds_the_memory_that_it_grows_into() {
+    let mut stall = Stall::open().await;
+    let user = stall.square.party(PLENTY).await;
+    let other = stall.square.party(PLENTY).await;
+    let _neighbour = stall.start(&other, stall.context - 600, 1).await;
+    let (chat, job) = stall.start(&user, 1, stall.context - 1).await;
+    stall.runs.release(job);
+    let last = chat.collect::<Vec<_>>().await.pop();
+    assert!(matches!(last, Some(Delivery::Receipt(_))), "its work is lost");
+}

@@ -152,8 +152,8 @@ fn check_user(story: &mut RunRecord, user: &AccountView, answers: &[AnswerView])
         kept.map(|answer| answer.receipt.price).chain(audits.map(|it| it.price)).sum();
     let contradicted = bought(Status::Overturned(By::Contradiction));
     let most_reward: Credits = contradicted.map(|answer| answer.collateral).sum();
-    let Funds { balance, total_issued, .. } = user.funds;
-    let is_square = (total_issued..=total_issued + most_reward).contains(&(balance + due));
+    let Funds { balance, stake, total_issued, .. } = user.funds;
+    let is_square = (total_issued..=total_issued + most_reward).contains(&(balance + stake + due));
     require!(
         story,
         Conservation,

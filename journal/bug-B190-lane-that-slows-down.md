@@ -1,0 +1,23 @@
+# B190: a server that slows down loses the runs that it has taken (open)
+
+**Found by** an independent test under load. Its batch of 256 calls for 4,000 tokens is served whole on quiet cores, and once had 3 served on starved ones.
+
+**Cause.** The batch takes 82 s of a core. A lane admits runs by its last measured speed, with a margin of two. If it then slows down by more, they all fall behind together, and their gateway leaves them.
+I stopped a server with signals for most of the time, after it had measured itself. Each row is one run, on a busy machine.
+
+| Build | Lanes | Cores that the lanes got | Served | `unserved` | Refused, with `Retry-After` |
+|---|--:|--:|--:|--:|--:|
+| `ff74af77` | 7 | 0.89 | 256 | 0 | 0 |
+| `ff74af77` | 7 | 0.28 | 97 | 132 | 27 |
+| `ff74af77` | 7 | 0.04 | 0 | 256 | 0 |
+| `ff74af77` | 1 | 0.07 | 46 | 0 | 210 |
+| The attempt, a debug build | 7 | 0.09 | 6 | 51 | 199 |
+| The attempt, a debug build | 1 | 0.07 | 41 | 0 | 215 |
+
+Every call ended, the key's spending matched the answers served, and the user's next call was served. So this is not [the deadlock on trust](bug-B48-batch-deadlocks-on-trust.md).
+In the third row all calls ended within 12 s, which is about a buyer's patience with a silent server. That was not traced further.
+
+**The attempt that failed.** After ten seconds in which some runs were too slow to end in time, the youngest of those gave way, and went back to their gateway's queue.
+Side by side on one lane, that served 41 against 46: the old build lost no run there, and so there was nothing to save. On seven starved lanes 51 were still lost. It showed no gain, so I undid it.
+
+**Test.** None. It takes a process that is slowed for over a minute.
