@@ -257,32 +257,26 @@ struct Spell {
     most_positions: usize,
 }
 
-/// Tells the lane's pace how far its runs have come in a spell, and gives up those that must make room.
+/// Tells the lane's pace how far its runs have come in a spell.
 fn measure(
-    slots: &mut Vec<Slot>,
+    slots: &mut [Slot],
     floor: FloorSpeed,
     Spell { busy, most_positions }: Spell,
     load: &Load,
 ) {
     let now = Instant::now();
     let mut work = Duration::ZERO;
-    let mut needs = Vec::with_capacity(slots.len());
-    for slot in &mut *slots {
+    let mut most_needed = 0.0_f64;
+    for slot in slots {
         let left = work_left(floor, &slot.job, slot.run.position());
         let position = slot.run.position();
         // A prefix from the cache makes a run leap, which is no work of the lane's.
         let from = std::mem::replace(&mut slot.measured, position)
             .max(position.saturating_sub(most_positions));
         work += work_left(floor, &slot.job, from).saturating_sub(left);
-        needs.push(need_of(&slot.job, left, now));
+        most_needed = most_needed.max(need_of(&slot.job, left, now));
     }
-    load.pace.lock().handle_progress(work, busy, needs.iter().copied().fold(0.0, f64::max));
-    let late = load.pace.lock().poll_late(&needs, busy);
-    for place in late {
-        if !slots[place].run.is_finished() {
-            let _ = slots.remove(place).job.progress.send(Progress::GaveWay);
-        }
-    }
+    load.pace.lock().handle_progress(work, busy, most_needed);
 }
 
 impl Slot<'_> {

@@ -66,8 +66,6 @@ pub enum Progress {
     Shortened(Box<Signed<EndPermit>>),
     /// The run is over, and all its tokens have been reported.
     Finished(Finished),
-    /// The run could not have ended in time beside the others, and has been given up.
-    GaveWay,
 }
 
 /// What to claim.

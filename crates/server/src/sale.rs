@@ -264,10 +264,6 @@ impl Sale {
                     Progress::Logprobs(more) => logprobs.extend(more),
                     Progress::Shortened(under) => permit = Some(under),
                     Progress::Finished(run) => finished = Some(run),
-                    Progress::GaveWay => {
-                        self.note_loss(streamed);
-                        return Err(CROWDED);
-                    }
                 }
             }
             if self.shared.config.client.now() >= self.order.body.expires_at {
