@@ -1,6 +1,7 @@
 //! The store that the rules see: the last checkpoint, under the writes made since.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use tollgate_rules::{ROW_OVERHEAD_BYTES, Store, Table};
 
 use super::TABLES;
 use crate::halt::Halt;
-use crate::host::{Changes, Key, StateDisk, TableNo};
+use crate::host::{Changes, Cpu, Key, StateDisk, TableNo};
 use crate::timing;
 
 /// The last checkpoint's rows, under the writes made since.
@@ -19,12 +20,22 @@ pub struct Buffer {
     fresh: Changes,
     fresh_bytes: usize,
     halt: Halt,
+    cpu: Option<Arc<dyn Cpu>>,
 }
 
 impl Buffer {
     /// An empty buffer over `disk`. A failed read stops the replica through `halt`.
     pub fn new(disk: Arc<dyn StateDisk>, halt: Halt) -> Self {
-        Self { disk, frozen: VecDeque::new(), fresh: no_changes(), fresh_bytes: 0, halt }
+        Self { disk, frozen: VecDeque::new(), fresh: no_changes(), fresh_bytes: 0, halt, cpu: None }
+    }
+
+    /// Has `cpu` time the reads of the disk, so that no check is billed for them.
+    pub fn timed_by(self, cpu: Arc<dyn Cpu>) -> Self {
+        Self { cpu: Some(cpu), ..self }
+    }
+
+    fn read_disk<T>(&self, read: impl FnOnce() -> io::Result<T>) -> Option<T> {
+        self.halt.disk(timing::read_disk(self.cpu.as_deref(), read)).ok()
     }
 
     /// Roughly the memory taken by the writes since the last freeze.
@@ -76,9 +87,7 @@ impl Store for Buffer {
         let key = Key::new(key);
         match self.layers(table).find_map(|rows| rows.get(&key)) {
             Some(written) => written.clone(),
-            None => {
-                self.halt.disk(timing::read_disk(|| self.disk.get(table as TableNo, &key))).ok()?
-            }
+            None => self.read_disk(|| self.disk.get(table as TableNo, &key))?,
         }
     }
 
@@ -96,6 +105,6 @@ impl Store for Buffer {
 
     fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
         assert!(self.layers(table).all(BTreeMap::is_empty), "a table is scanned before any write");
-        let _ = self.halt.disk(timing::read_disk(|| self.disk.scan(table as TableNo, &mut visit)));
+        self.read_disk(|| self.disk.scan(table as TableNo, &mut visit));
     }
 }

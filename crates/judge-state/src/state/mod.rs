@@ -525,7 +525,8 @@ impl Machine {
 }
 
 fn open_rules(genesis: &Genesis, host: &LocalHost, halt: &Halt) -> Result<Rules<Buffer>, Stopped> {
-    let rules = Rules::open(Buffer::new(host.state.clone(), halt.clone()), genesis);
+    let buffer = Buffer::new(host.state.clone(), halt.clone()).timed_by(host.cpu.clone());
+    let rules = Rules::open(buffer, genesis);
     halt.check().map_err(|error| Stopped::disk(&error))?;
     rules.map_err(|foreign| {
         Stopped::Misconfigured(format!(

@@ -56,13 +56,13 @@ impl<'a> Laps<'a> {
         reading
     }
 
-    /// Leaves `away`, a part of this lap's wall time so far, out of its reading. Returns that wall time.
+    /// Leaves `away`, a part of this lap's wall time so far, out of its reading. The thread's clock
+    /// gained `used` in that part. Returns the wall time so far.
     ///
-    /// The thread may have slept while it was away, so `away` cannot be taken off the thread's time.
-    /// But the rest used no more than the whole did, and no more than its own wall time.
-    pub fn leave_out(&mut self, away: Duration) -> Duration {
+    /// The thread may have been off the processor in either part, so each clock bounds the rest.
+    pub fn leave_out(&mut self, away: Duration, used: Duration) -> Duration {
         let (reading, wall_time) = self.read();
-        self.carried += reading.min(wall_time.saturating_sub(away));
+        self.carried += reading.saturating_sub(used).min(wall_time.saturating_sub(away));
         wall_time
     }
 

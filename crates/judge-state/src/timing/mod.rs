@@ -53,19 +53,30 @@ impl Drop for Applying {
     }
 }
 
-/// How often a thread has asked the disk for a row, and the wall time that it took.
+/// How often a thread has asked the disk for a row, and the wall time and processor time that it took.
 #[derive(Clone, Copy, Default)]
 struct DiskReads {
     count: u64,
     time: Duration,
+    used: Duration,
 }
 
-/// Calls `read`, which asks the disk for rows that may or may not be in a cache there.
-pub fn read_disk<T>(read: impl FnOnce() -> T) -> T {
+/// Calls `read`, which asks the disk for rows that may or may not be in a cache there. Its processor
+/// time is read only by a `cpu` that times checks.
+pub fn read_disk<T>(cpu: Option<&dyn Cpu>, read: impl FnOnce() -> T) -> T {
+    let thread_time =
+        || cpu.filter(|it| it.times_checks()).map_or(Duration::ZERO, Cpu::thread_time);
     let began_at = Instant::now();
+    let used_before = thread_time();
     let rows = read();
+    let used = thread_time().saturating_sub(used_before);
+    let time = began_at.elapsed();
     DISK_READS.with(|reads| {
-        reads.update(|it| DiskReads { count: it.count + 1, time: it.time + began_at.elapsed() });
+        reads.update(|it| DiskReads {
+            count: it.count + 1,
+            time: it.time + time,
+            used: it.used + used,
+        });
     });
     rows
 }
@@ -174,7 +185,11 @@ impl<'a> Stopwatch<'a> {
     fn take_disk_reads(&mut self) -> DiskReads {
         let now = DISK_READS.get();
         let before = std::mem::replace(&mut self.disk_reads, now);
-        DiskReads { count: now.count - before.count, time: now.time - before.time }
+        DiskReads {
+            count: now.count - before.count,
+            time: now.time - before.time,
+            used: now.used - before.used,
+        }
     }
 }
 
@@ -182,9 +197,9 @@ impl Observer for Stopwatch<'_> {
     /// Only the calls to the disk are left out of the reading. The rest of loading, such as decoding
     /// the rows and the attempts that missed them, counts towards the check.
     fn loaded(&mut self) {
-        if let DiskReads { count: count @ 1.., time } = self.take_disk_reads() {
+        if let DiskReads { count: count @ 1.., time, used } = self.take_disk_reads() {
             self.meters.rows_loaded.add(count);
-            let held_up = self.laps.as_mut().map_or(time, |laps| laps.leave_out(time));
+            let held_up = self.laps.as_mut().map_or(time, |laps| laps.leave_out(time, used));
             self.meters.longest_load_us.raise(held_up.as_micros() as u64);
         }
     }

@@ -34,9 +34,11 @@ impl Clock {
 
     /// Reads a row, working for `us` and sleeping for `asleep_us`.
     fn read_disk(&self, us: u32, asleep_us: u32) {
-        *self.0.lock() += us * US;
-        // Time has moved once this has been polled.
-        read_disk(|| advance((us + asleep_us) * US).now_or_never());
+        read_disk(Some(self), || {
+            *self.0.lock() += us * US;
+            // Time has moved once this has been polled.
+            advance((us + asleep_us) * US).now_or_never()
+        });
     }
 }
 
@@ -87,11 +89,24 @@ async fn slow_loading_counts_against_a_check_whether_or_not_it_also_reads_the_di
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_check_that_is_preempted_while_it_loads_is_not_billed_for_the_store() {
+    let (clock, meters) = (Clock::default(), Arc::default());
+    let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
+    clock.read_disk(3000, 0);
+    clock.work(200).await;
+    advance(5000 * US).await;
+    stopwatch.loaded();
+    clock.work(100).await;
+    stopwatch.checked();
+    assert_eq!(stopwatch.total(), 300 * US);
+}
+
 #[test]
 fn the_work_meter_counts_loading_too() {
     let (clock, meters) = (Clock::default(), Arc::default());
     let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
-    read_disk(|| ());
+    read_disk(None, || ());
     charge(Unit::Row, 1000);
     stopwatch.loaded();
     stopwatch.checked();
