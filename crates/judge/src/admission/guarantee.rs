@@ -76,6 +76,11 @@ impl Guarantees {
         Some(Hold { guarantees: self.clone(), flow, number, paid_ms })
     }
 
+    /// Whether any batch with a guarantee is queued, even one that is owed no service yet.
+    pub fn has_holds(&self) -> bool {
+        self.0.lock().accounts.values().any(|account| !account.holds.is_empty())
+    }
+
     /// The flows that keep the clock from moving on from `now`, each with its oldest hold's time.
     pub fn arrears(&self, now: LogTime) -> Vec<(Flow, Instant)> {
         let mut state = self.0.lock();

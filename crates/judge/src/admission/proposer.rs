@@ -328,7 +328,9 @@ impl ProposerTask {
         let now = Instant::now();
         let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
         self.pipeline.distance = self.monitor.distance();
-        let step_ms = self.clock.poll_tick(oldest, self.pipeline.distance);
+        let has_moves =
+            in_flight.plus(load).of(Lane::Timed) > 0 || self.shared.guarantees.has_holds();
+        let step_ms = self.clock.poll_tick(oldest, has_moves, self.pipeline.distance);
         *self.shared.distance.lock() = self.pipeline.distance;
         let has_deferred = self.shared.machine.progress().borrow().has_deferred
             && !self.in_flight.iter().any(|proposal| proposal.deferred_ticks > 0);

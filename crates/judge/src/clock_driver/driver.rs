@@ -79,13 +79,20 @@ impl ClockDriver {
     }
 
     /// The step of a tick to propose now, if there is one. `oldest_move` is when the oldest batch was
-    /// admitted that is owed service, and `distance` is the round trip to a quorum.
-    pub fn poll_tick(&self, oldest_move: Option<Instant>, distance: Duration) -> Option<u64> {
+    /// admitted that is owed service, `has_moves` says whether any with a deadline has yet to be applied,
+    /// and `distance` is the round trip to a quorum.
+    pub fn poll_tick(
+        &self,
+        oldest_move: Option<Instant>,
+        has_moves: bool,
+        distance: Duration,
+    ) -> Option<u64> {
         let signals = [
             Signal::QuorumProbedAt(self.path_probe.quorum_probed_at()),
             Signal::QuorumDistance(distance),
             Signal::Laggards(self.machine.now(), self.path_probe.laggards()),
             Signal::OldestQueuedMove(oldest_move.map(Instant::into_std)),
+            Signal::MovesWaiting(has_moves),
         ];
         let mut governor = self.governor();
         let now = Instant::now().into_std();

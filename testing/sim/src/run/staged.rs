@@ -223,6 +223,25 @@ fn log_time_soon_goes_on_without_a_crowd_that_left_unseen() {
 }
 
 #[test]
+fn five_slow_disks_leave_log_time_a_fifth_of_its_pace_while_nobody_moves() {
+    for seed in 0..2 {
+        let mut scenario = Scenario::draw(seed, Kind::Faults);
+        scenario.genesis.settings.max_tick_ms = 40;
+        scenario.errands.clear();
+        let mut run = Run::calm(scenario);
+        Node::REPLICAS.into_iter().for_each(|node| run.strike(40_000, Fault::SlowDisk(node, 350)));
+        let log_time_after = |run: &mut Run, ms| {
+            run.pass(ms);
+            run.world.network.service::<Replica>(REPLICA).unwrap().status().now
+        };
+        let began_at = log_time_after(&mut run, 5000);
+        let gained_ms = log_time_after(&mut run, 30_000).since(began_at);
+        println!("seed {seed}: {gained_ms} ms");
+        assert!(gained_ms >= 6000, "{gained_ms} ms with seed {seed}");
+    }
+}
+
+#[test]
 fn log_time_goes_on_while_each_leaders_clock_jumps() {
     for jump_ms in [500, 1500, 30_000] {
         let mut run = Run::calm(Scenario::draw(0, Kind::Faults));

@@ -42,6 +42,8 @@ pub enum Signal {
     TickSettled,
     /// When the oldest batch was admitted that is owed service and is not yet in the log.
     OldestQueuedMove(Option<Instant>),
+    /// Whether any batch with a deadline is queued, or proposed and not yet applied.
+    MovesWaiting(bool),
     /// How many followers are behind, at this log time.
     Laggards(LogTime, Laggards),
     /// How many bonded parties are heard, and how many are missed.
@@ -117,6 +119,7 @@ impl Governor {
                 self.pauses.remove(&(Pause::QueuedMoves, None));
                 self.set(Pause::QueuedMoves, None, admitted_at);
             }
+            Signal::MovesWaiting(has_moves) => self.ticker.handle_moves(has_moves),
             Signal::Laggards(log_time, laggards) => {
                 let pauses = self.lag.pauses(now, log_time, laggards);
                 let is_new = pauses && !self.pauses.contains_key(&(Pause::FollowerLag, None));

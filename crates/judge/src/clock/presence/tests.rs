@@ -597,6 +597,19 @@ fn a_stall_of_the_judge_spends_none_of_the_budget() {
 }
 
 #[test]
+fn a_lost_quorum_spends_no_more_of_the_budget_than_a_grace() {
+    let mut market = Market::of(1..=3);
+    market.cut(2);
+    market.paused_in(10 * SECOND);
+    // A replica that has lost its quorum no longer leads, and so counts nobody.
+    for _ in 0..(10 * MINUTE).as_millis() / SWEEP.as_millis() {
+        market.budget.pauses(market.now, Headcount::default());
+        market.now += SWEEP;
+    }
+    assert_eq!(market.paused_in(105 * SECOND), 105, "the clock ran");
+}
+
+#[test]
 fn stranded_parties_are_not_waited_for_once_they_have_said_that_they_have_stopped() {
     for (has_just_stopped, paused) in [(true, 0), (false, 60)] {
         let mut market = Market::padded(1..=3);

@@ -4,6 +4,10 @@
 //! committed and have not hold back the next, so whatever stops commits stops the clock, and nothing
 //! has to detect it. On one site that leaves one tick in flight, and between sites a round trip's worth.
 //!
+//! A judge whose every commit is slow would then gain only a step for each. That is all that a party
+//! whose moves wait for those commits may be charged. But while no move waits, a second tick may be
+//! in flight. The guaranteed rate allows for two, so that also suits a party that the leader has yet to hear.
+//!
 //! Commits show only that the leader can call a quorum. A party's batch needs the other direction too.
 //! So each time that a quorum has probed the leader, it is trusted with a little more log time.
 
@@ -24,6 +28,8 @@ const LONGEST_DISTANCE: Duration = Duration::from_millis(200);
 /// slow in everything is not slowed further. It is also long enough for followers whose probes go
 /// unanswered to [notice](tollgate_protocol::GameParams::tolerated_lag_ms) before the clock stops.
 const TRUST_MS: u64 = 900;
+/// While commits are slow and no move waits for one, a second tick follows after so many steps.
+const STEPS_PER_SLOW_TICK: u32 = 4;
 
 /// More than a leader's ticks can add up to after one that is still in flight. The margin is twofold.
 pub fn most_in_flight_ms(max_step_ms: u64) -> u64 {
@@ -41,6 +47,12 @@ pub(super) struct Ticker {
     distance: Duration,
     /// Whether the last tick to settle took about as long as the distance explains.
     is_prompt: bool,
+    /// For each of the last two ticks, whether it took so long to settle that a second could have gone.
+    were_slow: [bool; 2],
+    /// Whether a tick in flight went behind a slow one. It may settle along with that, which shows no speed.
+    has_second: bool,
+    /// Whether a batch with a deadline is queued or in flight.
+    has_moves: bool,
     /// What is left of [`TRUST_MS`].
     trust_ms: u64,
 }
@@ -63,6 +75,9 @@ impl Ticker {
             in_flight: VecDeque::new(),
             distance: Duration::ZERO,
             is_prompt: false,
+            were_slow: [false; 2],
+            has_second: false,
+            has_moves: true,
             trust_ms: 0,
         }
     }
@@ -72,6 +87,7 @@ impl Ticker {
         self.leading = term.map(|term| same.unwrap_or(LeaderTerm::graced(term, now)));
         if term.is_none() {
             self.trust_ms = 0;
+            self.were_slow = [false; 2];
         }
     }
 
@@ -83,10 +99,18 @@ impl Ticker {
         self.distance = distance.min(LONGEST_DISTANCE);
     }
 
+    pub fn handle_moves(&mut self, has_moves: bool) {
+        self.has_moves = has_moves;
+    }
+
     /// After a slow tick, ticks go singly. Batches are as slow then, and a party that can get only two
     /// through in that time must not be charged more than a tick for them.
     pub fn handle_settled(&mut self, now: Instant) {
-        self.is_prompt = self.in_flight.pop_front().is_some_and(|(at, _)| !self.is_slow(at, now));
+        let proposed_at = self.in_flight.pop_front().map(|(at, _)| at);
+        self.is_prompt = !self.has_second && proposed_at.is_some_and(|at| !self.is_slow(at, now));
+        self.has_second &= !self.in_flight.is_empty();
+        let took = proposed_at.map_or(Duration::ZERO, |at| now - at);
+        self.were_slow = [self.were_slow[1], took >= self.max_step * STEPS_PER_SLOW_TICK];
     }
 
     fn is_slow(&self, proposed_at: Instant, now: Instant) -> bool {
@@ -106,6 +130,7 @@ impl Ticker {
         if now < due_at || paused_from.is_some_and(|from| from <= due_at) {
             return None;
         }
+        self.has_second |= self.is_commit_overdue(now);
         // The part of a millisecond left over is carried, or log time would run slow.
         let left_over = Duration::from_nanos(u64::from(elapsed.subsec_nanos() % 1_000_000));
         self.leading = Some(LeaderTerm { term, counted: now - left_over, graced: false });
@@ -136,15 +161,30 @@ impl Ticker {
         self.trust_ms > 0
     }
 
-    /// Whether a tick in flight holds back the next. The steps behind the oldest may add up to the distance.
-    /// To go by its age alone would drain them all whenever a commit took a little longer than a ping.
+    /// Whether a tick in flight holds back the next.
     pub fn awaits_commit(&self, now: Instant) -> bool {
+        self.is_commit_overdue(now) && !self.is_second_tick_due(now)
+    }
+
+    /// The steps behind the oldest tick in flight may add up to the distance.
+    /// To go by its age alone would drain them all whenever a commit took a little longer than a ping.
+    fn is_commit_overdue(&self, now: Instant) -> bool {
         let Some(&(at, _)) = self.in_flight.front() else { return false };
         let next =
             self.leading.map_or(Duration::ZERO, |it| now.saturating_duration_since(it.counted));
         let behind: Duration = self.in_flight.iter().skip(1).map(|&(_, step)| step).sum();
         let has_room = now < at + self.distance || behind + next.min(self.max_step) < self.distance;
         !self.is_prompt || self.is_slow(at, now) || !has_room
+    }
+
+    /// It takes two slow commits in a row, since one may have met a stall.
+    fn is_second_tick_due(&self, now: Instant) -> bool {
+        !self.has_moves
+            && self
+                .leading
+                .is_some_and(|it| now >= it.counted + self.max_step * STEPS_PER_SLOW_TICK)
+            && self.in_flight.len() == 1
+            && self.were_slow == [true; 2]
     }
 }
 

@@ -42,6 +42,8 @@ struct Scope {
     start: Instant,
     distance: Duration,
     waits: u8,
+    /// Whether moves keep coming. If not, the last two commits have been slow.
+    has_moves: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -148,6 +150,10 @@ impl Model for Scope {
     fn init_states(&self) -> Vec<World> {
         let mut ticker = Ticker::new(if self.rule == Rule::LongSteps { 2000 } else { MAX_STEP_MS });
         ticker.handle_distance(if self.rule == Rule::Overestimate { FAR } else { self.distance });
+        if !self.has_moves {
+            ticker.handle_moves(false);
+            ticker.were_slow = [true; 2];
+        }
         vec![World {
             now: self.start,
             waits: 0,
@@ -224,7 +230,8 @@ impl Model for Scope {
             Property::<Self>::always(FEW_IN_FLIGHT, |scope, world| {
                 world.replicas.iter().all(|replica| {
                     let later_ms = replica.ticks.iter().skip(1).map(|(step_ms, _)| step_ms).sum();
-                    Duration::from_millis(later_ms) <= scope.distance
+                    let most = if scope.has_moves { scope.distance } else { 2 * INTERVAL };
+                    Duration::from_millis(later_ms) <= most
                 })
             }),
             Property::<Self>::always(GRACE_IS_GIVEN, |_, world| !world.ticked_in_grace),
@@ -240,14 +247,18 @@ impl Model for Scope {
 }
 
 fn holds(waits: u8, distance: Duration) {
-    let scope = Scope { rule: Rule::Shipped, start: Instant::now(), distance, waits };
+    check(Scope { rule: Rule::Shipped, start: Instant::now(), distance, waits, has_moves: true });
+}
+
+fn check(scope: Scope) {
     let checker = scope.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 fn breaks(rule: Rule, property: &'static str) {
-    let scope = Scope { rule, start: Instant::now(), distance: Duration::ZERO, waits: 3 };
+    let scope =
+        Scope { rule, start: Instant::now(), distance: Duration::ZERO, waits: 3, has_moves: true };
     let found = HasDiscoveries::AnyOf([property].into());
     scope.checker().finish_when(found).spawn_bfs().join().assert_any_discovery(property);
 }
@@ -260,6 +271,18 @@ fn log_time_keeps_its_promises_through_stalls_floods_and_elections() {
 #[test]
 fn log_time_keeps_its_promises_with_several_ticks_in_flight_between_sites() {
     holds(3, FAR);
+}
+
+#[test]
+fn log_time_keeps_its_promises_while_slow_ticks_overlap() {
+    let start = Instant::now();
+    check(Scope {
+        rule: Rule::Shipped,
+        start,
+        distance: Duration::ZERO,
+        waits: 3,
+        has_moves: false,
+    });
 }
 
 #[test]
@@ -301,9 +324,14 @@ fn a_retried_tick_counts_time_twice() {
 
 /// The pace of log time in percent, between sites that are 155 ms apart, if each commit takes so long.
 fn pace_between_sites(commit_ms: u64) -> u64 {
-    let start = Instant::now();
     let mut ticker = Ticker::new(MAX_STEP_MS);
     ticker.handle_distance(Duration::from_millis(155));
+    ticked_ms(ticker, |ms| ms + commit_ms) / 1000
+}
+
+/// The log time that is proposed in 100 s, given when a tick of each millisecond commits.
+fn ticked_ms(mut ticker: Ticker, commits_at: impl Fn(u64) -> u64) -> u64 {
+    let start = Instant::now();
     ticker.handle_leading(start, Some(1));
     let mut commits_at_ms = std::collections::VecDeque::new();
     let mut log_ms = 0;
@@ -315,10 +343,41 @@ fn pace_between_sites(commit_ms: u64) -> u64 {
         ticker.handle_quorum_probe();
         if let Some(step_ms) = ticker.poll(now, None) {
             log_ms += step_ms;
-            commits_at_ms.push_back(ms + commit_ms);
+            commits_at_ms.push_back(commits_at(ms));
         }
     }
-    log_ms / 1000
+    log_ms
+}
+
+fn with_no_moves() -> Ticker {
+    let mut ticker = Ticker::new(MAX_STEP_MS);
+    ticker.handle_moves(false);
+    ticker
+}
+
+#[test]
+fn slow_commits_that_no_move_waits_for_leave_a_quarter_of_the_pace() {
+    for commit_ms in [160, 161, 250, 320] {
+        assert_eq!((ticked_ms(with_no_moves(), |ms| ms + commit_ms) + 500) / 1000, 25);
+    }
+}
+
+#[test]
+fn a_stall_among_slow_commits_costs_no_more_than_two_steps() {
+    for commit_ms in [250, 950, 5000] {
+        let stalled_ms = std::cell::Cell::new(0);
+        ticked_ms(with_no_moves(), |ms| match ms + commit_ms {
+            at @ ..50_000 => at,
+            _ => {
+                stalled_ms.update(|it| it + MAX_STEP_MS);
+                u64::MAX
+            }
+        });
+        assert!(
+            stalled_ms.get() <= 2 * MAX_STEP_MS,
+            "{stalled_ms:?} with commits of {commit_ms} ms"
+        );
+    }
 }
 
 #[test]
