@@ -270,3 +270,22 @@ fn endless_evictions_slow_the_clock_however_they_are_timed() {
         assert!((90_000..120_000).contains(&log_time.0), "{log_time:?} in ten minutes");
     }
 }
+
+/// Known issue Y1. In a rush a port is full for a moment, and one party that it refuses is then cut off.
+#[test]
+#[should_panic(expected = "log time has stood for a port that has room")]
+fn log_time_soon_goes_on_though_a_party_that_was_refused_in_a_rush_never_asks_again() {
+    let began_at = Instant::now();
+    let mut slots = Slots::new(1, began_at);
+    let slot = slots.take(PartyKey([1; 32]), ());
+    assert!(!matches!(slots.request(began_at, PartyKey([2; 32])), Step::Admit(_)));
+    slots.release(slot);
+    let mut rounds = CrowdRounds::new(&GameParams::default());
+    let resumed_after = (0..)
+        .map(|polls| CrowdRounds::POLL * polls)
+        .find(|&after| !rounds.pauses(LogTime(0), slots.queue(began_at + after, 0, |_| false)));
+    assert!(
+        resumed_after < Some(Duration::from_secs(5)),
+        "log time has stood for a port that has room"
+    );
+}
