@@ -146,6 +146,7 @@ and [rejoining](rejoining.md).
 | [missed-planted-bugs](missed-planted-bugs.md) | What the simulator lacked. Loosened checks were restored too: of [money and moves](loosened-checks-money-and-moves.md), [disputes](loosened-checks-disputes.md), [selling](loosened-checks-selling.md), [the books](loosened-checks-books.md), [the clock](loosened-checks-clock.md) and [lost disks](loosened-checks-history.md) |
 | [payout-model](payout-model.md) | A model check of bonds and payouts, on the rules themselves |
 | [leads-disputes](leads-disputes.md) | What came of the leads on disputes, and why some lies and costs stay |
+| [leads-clock](leads-clock.md), [failed-workloads](failed-workloads.md) | The leads on the clock and on load, and the failed workloads run again |
 | [tools-and-apis](tools-and-apis.md) | Learning the format of tool calls from a template; three APIs and several choices over one purchase |
 | [watching](watching.md) | What to check when there is too much |
 | [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |
@@ -453,7 +454,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B91 to B98](bug-B91-to-B98-after-the-later-fixes.md) | What the gateway's later fixes broke | No |
 | [B99](bug-B99-refusals-wait-for-the-disk.md) | A gateway's refusals wait for its disk | No |
 | [K1](bug-K1-refund-missed.md) | Refunds of right answers stayed counted as spent | No |
-| [K3](bug-K3-log-time-while-nothing-answered.md) | Log time gained 4 s while a recorder got no reply | [Yes](../README.md#known-issues) |
+| [K3](bug-K3-log-time-while-nothing-answered.md) | Log time gained 4 s while a recorder got no reply | No |
 | [K4](bug-K4-mirror-stops-after-salvage.md) | A mirror stopped after a salvage that lost nothing | No |
 | [N1](bug-N1-runs-stall-together.md) | Long chats with no limit stalled together | No |
 | [N2](bug-N2-last-credits.md) | A call fails at its user's last credits | [Yes](../README.md#known-issues) |
@@ -488,6 +489,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [P15](bug-P15-vote-before-catching-up.md) | A replica voted before it had caught up, and answers while it refills | [Yes](../README.md#known-issues) |
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | [Yes](../README.md#known-issues) |
 | [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | No |
+| [P15](bug-P15-vote-before-catching-up.md) | A replica can vote before it has caught up | [Yes](../README.md#known-issues) |
+| [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | No |
+| [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | [Yes](../README.md#known-issues) |
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
 | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../README.md#known-issues) |
 | [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../README.md#known-issues) |
@@ -498,6 +502,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [Watchers](bug-watchers-unfit-or-on-another-model.md) | Three faults of a watcher that is unfit, or is on another model | No |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
+| [B210](bug-B210-checks-billed-for-the-store.md) | A preempted check was billed for the store | No |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
 | [T4](bug-T4-overtaken-batches.md) | `answered` could fail a flooder whose batches waited behind its own | No |

@@ -1,4 +1,4 @@
-# K3: log time gained 4 s while a recorder got no reply (open)
+# K3: log time gained 4 s while a recorder got no reply
 
 **Found by** [the black-box check](eighteenth-check.md), in `rush`, seeds 424139 and 480318.
 
@@ -9,6 +9,6 @@ An independent check got no gap of 3 s on five cores. On one core it got 13, of 
 
 **The check now.** The recorder notes how many tries each reading took. A try has 4.5 s of timeouts in all, so a gap counts for no more than 4.6 s a try. For a recorder that runs, that is the whole gap, as before. So it is for a record that has no such count.
 
-**Why it is open.** The two failed runs did not count their tries, and `rush` has not been run with this check. If it fails again, the fault is the judge's.
+**Run again.** With this check `rush` held on both seeds, once each, on nine cores. No change to the judge was needed. The two failed runs did not count their tries, so their cause is inferred.
 
-**Test.** None, since it could not be staged.
+**Test.** The scenario itself. The gap could not be staged.

@@ -10,4 +10,6 @@ The test is judge `credit_grows_at_a_distant_follower_after_the_same_wait_as_at_
 **Why it is open.** The workload was run once more, in a debug build on ten cores, and failed: a freeze of 31 s, and 22 terms. Leaders were lost even while its 220 processes were starting, before any purchase.
 With under 14 cores the replicas have none of their own, and the relays that make the distance share the parties' cores. So round trips probably passed the 400 ms at which [a leader falls quiet](bug-B58-leader-on-a-slow-link.md). That was not measured. It needs a run on a whole quiet machine.
 
-**No test** fails for what is left, since its cause is not known. The simulator's regions [keep their pace](bug-Y1-freezes-on-separate-machines.md).
+**In a release build** on nine cores, every purchase ended and every lie fell, and only the freeze failed: 10.7 s for 10. [Those cores cannot carry it](failed-workloads.md#the-regions), and round trips were measured at up to 400 ms. `regions-small` held, with 2.8 s.
+
+**Test.** The leader's main reason was `slow_commits`, with moves waiting, so the expected failure is [T6's](bug-T6-untraced-failures.md#a-second-tick).

@@ -35,3 +35,5 @@ The old judge was driven by its own `load`, with only the field `clients` added.
 **Not shown.** That reproduces the charge and the evictions, but not the pace of 0.1 to 0.3. The fleet had three times the evictions, replicas on two cores each, and servers with feeds and reads. `real-fleet` was not run again.
 
 **Tests.** judge `a_connection_is_not_charged_for_a_long_submission_once_that_has_been_answered` for the charge. wire `an_open_call_keeps_no_buffer_of_a_long_message_either_way` counts the allocator's bytes.
+
+**With a storm.** `full-ports-storm` adds 15,000 games at the end of such a burst. In [one run](failed-workloads.md), log time kept at least 0.99 of its pace through both and after them, and no replica passed 445 MiB. What has not been repeated on separate machines stays open as [Y1](bug-Y1-freezes-on-separate-machines.md).

@@ -102,4 +102,7 @@ It is the judge's first `unsafe` code.
 ## A lead
 
 Replicas logged eight slow checks and six slow laps of the control in six overloaded runs. None had a page fault. Two of the checks were billed 1.3 and 3.4 ms with under 8 us of wall time after their last load of a row, so the time was carried over from loading.
-If a thread is preempted there outside the store, the store's own processor time stays in the reading. The control loads nothing, so that meets only checks, and may be the excess. Reading the thread's clock around each call to the store would tell. That was not tried.
+If a thread is preempted there outside the store, the store's own processor time stays in the reading. The control loads nothing, so that meets only checks, and may be the excess. That is fixed, as [B210](bug-B210-checks-billed-for-the-store.md).
+
+**The excess did not come back.** [Fifteen runs](failed-workloads.md) on cores of their own had 226 slow checks in 543 s, and 102 slow laps of the control in 206 s: 0.42 a second against 0.49. No slow check had a page fault, and no run failed on its readings.
+That host stopped far more often than the quiet one, and could hide an excess as small as the first.

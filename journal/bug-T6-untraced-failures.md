@@ -109,7 +109,7 @@ In the worst 10 s of the last two runs the leader had a tenth of a core, and app
 That is the tick rule: on a slow judge one tick is in flight at a time, and it adds at most 40 ms. So the bound of 5 s breaks once ticks are over 200 ms apart.
 
 [No fix is possible](#no-clock-keeps-both-rules). Longer or overlapping ticks would charge parties for the judge's slowness, which `ticks_go_singly_while_the_rules_are_slow` forbids, and could cost a verdict where this costs time.
-judge `log_time_gains_a_second_in_five_though_every_commit_takes_a_quarter_of_one` is expected to fail.
+That holds while moves wait. [Otherwise a second tick may go](#a-second-tick).
 
 **The minutes without a sale are the buyer's.** Log time kept pace in them. For the first minute or so it examined claims that it owed a look, and it makes no order while many of those are late.
 After that, in the third run, it made about 900 reads a second with some 40 under way, and hardly a purchase ended. The rest is by reading.
@@ -183,4 +183,21 @@ It was also the first guess, and it did not cure the run: in debug builds, the l
 The profile then showed the second. In a release build with neither fix, the freeze was 5.3 s, and with `--untimed` log time kept at least 0.4 of its pace for the 65 s in which the cores were quiet.
 When other work then took those cores, the replicas held eight elections in 25 s, and log time stood still.
 
-Each figure is from one run. The siege has not been run with both fixes, so this stays open.
+Each figure is from one run. With both fixes, the siege [lies at its limit](failed-workloads.md#the-siege).
+
+## A second tick
+
+The proof above needs a party whose moves wait. A judge that has slow disks, or is buried in claims, often has none, and crawled all the same.
+
+**Fix.** After two commits of 160 ms or more, a second tick may follow 160 ms behind the first, if no batch with a deadline is queued or in flight at the leader.
+That keeps a quarter of the pace with commits of up to 320 ms, and a fifth up to 400. The guaranteed rate already allows for two ticks in a round trip.
+
+| Tried first | Why not |
+|---|---|
+| Up to six in flight | `ticks_go_singly_while_the_rules_are_slow` failed. With it, `surge-small` ran at 0.22 of the pace once its games were over, for 0.18 |
+| Two, with the second timed like any tick | The same test failed. The second settled along with the first, seemed quick, and opened the pipeline between sites |
+
+**Cost.** On such a judge, a read or a claim takes up to twice as much log time, and a stall costs 80 ms for 40.
+
+**Tests.** judge `log_time_gains_a_second_in_five_though_every_commit_takes_a_quarter_of_one` was an expected failure, and passes. `ticks_that_have_been_overlapping_cost_a_reply_no_more_than_one` holds the other rule, and the model check has a scope with no moves.
+sim `five_slow_disks_leave_log_time_a_fifth_of_its_pace_while_nobody_moves`. Expected to fail: judge `log_time_gains_a_second_in_five_though_moves_wait_for_slow_commits`.

@@ -11,4 +11,7 @@ The workload `full-ports` begins with 4,000 clients that connect at once. In one
 
 **Why it is open.** The runs on separate machines were not repeated, and their `slow_commits` is not explained. And when `full-ports` shared its cores with another copy of itself, the same rush still froze log time: about 15 s for `parties_absent`, and then 15 s for `port_crowded`.
 
-**No test** fails for what is left. It has shown only at full size.
+**One more way to `port_crowded`.** A party that is refused in a rush, and then cut off, holds the clock for 12 s though the port soon has room. The leader cannot tell it from one that is still trying the other replicas.
+To go on at once could keep that one out for over half a response window. Running the round's 2.5 s slowly over those 12 s might suit both, and has not been tried.
+
+**Test,** expected to fail: judge `log_time_soon_goes_on_though_a_party_that_was_refused_in_a_rush_never_asks_again`. That the fleet met this case is not shown.

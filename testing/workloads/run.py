@@ -23,13 +23,17 @@ FLAGS = {
     "calm": ["--round-trip", "80ms"],
     "flood-transfer": ONE_CORE,
     "flood-transfers": ONE_CORE,
+    "full-ports-storm": ["--checked-share", "0.001", "--retention", "10s"],
     "overload": ONE_CORE,
+    "overloaded-siege": ["--shipped", *ONE_CORE, "--mob-connections", "30"],
     "real-burst": PRUNED,
     "real-market": ["--shipped", *PRUNED],
     "real-market-small": ["--shipped", *PRUNED],
     "real-storm": ["--checked-share", "0.0001", "--cache-mib", "12000"],
     "regions": ["--shipped", *SAMPLED, "--round-trip", "150ms"],
+    "regions-small": ["--shipped", *SAMPLED, "--round-trip", "150ms"],
     "surge": ONE_CORE,
+    "surge-small": ONE_CORE,
 }
 
 
