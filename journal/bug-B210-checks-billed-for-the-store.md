@@ -6,7 +6,7 @@
 
 **Fix.** With `--time-checks`, the thread's clock is read around each call to the store.
 
-**A wrong guess.** This is not what most such lines show. Seven runs with the fix still logged five, which are presumably stops of the host during loading.
+**A wrong guess.** This is not what most such lines show. Six runs with the fix still logged five, which are presumably stops of the host during loading.
 
 **Cost.** Two system calls for each row that is loaded, and only with that flag.
 

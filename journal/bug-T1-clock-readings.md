@@ -105,4 +105,4 @@ Replicas logged eight slow checks and six slow laps of the control in six overlo
 If a thread is preempted there outside the store, the store's own processor time stays in the reading. The control loads nothing, so that meets only checks, and may be the excess. That is fixed, as [B210](bug-B210-checks-billed-for-the-store.md).
 
 **The excess did not come back.** [Fifteen runs](failed-workloads.md) on cores of their own had 226 slow checks in 543 s, and 102 slow laps of the control in 206 s: 0.42 a second against 0.49. No slow check had a page fault, and no run failed on its readings.
-That host stopped far more often than the quiet one, and could hide an excess as small as the first.
+That host stopped far more often than the quiet one, and could hide an excess as small as the first. Of three later runs, one `surge` did fail on p99.99.

@@ -17,15 +17,23 @@ The host stole up to a fifth of those cores' time. Each replica's metrics were r
 | | Wide | Held | 4.44 | 5 | 372 |
 | Side by side | Trial; wide | Both held | 4.08; 4.28 | 5 | 381 |
 | `surge` | Before | **Failed**, also on its 400 s. The check of its history was cut short | 7.83 | 7 | 464 |
+| | Trial | **Failed**, also on its 400 s and on clock readings. Its read-back was interrupted, so it shows nothing about lost claims | 7.17 | 7 | 463 |
 | `surge-small`, side by side | Old; before; trial | **Failed**; held; held | 7.69; 6.60; 6.59 | 7 | 443 |
 | `flood-transfers`, seed 937070 | Before | Held | 4.41 | 5 | 455 |
 | `flood-transfers` | Wide | **Failed** | 5.81 | 5 | 485 |
+| | Trial | **Failed** | 5.04 | 5 | 448 |
+| `storm-stalling` | Trial | Held. Its verdicts' p99 of 103 s is [the deadline's own](stalled-storm.md) | 1.51 | 5 | 466 |
 | `regions` | Before | **Failed** | 10.7 | 10 | 424 |
 | `regions-small` | Trial | Held | 2.81 | 10 | 349 |
 | `peak-faults`, seed 542372 | Before | Held | 5.20 | 10 | 872 |
 | `full-ports-storm` | Before | Held | 3.22 | 5 | 445 |
 
-No run had a wrong verdict or an honest forfeit, and every purchase ended.
+No run that was read back had a wrong verdict or an honest forfeit. Neither `surge` was read back to its end. The trial's `surge` shared its parties' cores with `flood-transfers`, and then with `storm-stalling`.
+The trial build also made 560 fresh simulated runs, with no violation.
+
+## The transfers
+
+No purchase was given up, which is how `flood-transfers` had failed. It now lies at its limit on a freeze. The flood alone leaves about 0.45 of the pace, and a hand-over and its grace every 2.5 s take half of that.
 
 ## The siege
 
