@@ -10,7 +10,7 @@
 
 `openraft` takes entries only under an elected leader's vote, so the candidate uses the vote that would elect it. If a rival wins that term, the voter would turn it away for good. It therefore ends the term when it hears from such a leader.
 
-**The model came first.** It now has the promise, the copy of one entry at a time, and the property that no counted vote is early. The old rule breaks that property, and the new one keeps it with the others.
+**The model** of recovery now has the promise, the copy of one entry at a time, and the property that no counted vote is early. The old rule breaks that property, and the new one keeps it with the others.
 
 | Rejected | Why |
 |---|---|
