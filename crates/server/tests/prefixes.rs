@@ -106,7 +106,10 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
     };
     let kept @ [one, ..] = [1, 1, 2].map(|user| bytes_kept_after_sale_to(user, None));
     assert_eq!(kept, [one, one, 2 * one]);
-    assert_eq!([1, 2, 3].map(|user| positions_to_replay(&engine, buyer(user))), [1, 1, 100]);
+    assert_eq!(
+        [1, 2, 3].map(|user| positions_to_replay(&engine, buyer(user), Salt::NONE)),
+        [1, 1, 100]
+    );
     let salted = [(1, 7), (1, 7), (1, 8), (2, 7)];
     let kept = salted.map(|(user, salt)| bytes_kept_after_sale_to(user, Some([salt; 32])));
     assert_eq!(kept, [4 * one, 4 * one, 5 * one, 6 * one]);

@@ -480,6 +480,7 @@ pub fn piece(server: &Party) -> Transaction {
         start_root: root,
         root,
         pass_lock: PassLock::NONE,
+        takes_less: false,
     })
 }
 
