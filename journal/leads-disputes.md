@@ -9,9 +9,9 @@ Suspicions that earlier tests and reviews had left, and what came of each.
 | A resumed `verify --challenge` leaves credits staked | [B29](bug-B29-stake-left-by-verify.md), fixed |
 | Simulated seed 1430066568 froze for 9.7 s | [S1](bug-S1-freezes-after-stalls.md), fixed |
 | In seed 1430055328 a watcher was kept out after power cuts | Not replayed, since that needs a build of `cb8e3b5e`. It matches [X43](crowd-after-outage.md), a fault of the simulator that was mended after that commit |
-| A run with 564 challenged answers ended with 541 pending | It was stopped after 202 s, and had lost nothing. The scenario `siege-after-a-kill` takes 600 to the end, on `tiny`. [The nineteenth check](nineteenth-check.md) has its runs |
-| In seed 420501 more was burned than `money` could explain | Not reproduced, and the record is gone. That watcher had timed out, and a game that was resumed [then forgot its loss](bug-W25-away-past-the-allowance.md#the-fix), so the check could not count it. Each game now keeps its verdict. A like failure was [traced to the check](nineteenth-check.md#what-broke) |
-| A watcher that started in a flood of queries let a window close unchecked | Finality now [waits for every seat](bug-N14-half-of-the-seats-pass-a-lie.md). With no seat it is [W55](bug-W55-doubt-on-a-slow-link.md) |
+| A run with 564 challenged answers ended with 541 pending | It was stopped after 202 s, and had lost nothing. The scenario `siege-after-a-kill` takes 600 to the end, on `tiny`, and [held](nineteenth-check.md) |
+| In seed 420501 more was burned than `money` could explain | Not reproduced, and the record is gone. That watcher had timed out, and a game that was resumed [then forgot its loss](bug-W25-away-past-the-allowance.md#the-fix), so the check could not count it. Each game now keeps its verdict, and `money` held in a run with a lost seat and timeouts. A like failure was [traced to the check](nineteenth-check.md#what-broke) |
+| A watcher that started in a flood of queries let a window close unchecked | `query-flood` held on that seed. Finality now [waits for every seat](bug-N14-half-of-the-seats-pass-a-lie.md). With no seat it is [W55](bug-W55-doubt-on-a-slow-link.md) |
 | The check at a start misses a claim in flight | [W19](bug-W19-late-claims.md), fixed |
 | The operator may set the fee to zero | Not a bug. The operator is trusted with every term. Delay then costs a lost bond, and still changes no verdict |
 

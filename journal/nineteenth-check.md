@@ -9,7 +9,14 @@
 | 480318 | `hung-segments`, `flipped-bits`, `early-ends` | `gateways` broke `money`. A first run of `early-ends` gave no result, since the host's disk filled |
 | 501091, new scenarios | `late-standby`, and the second runs of `late-watcher` and `surface` | The first runs of those two. One of `siege-after-a-kill` was stopped, to free the cores |
 
-`busy-backup`, `amnesia`, and the scenarios that [the eighteenth check](eighteenth-check.md) did not name, were not run.
+These ran on a debug build with [B220](bug-B220-a-seats-report-held-its-own-stake.md) fixed, at the lowest priority:
+
+| Result | Scenarios |
+|---|---|
+| Held | `busy-backup` and `blackouts` on 1802; `amnesia` on 1703; `query-flood` on 205024; `siege-after-a-kill`, `minority` and `lose-two` on 501091 |
+| Broke four checks, as it is meant to | `long-absence` on 420501. `money` held there, with a lost seat and second games |
+
+The other scenarios that [the eighteenth check](eighteenth-check.md) did not name were not run.
 
 ## What broke
 
@@ -25,3 +32,7 @@ The check adds up all who share rewards, accomplices included, so it took the ac
 ## The simulator
 
 6,100 fresh runs of `ff74af77`, from seed 1700000100, broke no promise. The goal of 30,000 takes about 14 hours of a processor.
+
+Of 1,200 more on that debug build, one broke `Fairness`: seed 1700007146, which does so at `ff74af77` too. It says that the server lost its own game by a step, though no answer was overturned.
+By reading, the check is wrong. It takes any verdict under the server's key for a loss, if the view in hand does not list that game. A view that was delayed can predate a standby's game, whose win then counts as that loss.
+The check should count only verdicts that were known when the view was asked for. That has not been confirmed on this seed, since later commits give it another run.
