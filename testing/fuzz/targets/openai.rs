@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 use libfuzzer_sys::fuzz_target;
 use openai::request::{Endpoint, Prompt, Request};
 use openai::stop::Stops;
-use tollgate_gateway::{buyer, directory};
+use tollgate_gateway::{api_keys, buyer, directory};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_protocol::{StopText, TokenKind};
 

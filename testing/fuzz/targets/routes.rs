@@ -25,7 +25,7 @@ use openai::steering_cache::SteeringCache;
 use serde_json::{Value, json};
 use tollgate_constraints::Revision;
 use tollgate_fuzz::json::JsonMutator;
-use tollgate_gateway::{buyer, directory};
+use tollgate_gateway::{api_keys, buyer, directory};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 
 const CONTEXT: u32 = 1 << 16;

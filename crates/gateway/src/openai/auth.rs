@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 
@@ -22,21 +22,6 @@ pub async fn refresh_keys(State(keys): State<ApiKeys>, request: Request, next: N
 pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiError> {
     let found = secret(headers).map_or(Err(Denial::Unknown), |secret| keys.find(secret));
     Ok(found?)
-}
-
-impl From<Denial> for ApiError {
-    fn from(denial: Denial) -> Self {
-        match denial {
-            Denial::Unknown => {
-                let message = "the API key is missing or wrong; send `Authorization: Bearer KEY`";
-                Self::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
-            }
-            Denial::Suspended => {
-                let message = "the gateway's API keys file is faulty, and this key is not in it; tell its operator";
-                Self::unavailable("api_keys_unreadable", message)
-            }
-        }
-    }
 }
 
 /// The key of a request that is denied only until the file is mended.

@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 use tollgate_protocol::{AnswerId, Credits, Decline, Refusal};
 
+use crate::api_keys::Denial;
 use crate::buyer::{Failure, Unrecorded};
 use crate::directory::NoRoute;
 
@@ -169,6 +170,21 @@ impl ApiError {
             body["error"]["details"] = json!({"error_code": "thread_unsupported_request"});
         }
         body
+    }
+}
+
+impl From<Denial> for ApiError {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Unknown => {
+                let message = "the API key is missing or wrong; send `Authorization: Bearer KEY`";
+                Self::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+            }
+            Denial::Suspended => {
+                let message = "the gateway's API keys file is faulty, and this key is not in it; tell its operator";
+                Self::unavailable("api_keys_unreadable", message)
+            }
+        }
     }
 }
 
