@@ -246,9 +246,10 @@ impl<'a> Credit<'a> {
             exposures.lock().handle_reading(self.risk.user, asked, balance, Instant::now());
         }
         // The user may have shortened the order to just what is left, so a part of the stretch is taken too.
+        // It must let the run go on, even past an advance, or nothing would wake the sale again.
         let mut exposures = exposures.lock();
         let is_affordable = |&funded: &u32| exposures.poll_shortage(more_for(funded)).is_none();
-        let funded = (self.funded + 1..=funded).rfind(is_affordable).unwrap_or(funded);
+        let funded = (self.funded.max(made) + 1..=funded).rfind(is_affordable).unwrap_or(funded);
         let more = more_for(funded);
         exposures.reserve(more, Instant::now())?;
         self.risk.price += more.price;
