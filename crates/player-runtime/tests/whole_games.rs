@@ -162,5 +162,8 @@ async fn a_watcher_lets_a_lie_whose_server_is_gone_time_out() {
     let market = Market::with_answer(false).await;
     let _watcher = market.watcher(Some([7; 16])).await;
     let view = market.challenge().await;
-    assert_eq!((view.status, view.games.items.len()), (Status::Overturned(By::Timeout), 1));
+    // It may be in time to challenge the lie itself.
+    let defences = view.games.items.iter().filter(|game| game.side != Side::Challenger);
+    assert_eq!((view.status, defences.count()), (Status::Overturned(By::Timeout), 0));
+    assert!(view.games.items.len() <= 2);
 }

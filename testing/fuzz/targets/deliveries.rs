@@ -47,7 +47,8 @@ fn hear(mut stream: &[u8]) {
                 assert!(lists.is_empty() || lists.len() == received.output.len());
             }
             Some(Message::Delivery(Delivery::Logprobs(lists))) => {
-                _ = received.accept_logprobs(&lists);
+                let wanted = WantedLogprobs { rivals: 1, with_prompt: false };
+                _ = received.accept_logprobs(Some(wanted), &lists);
             }
             Some(Message::Delivery(Delivery::Declined(decline))) => {
                 _ = (decline.to_string(), decline.retry_after());
