@@ -548,6 +548,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B163](bug-B163-large-bound-taken-as-exclusive.md) | A bound such as `1e19` was taken as exclusive | No |
 | [B230](bug-B230-a-cheater-whose-claim-is-refused.md) | The test of the SDKs failed about one run in a hundred | No |
 | [B233 to B235](bug-B233-to-B235-holds-and-deleted-keys.md) | Credits were held twice, and a deleted key went on ordering | No |
+| [B236](bug-B236-a-sale-that-nothing-woke.md) | A sale stood still for good at the end of its advance | No |
+| [B237 to B240](bug-B237-to-B240-side-effects-of-fixes.md) | Side effects of four fixes | [Yes](../README.md#known-issues) |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
 | [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |
