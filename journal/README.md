@@ -486,12 +486,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` has never passed | [Yes](../README.md#known-issues) |
 | [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../README.md#known-issues) |
 | [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | No |
-| [P15](bug-P15-vote-before-catching-up.md) | A replica voted before it had caught up, and answers while it refills | [Yes](../README.md#known-issues) |
-| [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | [Yes](../README.md#known-issues) |
 | [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | No |
 | [P15](bug-P15-vote-before-catching-up.md) | A replica can vote before it has caught up | [Yes](../README.md#known-issues) |
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | No |
-| [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | [Yes](../README.md#known-issues) |
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
 | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../README.md#known-issues) |
 | [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../README.md#known-issues) |
@@ -518,8 +515,6 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B100 and B101](bug-B100-calls-inside-structured-answers.md) | A structured answer was read as a call that no schema had held | No |
 | [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |
 | [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | No |
-| [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | [Yes](../README.md#known-issues) |
-| [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | [Yes](../README.md#known-issues) |
 | [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | No |
 | [B190](bug-B190-lane-that-slows-down.md) | A server that slows down loses the runs that it has taken | [Yes](../README.md#known-issues) |
 | [B191](bug-B191-real-market.md) | `real-market` has never passed | [Yes](../README.md#known-issues) |
@@ -529,7 +524,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B130](bug-B130-an-accomplices-early-pass.md) | An accomplice's early pass delivered a wrong audited answer | [Yes](../README.md#known-issues) |
 | [B131](bug-B131-a-watcher-named-as-a-standby.md) | A watcher that was named as a standby volunteered in vain | No |
 | [B220](bug-B220-a-seats-report-held-its-own-stake.md) | A seat's report held the timeouts that would have freed its stake | No |
-| [B221](bug-B221-a-new-seat-skipped-waiting-lies.md) | A new seat passed over lies that still waited for an old one | No |
+| [B221](bug-B221-a-new-seat-skipped-waiting-lies.md) | A new seat passed over lies that still waited for an old one | [Yes](../README.md#known-issues) |
 | [B222](bug-B222-a-wrong-orphan-was-dropped.md) | A watcher found a late server's answer wrong, and did not challenge it | No |
 | [B140](bug-B140-backup-refuses-its-own-file.md) | After two true vouches, `backup` refused its own file | No |
 | [B141](bug-B141-a-failed-read-loses-tokens.md) | A read that failed once could lose tokens for good | No |
@@ -550,6 +545,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B233 to B235](bug-B233-to-B235-holds-and-deleted-keys.md) | Credits were held twice, and a deleted key went on ordering | No |
 | [B236](bug-B236-a-sale-that-nothing-woke.md) | A sale stood still for good at the end of its advance | No |
 | [B237 to B240](bug-B237-to-B240-side-effects-of-fixes.md) | Side effects of four fixes | [Yes](../README.md#known-issues) |
+| [B241 to B243](bug-B241-to-B243-slow-elections-and-voids.md) | An election that never ends, and two gaps in voiding | [Yes](../README.md#known-issues) |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
 | [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |

@@ -30,3 +30,18 @@ Its buyers keep no books, and a gateway's throughput under load was not timed.
 | A replica's peak memory, MiB | 385, 380, 383 | 388, 392, 390 |
 
 A purchase now takes about 2 ms more than before any fix, and the gateway is near its goal of 5 ms added. No request here has a stop string, and no fix was timed by itself.
+
+## With a reading of the balance before each order
+
+`630d404a` against `7752ea5c`, in the same way.
+
+| | Before | After |
+|---|---|---|
+| A short chat: the whole purchase, ms | 11.9, 13.0, 15.4 | 21.5, 19.2, 19.6 |
+| Its first token, ms | 5.3, 5.5, 5.5 | 10.4, 8.7, 9.2 |
+| What the gateway adds to that, ms | 3.2, 3.5, 3.4 | 8.4, 6.6, 7.1 |
+| `storm-brief`: verdict p99, s | 1.91, 2.00, 1.84 | 1.85, 1.65, 1.71 |
+| Its first tokens' p99, ms | 23, 25, 27 | 33, 40, 36 |
+| A replica's peak memory, MiB | 384, 382, 379 | 395, 396, 389 |
+
+The gateway now misses its goal of 5 ms added. [N10](bug-N10-balance-spent-elsewhere.md)'s reading is the likely cause, but no fix was timed by itself.
