@@ -558,6 +558,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B93, B97 and B110](bug-B93-log-paired-by-inode.md) | Purchases that were only in the write-ahead log | No |
 | [S1](bug-S1-freezes-after-stalls.md) | Log time stood for over 5 s after stalls, clock jumps and cuts | No |
 | [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | No |
+| [B280](bug-B280-a-standbys-verdict-taken-for-a-loss.md) | The simulator took a standby's verdict for its server's loss | No |
 
 ## Decisions without a file of their own
 

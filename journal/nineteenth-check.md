@@ -34,5 +34,4 @@ The check adds up all who share rewards, accomplices included, so it took the ac
 6,100 fresh runs of `ff74af77`, from seed 1700000100, broke no promise. The goal of 30,000 takes about 14 hours of a processor.
 
 Of 1,200 more on that debug build, one broke `Fairness`: seed 1700007146, which does so at `ff74af77` too. It says that the server lost its own game by a step, though no answer was overturned.
-By reading, the check is wrong. It takes any verdict under the server's key for a loss, if the view in hand does not list that game. A view that was delayed can predate a standby's game, whose win then counts as that loss.
-The check should count only verdicts that were known when the view was asked for. That has not been confirmed on this seed, since later commits give it another run.
+The check was wrong, which is [B280](bug-B280-a-standbys-verdict-taken-for-a-loss.md).

@@ -1,5 +1,8 @@
 //! What must hold of any answer that anyone reads.
 
+#[cfg(test)]
+mod tests;
+
 use tollgate_protocol::{
     AnswerView, By, GameView, LogTime, PartyKey, PendingMove, Receipt, Side, Status, Turn, Verdict,
 };
@@ -15,7 +18,7 @@ impl History {
         self.learn_status(view.receipt.answer, view.status);
         self.check_nothing_is_forgotten(asked, view);
         view.games.items.iter().for_each(|game| self.check_game(scenario, view, game));
-        self.check_servers_game(scenario, view);
+        self.check_servers_game(scenario, asked, view);
         self.check_standby(scenario, view);
         self.check_refund(view);
         self.check_frontier(scenario, view);
@@ -46,9 +49,9 @@ impl History {
     }
 
     /// Volunteers can save the answer of a server that has lost, so its status would not show the loss.
-    fn check_servers_game(&mut self, scenario: &Scenario, view: &AnswerView) {
+    fn check_servers_game(&mut self, scenario: &Scenario, asked: Moment, view: &AnswerView) {
         let Receipt { answer: no, claimed_at, .. } = view.receipt;
-        let Some(by) = self.answers[&no].games.servers_loss(view) else { return };
+        let Some(by) = self.answers[&no].games.servers_loss(asked, view) else { return };
         let settings = scenario.genesis.settings;
         let away_ms = self.away_since(Node::SERVER, claimed_at);
         let is_lost_for_good = self.away_since(Node::SERVER, LogTime(u64::MAX)) > 0;

@@ -5,7 +5,7 @@ use std::iter;
 
 use tollgate_protocol::{
     AnswerView, AssertionNo, AssertionView, By, Dissection, DissectionHash, Effect, GameView,
-    Outcome, PartyKey, PendingMove, Refusal, Side, Transaction, Turn, Verdict,
+    Outcome, PartyKey, PendingMove, Refusal, Side, Status, Transaction, Turn, Verdict,
 };
 
 use super::record::Moment;
@@ -99,14 +99,19 @@ impl Games {
     }
 
     /// How the server has lost a game of its own, if the feed has told of that. No view lists such a game.
-    pub fn servers_loss(&self, view: &AnswerView) -> Option<By> {
+    ///
+    /// A standby's game has its server's key too, and a view of a pending answer may predate it. So a verdict
+    /// that came after such a view was `asked` for is left to a later view. The last view is of a settled answer.
+    pub fn servers_loss(&self, asked: Moment, view: &AnswerView) -> Option<By> {
         let is_listed = |serial| {
             view.games.items.iter().any(|it| (it.party, it.serial) == (view.server, serial))
         };
         let is_own = |&(party, side, serial): &GameId| {
             (party, side) == (view.server, Side::Server) && !is_listed(serial)
         };
-        self.verdicts.iter().find(|(game, _)| is_own(game)).map(|(_, (verdict, _))| verdict.by)
+        let is_covered = |learned| learned <= asked || view.status != Status::Pending;
+        let mut covered = self.verdicts.iter().filter(|&(_, &(_, learned))| is_covered(learned));
+        covered.find(|(game, _)| is_own(game)).map(|(_, (verdict, _))| verdict.by)
     }
 
     /// No page is too short for the games of a simulated answer. The game of the `standby` is listed
