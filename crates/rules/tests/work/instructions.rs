@@ -3,7 +3,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io::Write;
 use std::process::Command;
 use std::{env, fs};
 
@@ -91,13 +90,9 @@ fn under_callgrind() {
 }
 
 #[test]
+#[ignore = "takes minutes of one core, so `.ci/run` runs it beside the others"]
 fn among_many_games_no_check_takes_many_instructions_or_more_than_it_paid_for() {
-    if Command::new("valgrind").arg("--version").output().is_err() {
-        assert!(env::var_os("CI").is_none(), "install valgrind");
-        // Not `eprintln!`, which the test harness would swallow.
-        let _ = writeln!(std::io::stderr(), "SKIPPED: install valgrind to count instructions");
-        return;
-    }
+    Command::new("valgrind").arg("--version").output().expect("install valgrind");
     let counts = tempfile::tempdir().unwrap();
     let sample = sample();
     // A count has one check alone if another count ended just before it.

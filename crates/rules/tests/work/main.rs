@@ -1,7 +1,7 @@
 //! Promise 6 without a clock: what the worst check of each kind allocates, reads and executes,
 //! and that the work meter charges it no less.
 //!
-//! `cargo test --release -p tollgate-rules --test work -- --nocapture` prints the figures.
+//! `cargo test --release -p tollgate-rules --test work -- --include-ignored --nocapture` prints the figures.
 
 #[path = "../rules/counting.rs"]
 mod counting;
