@@ -271,6 +271,9 @@ pub struct PlacedOrder {
     pub is_fresh: bool,
     /// Whether somebody is waiting to read the first token, which is then worth a signature of its own.
     pub is_streamed: bool,
+    /// Whether the user has chosen the length limit. One that fills the context otherwise counts as a default, and
+    /// its run may be sold for what is left of the balance.
+    pub is_limit_stated: bool,
     /// Only those of a user's orders that have the same one may share a cached prefix, whose timing shows a prompt.
     pub cache_salt: Option<[u8; 32]>,
 }
@@ -295,6 +298,7 @@ impl Identity {
             stop_rule: None,
             is_fresh: false,
             is_streamed: false,
+            is_limit_stated: false,
             cache_salt: None,
         }
     }

@@ -192,7 +192,7 @@ impl<'a> Funding<'a> {
         purchase: Option<PurchaseView>,
         credit: &mut Credit<'_>,
     ) -> Result<(), Decline> {
-        let Deal { shared, id, order } = self.deal;
+        let Deal { shared, id, order, .. } = self.deal;
         let purchase = match purchase {
             Some(purchase) => purchase,
             None => self.deal.read_purchase(&shared.customer_queries).await?,

@@ -48,6 +48,7 @@ pub(crate) struct Deal<'a> {
     pub shared: &'a Shared,
     pub id: AnswerId,
     pub order: &'a Signed<Order>,
+    pub is_limit_stated: bool,
 }
 
 /// A sale's part of its user's balance, and of the tokens that the user gets on trust.
@@ -135,7 +136,7 @@ impl<'a> Deal<'a> {
 
     /// Whether its limit is only a default, so that its buyer may have counted on credits that others have taken.
     pub fn fits_balance(self) -> bool {
-        self.is_open_ended() || self.order.body.shortened_by > 0
+        !self.is_limit_stated && (self.is_open_ended() || self.order.body.shortened_by > 0)
     }
 
     /// How much output to cover, once so much is `made`. That rises when half of what lay `ahead` is used.

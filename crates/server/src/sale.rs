@@ -57,6 +57,7 @@ pub struct Sale {
     pub stop_rule: Option<Arc<StopRule>>,
     pub is_fresh: bool,
     pub is_streamed: bool,
+    pub is_limit_stated: bool,
     pub cache_salt: Option<[u8; 32]>,
     pub sponsor: Option<Sponsor>,
     pub later_permit: LaterPermit,
@@ -416,7 +417,12 @@ impl Sale {
     }
 
     fn deal(&self) -> Deal<'_> {
-        Deal { shared: &self.shared, id: self.id, order: &self.order }
+        Deal {
+            shared: &self.shared,
+            id: self.id,
+            order: &self.order,
+            is_limit_stated: self.is_limit_stated,
+        }
     }
 
     fn provider(&self) -> &OpenProvider {

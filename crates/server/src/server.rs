@@ -167,8 +167,16 @@ impl Server {
     ) -> Result<(Option<Delivery>, Sent), Decline> {
         let shared = &self.0;
         shared.check(&placed, &prompt)?;
-        let PlacedOrder { order, logprobs, stop_rule, is_fresh, is_streamed, cache_salt, .. } =
-            placed;
+        let PlacedOrder {
+            order,
+            logprobs,
+            stop_rule,
+            is_fresh,
+            is_streamed,
+            is_limit_stated,
+            cache_salt,
+            ..
+        } = placed;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
@@ -198,6 +206,7 @@ impl Server {
                     stop_rule,
                     is_fresh,
                     is_streamed,
+                    is_limit_stated,
                     cache_salt,
                     sponsor,
                     later_permit,

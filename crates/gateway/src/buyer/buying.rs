@@ -778,6 +778,7 @@ impl<'a, R: Route> Buying<'a, R> {
             stop_rule: self.stop_rule.clone(),
             is_fresh: !self.is_in_doubt && early_end.share.is_none() && order.shortened_by == 0,
             is_streamed: stream.is_some(),
+            is_limit_stated: early_end.is_limit_stated,
             cache_salt: self.buyer.cache_salt,
             ..user.place(cluster, order)
         }

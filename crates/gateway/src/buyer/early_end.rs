@@ -81,6 +81,8 @@ pub struct EarlyEnd {
     pub share: Option<Credits>,
     /// Under such a limit these grow with the output, which ends where they cannot.
     pub credits: Option<Arc<dyn HeldCredits>>,
+    /// Whether to tell servers that the user has chosen the limit. They take one that fills the context for a default.
+    pub is_limit_stated: bool,
 }
 
 impl EarlyEnd {

@@ -323,6 +323,7 @@ fn early_end(
         stop_strings: (!request.stop.is_empty()).then(|| Arc::new(stop_strings) as _),
         surplus: AfterOneCall::of(request, &model.tokenizer),
         fits_balance: request.max_tokens.is_none(),
+        is_limit_stated: request.max_tokens.is_some(),
         ..EarlyEnd::default()
     }
 }

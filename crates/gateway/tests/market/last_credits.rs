@@ -90,6 +90,31 @@ async fn calls_at_four_gateways_and_one_server_that_share_the_last_credits_end_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stated_limit_that_fills_the_context_is_never_sold_under_its_price() {
+    let square = Square::open().await;
+    let mut runs = held_server(&square, "server").await;
+    let rich = square.party(PLENTY).await;
+    let (call, job) = begin_call(&square, &rich, ("server", &mut runs), json!({})).await;
+    let limit = job.order.task.max_tokens;
+    runs.release(job);
+    let price = price_of(call.await.unwrap());
+
+    let user = square.party(Credits(price)).await;
+    let mut calls = vec![];
+    for name in ["first", "second"] {
+        let mut runs = held_server(&square, name).await;
+        let request = json!({"max_tokens": limit});
+        calls.push((begin_call(&square, &user, (name, &mut runs), request).await, runs));
+    }
+    let mut prices = vec![];
+    for ((call, job), runs) in calls {
+        runs.release(job);
+        prices.extend(Some(call.await.unwrap()).filter(|it| it.status == 200).map(price_of));
+    }
+    assert_eq!(prices, [price]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_run_that_is_sold_for_less_than_its_price_costs_its_user_trust() {
     let square = Square::open().await;
     let context = square.manifest.context;

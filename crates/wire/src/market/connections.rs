@@ -192,7 +192,7 @@ impl Seller for Remote {
         on_unsent: OnUnsent,
     ) -> BoxStream<'static, Delivery> {
         let mut client = self.0.clone();
-        let PlacedOrder { is_fresh, is_streamed, cache_salt, .. } = order;
+        let PlacedOrder { is_fresh, is_streamed, is_limit_stated, cache_salt, .. } = order;
         let placing = order.signature.to_vec().into();
         let logprobs = (order.logprobs)
             .map(|it| proto::WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
@@ -207,6 +207,7 @@ impl Seller for Remote {
             stop_strings: vec![],
             is_fresh,
             is_streamed,
+            is_limit_stated,
             cache_salt: cache_salt.into_iter().flatten().collect(),
         };
         let call = async move {

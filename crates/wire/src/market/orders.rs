@@ -201,6 +201,7 @@ async fn read_order(
         stop_strings,
         is_fresh,
         is_streamed,
+        is_limit_stated,
         cache_salt,
     } = request;
     if !stop_strings.is_empty() {
@@ -224,7 +225,16 @@ async fn read_order(
     let cache_salt =
         cache_salt.map_err(|_| Status::invalid_argument("`cache_salt` is not 32 bytes"))?;
     Ok((
-        PlacedOrder { order, signature, logprobs, stop_rule, is_fresh, is_streamed, cache_salt },
+        PlacedOrder {
+            order,
+            signature,
+            logprobs,
+            stop_rule,
+            is_fresh,
+            is_streamed,
+            is_limit_stated,
+            cache_salt,
+        },
         prompt,
     ))
 }
