@@ -15,4 +15,4 @@
 | B188 | A receipt that was saved over an old one stayed readable by all | The mode was set only on a new file | It is always set | `a_file_that_is_saved_over_is_readable_only_by_its_owner` |
 
 **Cost.** A gateway with a spare compares the two lists of unfinished purchases at each flush. A stop can take five seconds more. An SDK's hang-up first reads the peers' calls. Each write to a log in the cache makes two more system calls. None of this was timed.
-A second gateway that is given a `--data` of its own starts with the first one's spending.
+A second gateway that was given a `--data` of its own started with the first one's spending, which became [B239](bug-B239-second-gateway-copied-the-books.md).

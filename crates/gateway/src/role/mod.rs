@@ -2,6 +2,7 @@
 
 mod data;
 mod metrics;
+mod presence;
 mod tls;
 
 use std::io;
@@ -25,10 +26,11 @@ use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
 use self::data::{default_folders, named_folders};
+use self::presence::Presence;
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
 use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
-use crate::purchase_log::{Folders, Webhook};
+use crate::purchase_log::Webhook;
 
 /// A gateway's settings.
 #[derive(clap::Args)]
@@ -107,7 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (catalog, home) = (Catalog::from_env(), std::env::home_dir());
     let (cache, home) = (catalog.cache().ok(), home.as_deref());
     let variable = |name: &str| std::env::var_os(name);
-    let folders = match args.data.clone() {
+    let mut folders = match args.data.clone() {
         Some(data) => named_folders(data, cache, home, args.listen, variable),
         None => default_folders(cache, home, args.listen, variable)
             .context("this account has no home directory; name a directory with --data")?,
@@ -125,6 +127,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let certificate =
         tls_files.map(|(chain, key)| Certificate::open(Files { chain, key })).transpose()?;
     let mut opened = None;
+    let mut marks = Vec::new();
     let result = tollgate_service::run_probed(args.http, async |probes, stop| {
         reload_at_sighup(api_keys.clone(), certificate.clone())?;
         let client = Client::follow(&directory);
@@ -155,7 +158,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         use_cache(&gateway, args.listen)?;
         tracing::info!(data = %folders.data.display(), "opening the log of purchases");
         opened = Some(gateway.clone());
-        gateway.log_purchases_in(Folders { earlier: shared_folder().ok(), ..folders }).await;
+        let presence = Presence { cluster: client.cluster(), address: args.listen };
+        if presence.is_stranger_to(&folders.former) {
+            folders.former.clear();
+        }
+        folders.earlier = shared_folder().ok();
+        gateway.log_purchases_in(folders.clone()).await;
+        marks = presence.mark(&folders);
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));
         metrics::publish(probes, &gateway, api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
@@ -172,6 +181,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     // Other threads may still have the gateway, and the process does not wait for those.
     opened.inspect(|gateway| gateway.close_log());
+    drop(marks);
     result
 }
 

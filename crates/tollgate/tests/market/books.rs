@@ -1,14 +1,14 @@
 //! A gateway's log of purchases, through new addresses, lost disks and a restored judge.
 
 use std::fs;
-use std::process::Stdio;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tollgate_devnet::Supervisor;
+use tollgate_devnet::{Ports, Supervisor};
 
-use crate::local::{Local, eventually, signal, tollgate};
+use crate::local::{Local, eventually, get, signal, tollgate};
 use crate::restores::{back_up, restore};
 
 /// The ids that the API key lists, and what it has spent.
@@ -73,4 +73,56 @@ fn a_gateway_that_is_stopped_leaves_its_log_in_one_file() {
         let mut files = dir.path().join("books").read_dir().unwrap().map(|it| it.unwrap().path());
         assert_eq!(files.find(|it| it.extension().is_some_and(|it| it == "sqlite-wal")), None);
     }
+}
+
+/// A gateway with a home of its own, which is killed when this is dropped.
+struct ByHand(Child);
+
+impl ByHand {
+    /// Starts one at the address `api`, and points `local` at it.
+    fn start(local: &mut Local, api: &str, flags: &[&str]) -> Self {
+        let mut ports = Ports::starting_at(0).unwrap();
+        let http = ports.take().unwrap().to_string();
+        let gateway = Command::new(env!("CARGO_BIN_EXE_tollgate"))
+            .args(["gateway", "--cluster", "cluster.toml", "--api-keys", "api-keys.json"])
+            .args(["--model", "tiny", "--listen", api, "--http", &http])
+            .args(flags)
+            .env_clear()
+            .env("HOME", local.dir.join("home"))
+            .current_dir(local.dir)
+            .stderr(Stdio::null())
+            .spawn();
+        let gateway = Self(gateway.unwrap());
+        eventually("it is ready", || {
+            get(&format!("http://{http}/readyz")).filter(|it| it.0 == 200)
+        });
+        local.roster.gateway = format!("http://{api}/v1");
+        gateway
+    }
+}
+
+impl Drop for ByHand {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+fn a_new_data_directory_gets_the_default_books_only_for_the_gateway_that_kept_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    let mut ports = Ports::starting_at(0).unwrap();
+    let [own, other] = [(); 2].map(|()| ports.take().unwrap().to_string());
+    let first = ByHand::start(&mut local, &own, &[]);
+    let answer = local.chat("server-0");
+    assert_eq!(books(&local), books_of(&answer));
+
+    let second = ByHand::start(&mut local, &other, &["--data", "second"]);
+    assert_eq!(books(&local), (vec![], json!(0)));
+
+    drop((first, second));
+    let _peer = ByHand::start(&mut local, &other, &[]);
+    let _moved = ByHand::start(&mut local, &own, &["--data", "moved"]);
+    assert_eq!(books(&local), books_of(&answer));
 }
