@@ -85,10 +85,10 @@ impl Range<'_> {
 }
 
 impl Bound<'_> {
-    /// Whether it may stand for an integer beyond 64 bits. The gateway rounds those inwards, and earlier releases
+    /// Whether it may stand for an integer that is no float. The gateway rounds those inwards, and earlier releases
     /// rounded them to the nearest float.
     fn may_be_rounded(self) -> bool {
-        let sizes = i64::MAX as f64..=10_f64.powi(WHOLE_DIGITS as i32);
+        let sizes = EXACT_FLOATS..=10_f64.powi(WHOLE_DIGITS as i32);
         self.value.is_f64() && sizes.contains(&float(self.value).abs())
     }
 

@@ -1,11 +1,10 @@
 //! From the bytes of a body to JSON, within bounded memory.
 
-use std::cmp::Ordering;
-
 use axum::http::StatusCode;
 use serde_json::Value;
 use tollgate_model_import::Json;
 
+use super::bounds::{is_misread, round_inwards};
 use crate::openai::error::ApiError;
 
 /// Once it is parsed, an object takes over 400 bytes, however few it has in the body.
@@ -67,16 +66,19 @@ impl Room {
     }
 }
 
-/// A whole body or schema, and if it has long integers, a second reading [that keeps them](with_exact_integers).
+/// A whole body or schema, in which long integers are floats, and bounds are [rounded inwards](round_inwards).
 ///
-/// In the first they are floats, and a schema's bound is never a float beyond what was written.
+/// If either has changed anything, there is a second reading for the template. It has the bounds as they were, and
+/// [all the digits](with_exact_integers) of integers.
 pub fn readings(json: &[u8]) -> Result<(Value, Option<Value>), ApiError> {
-    let mut rounded = Room::default().parse(json)?;
-    let exact = with_exact_integers(json).map(|it| Room::default().parse(&it)).transpose()?;
-    if let Some(exact) = &exact {
-        round_bounds_inwards("", &mut rounded, exact);
-    }
-    Ok((rounded, exact))
+    let parse = |json: &[u8]| Room::default().parse(json);
+    let mut rounded = parse(json)?;
+    let has_moved = match with_marks(json, is_misread) {
+        Some(marked) => round_inwards(&mut rounded, &parse(&marked)?),
+        None => false,
+    };
+    let exact = with_exact_integers(json).or_else(|| has_moved.then(|| json.to_vec()));
+    Ok((rounded, exact.as_deref().map(parse).transpose()?))
 }
 
 /// A schema that stands alone, read as one in a request is.
@@ -84,34 +86,13 @@ pub fn read_schema(text: &str) -> Result<Value, String> {
     readings(text.as_bytes()).map(|(rounded, _)| rounded).map_err(|error| error.message)
 }
 
-/// An exclusive bound needs nothing, since no output equals its float.
-fn round_bounds_inwards(key: &str, rounded: &mut Value, exact: &Value) {
-    match rounded {
-        Value::Array(items) => {
-            for (index, item) in items.iter_mut().enumerate() {
-                round_bounds_inwards("", item, &exact[index]);
-            }
-        }
-        Value::Object(members) => {
-            for (key, member) in members {
-                round_bounds_inwards(key, member, &exact[key]);
-            }
-        }
-        _ => {
-            let digits = exact.as_str().and_then(|it| it.strip_prefix(Json::INTEGER_MARK));
-            let written = digits.and_then(|digits| digits.parse::<i128>().ok());
-            let Some((float, written)) = rounded.as_f64().zip(written) else { return };
-            match (key, (float as i128).cmp(&written)) {
-                ("minimum", Ordering::Less) => *rounded = float.next_up().into(),
-                ("maximum", Ordering::Greater) => *rounded = float.next_down().into(),
-                _ => {}
-            }
-        }
-    }
-}
-
 /// The same `json` with each integer that would be rounded [as a marked string](Json::INTEGER_MARK), if it has any.
 pub fn with_exact_integers(json: &[u8]) -> Option<Vec<u8>> {
+    with_marks(json, is_long_integer)
+}
+
+/// The same `json` with each number that `is_wanted` as a marked string, if it has any.
+fn with_marks(json: &[u8], is_wanted: fn(&str) -> bool) -> Option<Vec<u8>> {
     let mut marked = Vec::new();
     let mut is_in_string = false;
     let mut rest = json;
@@ -124,7 +105,7 @@ pub fn with_exact_integers(json: &[u8]) -> Option<Vec<u8>> {
         };
         let word;
         (word, rest) = rest.split_at(length);
-        match str::from_utf8(word).ok().filter(|word| is_long_integer(word)) {
+        match str::from_utf8(word).ok().filter(|word| is_wanted(word)) {
             Some(digits) => marked.extend(format!("\"{}{digits}\"", Json::INTEGER_MARK).bytes()),
             None => marked.extend(word),
         }
@@ -132,7 +113,7 @@ pub fn with_exact_integers(json: &[u8]) -> Option<Vec<u8>> {
     (marked.len() > json.len()).then_some(marked)
 }
 
-fn is_long_integer(word: &str) -> bool {
+pub(super) fn is_long_integer(word: &str) -> bool {
     let digits = word.strip_prefix('-').unwrap_or(word);
     digits.starts_with(|first| ('1'..='9').contains(&first))
         && digits.bytes().all(|it| it.is_ascii_digit())

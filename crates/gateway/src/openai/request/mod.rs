@@ -2,6 +2,7 @@
 
 mod anthropic;
 mod body;
+mod bounds;
 mod fields;
 mod leftovers;
 mod messages;

@@ -321,3 +321,43 @@ fn a_bound_with_more_digits_than_a_float_is_rounded_inwards_and_an_exact_one_is_
         }
     }
 }
+
+#[test]
+fn a_bound_with_a_fraction_or_an_exponent_lets_in_no_whole_number_beyond_it() {
+    const FLOAT: f64 = 89_885_032_120_040_046_592.0;
+    const SMALLER: f64 = 9_007_199_254_740_992.0;
+    for (written, least, most) in [
+        ("89885032120040046592.000", FLOAT, FLOAT),
+        ("89885032120040046591.0", FLOAT, FLOAT.next_down()),
+        ("89885032120040046592.5", FLOAT.next_up(), FLOAT),
+        ("8.9885032120040046593e19", FLOAT.next_up(), FLOAT),
+        ("-898850321200400465919E-1", -FLOAT.next_down(), -FLOAT),
+        ("9007199254740993.0", SMALLER.next_up(), SMALLER),
+        ("0.99999999999999999999", 1.0, 1_f64.next_down()),
+        ("1e-99999999999999999999", 0_f64.next_up(), 0.0),
+        ("0.0001e+23", 1e19, 1e19),
+        ("0.10000000000000001", 0.1, 0.1),
+        ("-0.0", 0.0, 0.0),
+        ("1e308", 1e308, 1e308),
+    ] {
+        let range = format!(r#"{{"minimum": {written}, "maximum": {written}}}"#);
+        let schema = format!(r#"{{"properties": {{"enum": {range}}}, "const": {range}}}"#);
+        let schema = read_schema(&schema).unwrap();
+        let wanted = json!({"minimum": least, "maximum": most});
+        assert_eq!(schema["properties"]["enum"], wanted, "{written}");
+        assert_eq!(schema["const"], serde_json::from_str::<Value>(&range).unwrap());
+    }
+}
+
+#[test]
+fn a_template_gets_a_bound_with_a_fraction_as_the_nearest_float() {
+    let prompt = |bound: &str| {
+        let tool = r#"{"name": "f", "parameters": {"properties": {"x": {"maximum": BOUND}}}}"#;
+        let body = format!(
+            r#"{{"model": "m", "messages": [{{"role": "user", "content": "hi"}}],
+                "tools": [{{"type": "function", "function": {tool}}}]}}"#
+        );
+        Request::parse(Endpoint::Chat, body.replace("BOUND", bound).as_bytes()).unwrap().prompt
+    };
+    assert_eq!(prompt("89885032120040046591.0"), prompt("89885032120040046592.0"));
+}
