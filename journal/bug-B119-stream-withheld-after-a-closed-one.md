@@ -10,6 +10,6 @@
 
 **Rejected,** by reasoning. Always to buy anew would pay twice for every short answer that is closed while the judge stalls. To stream the old purchase, and go on under a new one if it is cut, changes the id in mid-stream.
 
-**Cost.** The old order keeps its part of a key's limit until it is claimed or expires, so a tight limit can give the new request a 429. A server that had made the whole answer, and had not sent it, is paid for it beside the new one.
+**Cost.** The old order keeps its part of a key's limit until it is claimed or expires, so a tight limit can give the new request a 429. A server that had made the whole answer, and had not sent it, was paid for it beside the new one. That became [B237](bug-B237-closed-stream-paid-whole-twice.md).
 
 **Tests.** `a_request_after_a_closed_stream_whose_run_has_stalled_is_streamed_and_can_be_closed` and `a_closed_stream_whose_answer_was_made_whole_is_paid_once_though_its_claim_is_late`.

@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use tollgate_protocol::{AnswerId, encode};
+use tollgate_protocol::{AnswerId, LogTime, encode};
 
 use crate::disk;
 use crate::watchdog::{Hung, Watchdog};
@@ -43,11 +43,14 @@ pub(crate) struct Note {
     pub limit: u32,
     /// Whether a server made the whole answer before it heard of that.
     pub was_made_whole: bool,
+    /// When the last of the orders from before that expires.
+    pub expires_at: LogTime,
 }
 
 impl Note {
     fn followed_by(self, later: Self) -> Self {
-        Self { limit: self.limit.min(later.limit), ..later }
+        let expires_at = self.expires_at.max(later.expires_at);
+        Self { limit: self.limit.min(later.limit), expires_at, ..later }
     }
 }
 
@@ -108,9 +111,10 @@ fn write(folder: &Path, id: AnswerId, note: Note) -> io::Result<()> {
 /// A note that a crash has torn counts as none, since no order was shortened before it was whole.
 fn read(folder: &Path, id: AnswerId) -> Option<Note> {
     let note = |day: PathBuf| {
-        let mut bytes = fs::read(day.join(id.to_string())).ok()?;
+        let bytes = fs::read(day.join(id.to_string())).ok();
+        let mut bytes = bytes.filter(|it| it.len() >= size_of::<u32>())?;
         // An earlier release wrote only the limit.
-        bytes.push(0);
+        bytes.resize(size_of::<Note>(), 0);
         Note::deserialize(&mut &bytes[..]).ok()
     };
     let days = BTreeSet::from_iter(days(folder));

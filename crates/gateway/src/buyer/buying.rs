@@ -56,6 +56,8 @@ pub struct Buying<'a, R> {
     has_run_on: bool,
     /// Whether some server has sent all of the answer.
     was_made_whole: bool,
+    /// Whether a closing has joined the abandoned run, and so has brought its server the permit.
+    has_reached_run: bool,
     /// What it has noted of its reader's leaving.
     noted: Option<Note>,
     /// Whether a restart could lose the proof of some tokens, which therefore must not be streamed.
@@ -132,6 +134,7 @@ impl<'a, R: Route> Buying<'a, R> {
             is_in_doubt: false,
             has_run_on: false,
             was_made_whole: false,
+            has_reached_run: false,
             noted: None,
             has_unsaved_tokens: false,
             is_retry: false,
@@ -180,6 +183,9 @@ impl<'a, R: Route> Buying<'a, R> {
                 | Failure::Unrecorded(_))
         );
         let has_audited_order = self.hold.is_some() && self.last_expiry > LogTime(0);
+        // A run that has stalled can now be claimed only in part.
+        let is_closed = may_be_claimed && self.has_reached_run && !self.was_made_whole;
+        let result = if is_closed { Err(Failure::Spent { by: self.evidence.id }) } else { result };
         if may_be_claimed && (has_audited_order || self.evidence.count() > 0) {
             self.save(true).await;
             let Self { evidence, file, hold, last_expiry, .. } = self;
@@ -472,7 +478,11 @@ impl<'a, R: Route> Buying<'a, R> {
             && early_end.fits_balance
             && Shortening::new(early_end, &self.task).stop_in(output) == Some(output.len())
         {
-            let note = Note { limit: self.task.max_tokens, was_made_whole: true };
+            let note = Note {
+                limit: self.task.max_tokens,
+                was_made_whole: true,
+                expires_at: self.last_expiry,
+            };
             self.buyer.abandoned.note(self.evidence.id, note).await;
         }
         // An earlier try may have run out of credits, whatever the balance is now.
@@ -483,7 +493,12 @@ impl<'a, R: Route> Buying<'a, R> {
             wanted = Some(output);
         }
         let wanted = wanted.ok_or(Failure::Spent { by: self.evidence.id })?;
-        if output.starts_with(&self.streamed) { Ok(wanted) } else { Err(Failure::Diverged) }
+        let was_closed = early_end.is_abandoned() && self.streamed.starts_with(output);
+        if was_closed || output.starts_with(&self.streamed) {
+            Ok(wanted)
+        } else {
+            Err(Failure::Diverged)
+        }
     }
 
     /// The length below which a claim was cut short for a reader who had left.
@@ -572,11 +587,7 @@ impl<'a, R: Route> Buying<'a, R> {
 
     async fn order_from(&mut self, listing: &Listing) -> Result<Attempt, Failure> {
         let Buyer { client, sellers, manifest, .. } = self.buyer;
-        self.patiently(client.ready()).await?;
-        // Each purchase may bring a claim that has to be examined within its window.
-        if self.evidence.count() == 0 {
-            self.patiently(client.keeping_up()).await?;
-        }
+        self.await_judge().await?;
         let cost = self.purchase.early_end.fits_balance.then(|| self.cost(listing));
         let cost = OptionFuture::from(cost).await.transpose()?;
         let ordered_at = Deadline::now(client.now());
@@ -591,7 +602,8 @@ impl<'a, R: Route> Buying<'a, R> {
         let seller = sellers.at(listing.server, &listing.endpoint);
         let mut sent_at = Some(Instant::now());
         let mut deliveries = seller.sell_if_reached(placed, self.purchase.input(), on_unsent);
-        let mut shortening = Shortening::new(early_end, &order.task);
+        let task = if early_end.is_closing { &self.task } else { &order.task }.clone();
+        let mut shortening = Shortening::new(early_end, &task);
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         let mut waiting = None;
         let mut joined: Option<Order> = None;
@@ -626,8 +638,8 @@ impl<'a, R: Route> Buying<'a, R> {
                         && received.output.is_empty()
                         && self.has_signed(&first, listing) =>
                 {
+                    self.note_joining(&first.body, &mut received);
                     joined = Some(first.body);
-                    received.has_joined = true;
                     shortening.ask_again();
                 }
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
@@ -641,7 +653,7 @@ impl<'a, R: Route> Buying<'a, R> {
                         waiting =
                             self.save_with_those_waiting(&mut deliveries, &mut received).await;
                     }
-                    self.note_progress(&mut shortening, &received.output).await;
+                    self.note_progress(&mut shortening, &received).await;
                     // What is held back goes with a later excerpt, or once the claim is known.
                     if self.has_unsaved_tokens || !self.lookout.is_clear() {
                         continue;
@@ -671,6 +683,24 @@ impl<'a, R: Route> Buying<'a, R> {
                     return Ok(Attempt::Broken);
                 }
             }
+        }
+    }
+
+    async fn await_judge(&self) -> Result<(), Failure> {
+        self.patiently(self.buyer.client.ready()).await?;
+        // Each purchase may bring a claim that has to be examined within its window.
+        if self.evidence.count() == 0 {
+            self.patiently(self.buyer.client.keeping_up()).await?;
+        }
+        Ok(())
+    }
+
+    /// The order has joined a sale that began with `first`. A closing follows that run to its end.
+    fn note_joining(&mut self, first: &Order, received: &mut Received<'_>) {
+        received.has_joined = true;
+        if self.purchase.early_end.is_closing && first.task.max_tokens > received.limit {
+            received.limit = first.task.max_tokens;
+            self.has_reached_run = true;
         }
     }
 
@@ -709,15 +739,21 @@ impl<'a, R: Route> Buying<'a, R> {
         ));
     }
 
-    async fn note_progress(&mut self, shortening: &mut Shortening<'_>, output: &[Token]) {
-        self.was_made_whole |= shortening.has_ended(output, self.lowest_limit());
+    async fn note_progress(&mut self, shortening: &mut Shortening<'_>, received: &Received<'_>) {
+        let is_closing = self.purchase.early_end.is_closing;
+        let limit = if is_closing { received.limit } else { self.lowest_limit() };
+        self.was_made_whole |= shortening.has_ended(&received.output, limit);
         if self.noted.is_some() {
             self.note_if_abandoned().await;
         }
     }
 
     async fn note_if_abandoned(&mut self) {
-        let note = Note { limit: self.lowest_limit(), was_made_whole: self.was_made_whole };
+        let note = Note {
+            limit: self.lowest_limit(),
+            was_made_whole: self.was_made_whole,
+            expires_at: self.last_expiry,
+        };
         if self.purchase.early_end.is_abandoned()
             && self.noted.is_none_or(|noted| noted.was_made_whole != note.was_made_whole)
         {
@@ -785,6 +821,9 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     fn lowest_limit(&self) -> u32 {
+        if self.purchase.early_end.is_closing {
+            return 1;
+        }
         self.funded.map_or(self.limit, |funded| funded.min(self.limit))
     }
 

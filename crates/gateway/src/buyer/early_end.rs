@@ -83,6 +83,9 @@ pub struct EarlyEnd {
     pub credits: Option<Arc<dyn HeldCredits>>,
     /// Whether to tell servers that the user has chosen the limit. They take one that fills the context for a default.
     pub is_limit_stated: bool,
+    /// Whether it is made only to close an abandoned purchase that has no claim. It orders one token under the same
+    /// nonce. The judge takes one claim for a nonce, so no server that missed the permit can claim the whole answer later.
+    pub is_closing: bool,
 }
 
 impl EarlyEnd {

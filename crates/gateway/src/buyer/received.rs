@@ -15,6 +15,8 @@ pub struct Received<'a> {
     logprobs: Vec<Vec<Logprob>>,
     /// A sale that began with an earlier order sends the log-probabilities which that one asked for.
     pub has_joined: bool,
+    /// The most tokens that it takes.
+    pub limit: u32,
 }
 
 impl<'a> Received<'a> {
@@ -24,7 +26,17 @@ impl<'a> Received<'a> {
         order: &'a Order,
         id: AnswerId,
     ) -> Self {
-        Self { genesis, manifest, order, id, output: vec![], logprobs: vec![], has_joined: false }
+        let limit = order.task.max_tokens;
+        Self {
+            genesis,
+            manifest,
+            order,
+            id,
+            output: vec![],
+            logprobs: vec![],
+            has_joined: false,
+            limit,
+        }
     }
 
     /// Takes the tokens if they come next and the judge would hold them against this server. A
@@ -34,7 +46,7 @@ impl<'a> Received<'a> {
         let is_sound = excerpt.id == self.id
             && excerpt.is_well_formed()
             && excerpt.start as usize == self.output.len()
-            && self.output.len() + excerpt.tokens.len() <= self.order.task.max_tokens as usize
+            && self.output.len() + excerpt.tokens.len() <= self.limit as usize
             && self.manifest.admits_tokens(&excerpt.tokens).is_ok()
             && signed.signer == self.order.server
             && signed.verify(self.genesis.cluster).is_ok();

@@ -149,7 +149,7 @@ impl Completion {
                 payer,
                 ticket.is_retry,
                 Arc::downgrade(&waiting),
-                (ticket.begin(), permit),
+                (ticket.begin(), Some(permit)),
             )),
             _waiting: waiting,
             is_pinned: request.only.is_some(),
@@ -336,17 +336,58 @@ pub async fn is_used_up(
     ticket: &Ticket,
     payer: &Payer,
 ) -> Result<bool, ApiError> {
-    let stop_strings =
-        model.stop_rules.of(&request.stop, Section::first(request).reasoning()).await;
-    let mut purchase = bare_purchase(model, request, input, ticket, payer.user());
-    purchase.early_end = early_end(model, request, stop_strings);
-    purchase.early_end.is_abandoned = Some(HangUp::new().1);
+    let purchase = closed_purchase(model, request, input, ticket, payer).await;
     match payer.buyer(model, request, ticket).make(purchase, true, || true).await {
         (id, Err(failure @ (Failure::JudgeAway | Failure::Unrecorded(_)))) => {
             Err(ApiError::of_purchase(id, &failure))
         }
         (_, result) => Ok(matches!(result, Err(Failure::Spent { .. }))),
     }
+}
+
+/// The same for a purchase with no claim yet, which it first [closes](EarlyEnd::is_closing). It fails if no server
+/// does that, since the whole answer may then be claimed beside any new one.
+pub async fn close(
+    gateway: &Arc<Gateway>,
+    request: &Request,
+    input: Input,
+    ticket: &Ticket,
+    payer: &Payer,
+) -> Result<bool, ApiError> {
+    let model = gateway.models.named(&request.model)?;
+    let lengths = input.lengths;
+    let mut payer = payer.again();
+    let mut purchase = closed_purchase(model, request, input, ticket, &payer).await;
+    let buyer = payer.buyer(model, request, ticket);
+    let id = buyer.id(&purchase);
+    let routed = route(gateway, model, request, &mut payer, ticket.nonce, lengths, &mut None).await;
+    purchase.servers = routed.map_err(|error| error.of_retry(id))?;
+    purchase.early_end.is_closing = true;
+    let waiting = Arc::new(());
+    let under_way = (ticket.begin(), None);
+    let buying =
+        buy(gateway.clone(), buyer, purchase, payer, true, Arc::downgrade(&waiting), under_way);
+    match tokio::spawn(buying).await.map_or(Err(Failure::Unserved), |it| it.1) {
+        Ok(_) => Ok(false),
+        Err(Failure::Spent { .. } | Failure::Contradicted | Failure::Overturned) => Ok(true),
+        Err(failure) => Err(ApiError::of_purchase(id, &failure)),
+    }
+}
+
+/// The purchase of a stream that was closed, with no server.
+async fn closed_purchase(
+    model: &Model,
+    request: &Request,
+    input: Input,
+    ticket: &Ticket,
+    payer: &Payer,
+) -> Purchase<Lottery> {
+    let stop_strings =
+        model.stop_rules.of(&request.stop, Section::first(request).reasoning()).await;
+    let mut purchase = bare_purchase(model, request, input, ticket, payer.user());
+    purchase.early_end = early_end(model, request, stop_strings);
+    purchase.early_end.is_abandoned = Some(HangUp::new().1);
+    purchase
 }
 
 /// The id of the answer that a completion would order first.
@@ -454,7 +495,7 @@ async fn buy(
     payer: Payer,
     is_retry: bool,
     waiting: Weak<()>,
-    (buying, _permit): (UnderWay, Place),
+    (buying, _permit): (UnderWay, Option<Place>),
 ) -> (AnswerId, Result<Bought, Failure>) {
     let user = purchase.user.key();
     let prompt_tokens = purchase.prompt.len() as u32;

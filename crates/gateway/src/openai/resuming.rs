@@ -8,7 +8,7 @@ use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 use tokio::time::sleep;
 
-use super::completion::{answer_id, is_used_up};
+use super::completion::{answer_id, close, is_used_up};
 use super::error::ApiError;
 use super::idempotency::{Records, Ticket};
 use super::input::Input;
@@ -55,7 +55,8 @@ pub async fn first_input(
 }
 
 /// Whether the purchase is that of a stream which was closed in mid-answer. If it has no claim yet, its server may
-/// claim it short at any time, so none of it can be streamed again.
+/// claim it short at any time, so none of it can be streamed again. A server that has missed the permit may also
+/// claim it whole, so it is not passed over until that has been ruled out.
 pub async fn was_cut_short(
     gateway: &Arc<Gateway>,
     payer: &Payer,
@@ -67,8 +68,10 @@ pub async fn was_cut_short(
     let input = first_input(gateway, payer, ticket, request, input).await?;
     let id = answer_id(model, request, input.clone(), ticket, payer);
     let records = RecordsOf(gateway, payer.user().key());
+    let mut has_expired = false;
     for _ in 0..LOOKS {
         let Some(note) = model.buyer.hang_up_of(id).await? else { return Ok(false) };
+        has_expired = gateway.client.now() >= note.expires_at;
         if records.is_claimed(ticket.nonce).await? {
             return Box::pin(is_used_up(model, request, input, ticket, payer)).await;
         }
@@ -77,5 +80,5 @@ pub async fn was_cut_short(
         }
         sleep(BETWEEN_LOOKS).await;
     }
-    Ok(true)
+    Ok(has_expired || Box::pin(close(gateway, request, input, ticket, payer)).await?)
 }

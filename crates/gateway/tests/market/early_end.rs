@@ -135,6 +135,10 @@ impl<'a> Stepped<'a> {
             .unwrap();
     }
 
+    fn price(&self, output: usize) -> Credits {
+        TARIFF.price(Lengths::of(&self.job.order.task, output as u32))
+    }
+
     fn next(&mut self) -> Next {
         self.job.early_end.next(&self.truth[..self.made])
     }
@@ -345,6 +349,95 @@ async fn a_request_after_a_closed_stream_whose_run_has_stalled_is_streamed_and_c
     let id = run.job.id;
     eventually("the claim", async || square.status(id).await.is_some()).await;
     assert_eq!(square.client.answer(AnswerRef::Id(id)).await.unwrap().receipt.output_len, 3);
+}
+
+/// A server behind a link that can be cut, which breaks its streams and keeps all else from it.
+struct Link {
+    server: Arc<dyn Seller>,
+    is_cut: watch::Receiver<bool>,
+}
+
+impl Seller for Link {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let mut is_cut = self.is_cut.clone();
+        if *is_cut.borrow() {
+            return futures::stream::empty().boxed();
+        }
+        let cut = async move { _ = is_cut.wait_for(|&it| it).await };
+        self.server.sell(order, prompt).take_until(cut).boxed()
+    }
+
+    /// Even once it is mended, the permit comes too late.
+    fn shorten(&self, _: Signed<EndPermit>) -> BoxFuture<'static, bool> {
+        Box::pin(ready(false))
+    }
+}
+
+/// Closes a stream whose server gets no permit, and cuts the link to that server.
+async fn close_behind_a_cut<'a>(
+    square: &'a Square,
+    gateway: &Arc<Gateway>,
+    runs: &mut Runs,
+    server: &Listing,
+) -> (Stepped<'a>, watch::Sender<bool>) {
+    let (cut, is_cut) = watch::channel(false);
+    square
+        .endpoints
+        .set(&server.endpoint, Arc::new(Link { server: square.seller(server), is_cut }));
+    let first = send_stream(&gateway.clone().router(), 1, None);
+    let run = run_of_three(square, runs).await;
+    first.await.unwrap().next().await.unwrap().unwrap();
+    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
+    cut.send_replace(true);
+    (run, cut)
+}
+
+async fn last_event(gateway: &Arc<Gateway>) -> String {
+    let events = send_stream(&gateway.clone().router(), 1, None).await.unwrap();
+    let last = events.fold(None, async |_, event| event.ok()).await;
+    String::from_utf8_lossy(&last.unwrap()).into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_stream_whose_server_is_cut_off_is_not_claimed_whole_beside_the_next() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let mut runs = None;
+    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let [gateway, _] = peers(&square, &user).await;
+    let (mut run, _cut) =
+        close_behind_a_cut(&square, &gateway, runs.as_mut().unwrap(), &server).await;
+    square.plain_server("other").await;
+
+    eventually("it is served", async || last_event(&gateway).await == "data: [DONE]\n\n").await;
+    run.made = run.truth.len();
+    run.send(3);
+    run.finish(&run.job.order.task);
+    run.job.progress.closed().await;
+    assert_eq!(square.funds(&user).await.balance, PLENTY - run.price(run.made) - run.price(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_stream_is_kept_for_its_retry_while_the_only_server_is_cut_off() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let mut runs = None;
+    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let mut runs = runs.unwrap();
+    let [gateway, _] = peers(&square, &user).await;
+    let (mut run, cut) = close_behind_a_cut(&square, &gateway, &mut runs, &server).await;
+    assert!(last_event(&gateway).await.contains("server_error"));
+
+    run.made = run.truth.len();
+    run.send(3);
+    run.finish(&run.job.order.task);
+    eventually("the claim", async || square.status(run.job.id).await.is_some()).await;
+    cut.send_replace(false);
+    tokio::select! {
+        () = eventually("it is served", async || last_event(&gateway).await == "data: [DONE]\n\n") => {}
+        _ = runs.next() => panic!("it has bought anew"),
+    }
+    assert_eq!(square.funds(&user).await.balance, PLENTY - run.price(run.made));
 }
 
 #[tokio::test(flavor = "multi_thread")]
