@@ -53,7 +53,10 @@ impl Evidence {
             _ => self.owed_claim().await,
         };
         let Some((view, transcript)) = claim else { return Ok(None) };
-        let transcript = transcript.ok_or(Failure::Spent { by: self.id })?;
+        let transcript = transcript.ok_or(match view.status {
+            Status::Overturned(_) => Failure::Overturned,
+            Status::Pending | Status::Final => Failure::Spent { by: self.id },
+        })?;
         let found = contradiction(&self.excerpts.borrow(), &view, &transcript);
         let view = match found {
             Some(found) => self.file(found).await?,

@@ -111,8 +111,7 @@ pub struct Bought {
     pub salt: Salt,
     /// The judge's word for it.
     pub receipt: Receipt,
-    /// The same under three replicas' signatures, unless the receipt had to be read from the judge and
-    /// that was too slow to sign it.
+    /// The same under three replicas' signatures. A purchase fails if it cannot get them.
     pub signed: Option<CertifiedReceipt>,
     /// The audit that it has passed, if the purchase waited for one.
     pub audit: Option<AuditView>,
