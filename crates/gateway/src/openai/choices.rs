@@ -143,7 +143,9 @@ async fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Re
     headers.remove(axum::http::header::CONTENT_LENGTH);
     let parts = parts.into_iter().map(|part| part.into_body().into_data_stream().peekable());
     let mut parts = Vec::from_iter(parts);
-    // A response has its first event already.
+    // A response has its first event already. Until that is taken, a hang-up would not end its run, and the client
+    // may leave before each part has had its turn.
+    join_all(parts.iter_mut().map(|part| Pin::new(part).peek())).await;
     let first =
         Pin::new(&mut parts[0]).peek().await.and_then(|event| chunk_of(event.as_ref().ok()?));
     let id = first.expect("a stream begins with a chunk").remove("id").unwrap_or_default();

@@ -296,6 +296,17 @@ async fn the_retry_of_a_try_that_ordered_nothing_ends_its_run_when_it_is_closed(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_is_closed_at_its_first_event_ends_the_run_of_every_choice() {
+    let (square, _, gateway, mut runs) = market().await;
+    let response = send_stream(&gateway, 2, None);
+    let closed = [run_of_three(&square, &mut runs).await, run_of_three(&square, &mut runs).await];
+    response.await.unwrap().next().await.unwrap().unwrap();
+    for mut run in closed {
+        run.end_when_permitted(3).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_choice_that_fails_in_mid_stream_cuts_no_other_short() {
     let (square, _, gateway, mut runs) = market().await;
     let response = send_stream(&gateway, 2, None);
