@@ -37,6 +37,10 @@ pub struct FarJudge {
     pub lies: Vec<AnswerNo>,
     /// Every transaction that it has been sent, and when that was sent.
     pub transactions: Arc<Mutex<Vec<(Transaction, Instant)>>>,
+    /// What it says to a challenge that is in time, if it takes none.
+    pub challenge_refusal: Arc<Mutex<Option<Refusal>>>,
+    /// How long a read of tokens takes.
+    pub tokens_trip: Duration,
     /// The log time. The lies were claimed at 0.
     pub now: LogTime,
     dialled_at: Instant,
@@ -56,6 +60,8 @@ impl FarJudge {
             cut_at,
             lies,
             transactions,
+            challenge_refusal: Arc::default(),
+            tokens_trip: trip,
             now: LogTime(0),
             dialled_at,
         }
@@ -113,6 +119,10 @@ impl FarJudge {
             || self.account.lock().unwrap().seats.iter().any(|seat| seat.reports.is_some());
         let outcome = |transaction: &Transaction| match transaction {
             Transaction::ChallengeMany { .. } if !is_open => Err(Refusal::Late),
+            Transaction::ChallengeMany { .. } => {
+                let begun = Effect::Backed { assertion: AssertionNo(1), ahead: 0 };
+                self.challenge_refusal.lock().unwrap().clone().map_or(Ok(begun), Err)
+            }
             _ => Ok(Effect::Accepted),
         };
         let response = Response::Outcomes(transactions.iter().map(outcome).collect());
@@ -153,7 +163,8 @@ impl FarJudge {
     }
 
     fn view(&self, answer: AnswerNo) -> AnswerView {
-        let claim = self.claim(answer, landmark(answer.0).window_closes_at);
+        let lie = self.lies(|&it| it == answer).pop();
+        let claim = lie.unwrap_or_else(|| self.claim(answer, landmark(answer.0).window_closes_at));
         let Transcript { id, server, model, root, window_closes_at, .. } = claim;
         let receipt = Receipt {
             id,
@@ -255,6 +266,8 @@ impl Judge for FarJudge {
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        let trip =
+            if matches!(query, Query::Transcripts(_)) { self.tokens_trip } else { self.trip };
         let reply = match query {
             Query::Answer { answer: AnswerRef::No(no), .. } => Reply::Answer(Some(self.view(no))),
             Query::Answer { .. } => Reply::Answer(Some(self.view(AnswerNo(0)))),
@@ -282,7 +295,7 @@ impl Judge for FarJudge {
             }
             other => unimplemented!("{other:?}"),
         };
-        self.clone().carry(self.trip, Ok(reply)).boxed()
+        self.clone().carry(trip, Ok(reply)).boxed()
     }
 
     fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {

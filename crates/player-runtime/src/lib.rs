@@ -127,6 +127,11 @@ impl PlayerRuntime<Challenger> {
         self.0.shared.unchallenged.first(from, &self.0.shared.inboxes).await
     }
 
+    /// See [`GameTracker::open_challenges`].
+    pub async fn open_challenges(&self) -> impl Iterator<Item = AnswerNo> + use<> {
+        self.0.shared.inboxes.ask_all(GameTracker::open_challenges).await.into_iter().flatten()
+    }
+
     /// See [`GameTracker::answered_calls_before`].
     pub async fn answered_calls_before(&self) -> LogTime {
         let times = self.0.shared.inboxes.ask_all(GameTracker::answered_calls_before).await;

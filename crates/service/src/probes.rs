@@ -82,6 +82,14 @@ impl Probes {
         self.0.read().expect("no holder panics").counters.get(name).map(|read| read())
     }
 
+    /// What `/metrics` serves.
+    pub fn scrape(&self) -> String {
+        let mut body = String::new();
+        let registry = &self.0.read().expect("no holder panics").registry;
+        prometheus_text::encode(&mut body, registry).expect("writing to memory cannot fail");
+        body
+    }
+
     /// `/livez`, `/readyz` and `/metrics`.
     pub fn router(&self) -> Router {
         Router::new()
@@ -100,10 +108,7 @@ async fn readyz(State(probes): State<Probes>) -> impl IntoResponse {
 }
 
 async fn metrics(State(probes): State<Probes>) -> impl IntoResponse {
-    let mut body = String::new();
-    let registry = &probes.0.read().expect("no holder panics").registry;
-    prometheus_text::encode(&mut body, registry).expect("writing to memory cannot fail");
-    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body)
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], probes.scrape())
 }
 
 enum Reading {

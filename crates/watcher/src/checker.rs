@@ -190,7 +190,7 @@ impl Checker {
             self.head_start.take_if(|it| !it.reaches(self.progress.frontier));
             publisher.send_replace(self.progress);
             // Only now, so that whoever reads the set and then the frontier misses nothing.
-            self.config.checked.forget_before(self.progress.frontier);
+            self.config.checked.forget_before(self.progress.first_undecided);
         }
     }
 
@@ -250,8 +250,11 @@ impl Checker {
         sender: mpsc::UnboundedSender<Finding>,
     ) {
         self.unaudited.remove(&answer);
-        match found.filter(|it| self.can_be_challenged(it, self.client.now())) {
-            Some(transcript) => self.check(vec![transcript.into()], sender),
+        match found {
+            Some(transcript) if self.can_be_challenged(&transcript, self.client.now()) => {
+                self.check(vec![transcript.into()], sender)
+            }
+            Some(transcript) => self.worklist.give_up(answer, transcript.window_closes_at),
             None => self.worklist.count_missed(),
         }
     }
@@ -271,7 +274,7 @@ impl Checker {
         let (mut handful, mut positions) = (vec![], 0);
         while let Some(transcript) = self.prefetch.take(Instant::now()) {
             if !self.can_be_challenged(&transcript, now) {
-                self.worklist.count_missed();
+                self.worklist.give_up(transcript.answer, transcript.window_closes_at);
                 continue;
             }
             positions += transcript.lengths().positions();
@@ -322,7 +325,19 @@ impl Checker {
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
             tracing::warn!(missed, "windows have closed unchecked");
         }
-        self.progress = Progress { frontier, backlog, lag_ms, missed, ..self.progress };
+        let first_open = self.marks.first_open();
+        self.worklist.handle_finality(first_open, self.marks.seats_frontier());
+        let given_up = self.worklist.given_up();
+        self.progress = Progress {
+            frontier,
+            first_undecided: given_up.first().map_or(frontier, |first| first.min(frontier)),
+            backlog,
+            given_up: given_up.count(),
+            first_open,
+            lag_ms,
+            missed,
+            ..self.progress
+        };
 
         match (self.was_behind, self.worklist.is_behind()) {
             (false, true) => {

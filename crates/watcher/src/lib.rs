@@ -12,6 +12,7 @@
 //! Finality waits for a seat's `reports` of how far it has got, which `reporting` sends.
 //! The [`role`] is the process around them.
 
+mod answer_set;
 mod checked;
 mod checker;
 mod handful;
@@ -72,8 +73,15 @@ pub struct Progress {
     pub is_following: bool,
     /// Every answer before this one has been dealt with.
     pub frontier: AnswerNo,
+    /// The same, but it also stops at an answer that was given up and may still be pending. The next life
+    /// starts here, since that may have a seat to challenge it with.
+    pub first_undecided: AnswerNo,
     /// Answers that it knows of and has not dealt with.
     pub backlog: u64,
+    /// Answers that it has given up unchecked, and that may still wait for another seat.
+    pub given_up: u64,
+    /// No answer before this one can be challenged any more.
+    pub first_open: AnswerNo,
     /// The age of the oldest answer that waits to be checked, in log time.
     pub lag_ms: u64,
     /// Answers checked.
@@ -122,6 +130,8 @@ impl Watcher {
         let marks = Arc::<Marks>::default();
         if seats.is_empty() {
             marks.set_passed_before(LogTime(u64::MAX));
+            // It can never go back for what it gives up.
+            marks.set_first_open(AnswerNo(u64::MAX));
         }
         let checker = Checker::new(client.clone(), player_runtime.clone(), config, marks.clone());
         let reports = async move {

@@ -16,6 +16,8 @@ use crate::reports::ReportPlanner;
 pub(crate) struct Marks {
     first_unchecked: AtomicU64,
     passed_before: AtomicU64,
+    first_open: AtomicU64,
+    seats_frontier: AtomicU64,
     seatings: Notify,
 }
 
@@ -28,6 +30,20 @@ impl Marks {
     /// Answers that were claimed from this time on may be challenged even after their windows.
     pub fn passed_before(&self) -> LogTime {
         LogTime(self.passed_before.load(SeqCst))
+    }
+
+    /// The judge's first open answer, when it was last asked.
+    pub fn first_open(&self) -> AnswerNo {
+        AnswerNo(self.first_open.load(SeqCst))
+    }
+
+    pub fn set_first_open(&self, answer: AnswerNo) {
+        self.first_open.store(answer.0, SeqCst);
+    }
+
+    /// The model's frontier, when a seat was last told it.
+    pub fn seats_frontier(&self) -> LogTime {
+        LogTime(self.seats_frontier.load(SeqCst))
     }
 
     /// Returns once a party that had no seat has taken one.
@@ -60,6 +76,9 @@ pub(crate) async fn run(
         let held_before = std::mem::replace(&mut seats_held, seats.iter().flatten().count());
         // With a new seat, the checks are about to go back.
         let checked_before = if seats_held > held_before { LogTime(0) } else { checked_before };
+        for seat in seats.iter().flatten() {
+            marks.seats_frontier.fetch_max(seat.frontier.0, SeqCst);
+        }
         let mut plans = vec![];
         let mut reports = vec![];
         for ((party, planner), seat) in parties.iter().zip(&mut planners).zip(seats) {
@@ -97,6 +116,7 @@ async fn position(
     marks: &Marks,
 ) -> (LogTime, LogTime) {
     let overview = client.overview().await;
+    marks.set_first_open(overview.first_open);
     // In this order, since a lie goes from the checks to the player runtime.
     let unchecked = AnswerNo(marks.first_unchecked.load(SeqCst)).max(overview.first_open);
     let unchallenged = player_runtime.first_unchallenged(overview.first_open).await;

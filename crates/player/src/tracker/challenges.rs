@@ -31,6 +31,13 @@ impl GameTracker {
         answers.copied().filter(|&answer| answer >= from).min()
     }
 
+    /// The answers that a party's open challenge keeps pending.
+    pub fn open_challenges(&self) -> Vec<AnswerNo> {
+        let is_open = |game: &Game| game.side == Side::Challenger && game.stage == Stage::Playing;
+        let disputes = self.disputes.iter().filter(|(_, it)| it.games.values().any(is_open));
+        disputes.map(|(&answer, _)| answer).collect()
+    }
+
     /// Whether challenges that have been refused for now stay where they are, whatever comes free.
     /// Enrolments wait with them.
     pub fn keep_parked(&mut self, is_shut: bool) {

@@ -4,6 +4,9 @@
 //! covers all that its numbers depend on, and one whose seal does not fit counts as lost. So does one
 //! that names a claim which the judge no longer has under the same number, or a place that its log has lost.
 //!
+//! It never passes an answer that was given up unchecked, for as long as that may be pending. Another seat may
+//! be holding it past its window, and the next life may have a seat to challenge it with.
+//!
 //! It also hands on the *finds*: claims that a replay showed wrong, and that were being challenged. The next
 //! life challenges those with no replay. So a life that has a reason to doubt its replays leaves none.
 
@@ -254,6 +257,11 @@ impl Bookmark {
         self.accused().contains(&answer)
     }
 
+    /// How many of the wrong answers that it holds, from `first` on, are not among `challenged`.
+    pub fn count_held(&self, first: AnswerNo, challenged: &BTreeSet<AnswerNo>) -> usize {
+        self.accused().range(first..).filter(|answer| !challenged.contains(answer)).count()
+    }
+
     /// Lets it pass. Says whether it was held.
     pub fn release(&self, answer: AnswerNo) -> bool {
         self.finds().remove(&answer);
@@ -275,7 +283,7 @@ impl Bookmark {
             tokio::time::sleep(SAVE_EVERY.max(took * REST_RATIO)).await;
             // In this order, since the watcher drops from the set what its frontier has passed.
             let checked = self.checked.words();
-            let frontier = progress.borrow().frontier;
+            let frontier = progress.borrow().first_undecided;
             let mut mark = Mark { checked, ..self.mark(frontier) };
             mark.landmarks.extend(self.client.get().into_iter().flat_map(Client::landmarks));
             mark.place = self.client.get().and_then(Client::place).max(self.found().place);

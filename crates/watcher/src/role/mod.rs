@@ -1,6 +1,7 @@
 //! `tollgate watcher`: does its audits, checks other answers, challenges the wrong ones, and defends the right
 //! ones of servers that are late.
 
+mod backlog;
 mod bookmark;
 #[cfg(test)]
 #[path = "../../../party/src/far_judge.rs"]
@@ -312,6 +313,7 @@ async fn start(
     _ = challenge_lies.map(tokio::spawn);
     tokio::spawn(take_process_number(party.clone()));
     publish(probes, account, &watcher, &player_runtime, soundness.clone());
+    tokio::spawn(backlog::publish(probes, watcher.progress(), bookmark.clone(), player_runtime));
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
     let watching = watch(bookmark, watcher, soundness, model, seat.clone());
     Ok((obligations, seat, watching))
@@ -599,9 +601,9 @@ fn publish(
     probes.gauge("challenge_window_seconds", "How long it has to check an answer", move || {
         window_ms as f64 / 1e3
     });
-    let (backlog, lag_ms) = (read(|it| it.backlog), read(|it| it.lag_ms));
-    probes.gauge("watcher_backlog", "Answers not yet dealt with", move || backlog() as f64);
-    probes.gauge("watcher_lag_seconds", "The age of the oldest", move || lag_ms() as f64 / 1e3);
+    let lag_ms = read(|it| it.lag_ms);
+    let help = "The age of the oldest answer that waits for its check";
+    probes.gauge("watcher_lag_seconds", help, move || lag_ms() as f64 / 1e3);
     let [games, replays, minded] = [(); 3].map(|()| player_runtime.clone());
     probes.gauge("watcher_open_games", "Games in play", move || games.stats().open_answers as f64);
     probes

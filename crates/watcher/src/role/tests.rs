@@ -1,5 +1,6 @@
 //! What a start and the player runtime's notices do to the bookmark.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::num::NonZeroUsize;
 use std::sync::OnceLock;
@@ -7,15 +8,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tempfile::TempDir;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 use tokio::time::Instant;
 use tollgate_client::Landmark;
 use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Model};
 use tollgate_player_runtime::{Notice, Setup, Workers};
 use tollgate_protocol::{
-    By, Economics, Filing, GameParams, Identity, LogTime, Obligation, Order, Refusal, ReportView,
-    Root, Salt, Sampling, Tariff, Task, Transaction,
+    By, Economics, Filing, Fund, GameParams, Identity, LogTime, Obligation, Order, Refusal,
+    ReportView, Root, Salt, Sampling, Tariff, Task, Transaction,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Addresses, Cursor, Directory, found, new_identity, write_key};
@@ -389,31 +390,144 @@ async fn checks_that_began_on_a_bookmark_that_the_judge_has_lost_go_back_for_wha
     restart_until_it_challenges(PASSED, LAST_INDEX + 1, true).await;
 }
 
-/// Another seat is away, and has held the lie past its window.
-#[tokio::test(start_paused = true)]
-async fn a_watcher_that_is_seated_after_its_start_goes_back_for_the_lies_that_still_wait() {
-    let data = tempfile::tempdir().unwrap();
-    let mut judge = FarJudge::new(TRIP);
-    judge.lies = vec![PASSED];
-    judge.now = LogTime(GameParams::default().challenge_window_ms + 1000);
-    let party = judge.client().party(new_identity());
-    let hooks = Timed { client: party.client().clone(), checks_began_at: OnceLock::new() };
-    let (args, probes) = (args_in(data.path(), party.identity()), Probes::default());
-    let starting = Starting::default();
-    let _running =
-        start(args, &probes, &hooks, pending().boxed().shared(), &starting).await.unwrap();
-    sleep(40 * TRIP).await;
+/// A watcher that is to replace another, whose seat has held some lies past their windows.
+struct Replacement {
+    judge: FarJudge,
+    identity: Identity,
+    data: TempDir,
+}
 
-    judge.transactions.lock().unwrap().clear();
-    let reports = ReportView {
-        checked_before: judge.now,
-        deadline: LogTime(u64::MAX / 8),
-        frontier: LogTime(0),
-    };
-    judge.account.lock().unwrap().seats[0].reports = Some(reports);
-    let is_challenge =
-        |it: &(Transaction, Instant)| matches!(it.0, Transaction::ChallengeMany { .. });
-    until(async || judge.transactions.lock().unwrap().iter().any(is_challenge)).await;
+impl Replacement {
+    fn new(lies: u64) -> Self {
+        let mut judge = FarJudge::new(TRIP);
+        judge.tokens_trip = 4 * TRIP;
+        judge.lies = (0..lies).map(AnswerNo).collect();
+        judge.now = LogTime(GameParams::default().challenge_window_ms + 1000);
+        Self { judge, identity: new_identity(), data: tempfile::tempdir().unwrap() }
+    }
+
+    /// Runs one process, from its start until `script` ends.
+    fn live(&self, script: impl AsyncFnOnce(&Probes)) {
+        // Its tasks end with its runtime.
+        let runtime = Builder::new_current_thread().enable_all().start_paused(true).build();
+        runtime.unwrap().block_on(self.run(script));
+        for written_at_each_start in ["cluster", "key"] {
+            std::fs::remove_file(self.data.path().join(written_at_each_start)).unwrap();
+        }
+    }
+
+    async fn run(&self, script: impl AsyncFnOnce(&Probes)) {
+        let hooks = Timed { client: self.judge.client(), checks_began_at: OnceLock::new() };
+        let (args, probes) = (args_in(self.data.path(), &self.identity), Probes::default());
+        let starting = Starting::default();
+        let (.., watching) =
+            start(args, &probes, &hooks, pending().boxed().shared(), &starting).await.unwrap();
+        tokio::select! {
+            ended = watching => panic!("it ended with {ended:?}"),
+            () = script(&probes) => {}
+        }
+    }
+
+    fn grant_seat(&self) {
+        self.judge.transactions.lock().unwrap().clear();
+        let reports = ReportView {
+            checked_before: self.judge.now,
+            deadline: LogTime(u64::MAX / 8),
+            frontier: LogTime(0),
+        };
+        self.judge.account.lock().unwrap().seats[0].reports = Some(reports);
+    }
+
+    /// The answers that it has sent challenges of since it has had a seat.
+    fn challenged(&self) -> BTreeSet<AnswerNo> {
+        let named = |(transaction, _): &(Transaction, Instant)| match transaction {
+            Transaction::ChallengeMany { answers, .. } => answers.iter().collect(),
+            _ => vec![],
+        };
+        self.judge.transactions.lock().unwrap().iter().flat_map(named).collect()
+    }
+
+    async fn until_every_lie_is_challenged(&self) {
+        until(async || self.challenged().iter().eq(&self.judge.lies)).await;
+    }
+}
+
+fn backlog(probes: &Probes) -> u64 {
+    let scraped = probes.scrape();
+    let reading = scraped.lines().find_map(|it| it.strip_prefix("tollgate_watcher_backlog "));
+    reading.unwrap().parse::<f64>().unwrap() as u64
+}
+
+/// More than a watcher replays before it learns that it has no seat.
+const MANY_LIES: u64 = 50;
+
+#[test]
+fn a_watcher_that_is_seated_after_its_start_goes_back_for_the_lies_that_still_wait() {
+    for lies in [1, MANY_LIES] {
+        let watcher = Replacement::new(lies);
+        let script = async |_: &Probes| {
+            sleep(40 * TRIP).await;
+            watcher.grant_seat();
+            watcher.until_every_lie_is_challenged().await;
+        };
+        watcher.live(script);
+    }
+}
+
+#[test]
+fn a_watcher_that_takes_a_seat_at_a_restart_goes_back_for_the_lies_that_still_wait() {
+    for seatless_lives in [1, 2] {
+        let watcher = Replacement::new(MANY_LIES);
+        for _ in 0..seatless_lives {
+            watcher.live(async |_| sleep(40 * TRIP).await);
+        }
+        watcher.grant_seat();
+        watcher.live(async |_| watcher.until_every_lie_is_challenged().await);
+    }
+}
+
+#[test]
+fn a_watcher_that_is_restarted_as_it_goes_back_for_waiting_lies_goes_back_again() {
+    let watcher = Replacement::new(MANY_LIES);
+    watcher.live(async |_| sleep(40 * TRIP).await);
+    watcher.live(async |_| {
+        sleep(40 * TRIP).await;
+        watcher.grant_seat();
+        until(async || !watcher.challenged().is_empty()).await;
+    });
+    assert!(watcher.challenged().len() < watcher.judge.lies.len());
+    watcher.live(async |_| watcher.until_every_lie_is_challenged().await);
+}
+
+/// An operator goes by that figure to deny the seat that holds the lies.
+#[test]
+fn the_backlog_counts_each_waiting_lie_until_the_judge_has_taken_its_challenge() {
+    for lies in [1, MANY_LIES] {
+        let watcher = Replacement::new(lies);
+        let script = async |probes: &Probes| {
+            sleep(40 * TRIP).await;
+            assert_eq!(backlog(probes), lies, "with no seat");
+
+            let unfunded = Refusal::Unfunded {
+                fund: Fund::Stake,
+                needed: Credits(1),
+                available: Credits::ZERO,
+            };
+            *watcher.judge.challenge_refusal.lock().unwrap() = Some(unfunded);
+            watcher.grant_seat();
+            watcher.until_every_lie_is_challenged().await;
+            sleep(40 * TRIP).await;
+            assert_eq!(backlog(probes), lies, "with no stake");
+        };
+        watcher.live(script);
+
+        *watcher.judge.challenge_refusal.lock().unwrap() = None;
+        let script = async |probes: &Probes| {
+            sleep(40 * TRIP).await;
+            assert_eq!(backlog(probes), 0, "with every game open");
+        };
+        watcher.live(script);
+    }
 }
 
 /// A seat that is left behind is drawn for audits that nobody does, and loses its bond.

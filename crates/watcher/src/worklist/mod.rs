@@ -14,6 +14,7 @@ use tollgate_protocol::{
 };
 
 use crate::Checked;
+use crate::answer_set::AnswerSet;
 use crate::sweep::Sweep;
 use crate::triage::Triage;
 
@@ -38,6 +39,10 @@ pub(crate) struct Worklist {
     unsearched: Range<AnswerNo>,
     /// Answers that were claimed from this time on wait for the watcher, even after their windows.
     passed_before: LogTime,
+    /// Answers that were claimed before this wait for no seat.
+    seats_frontier: LogTime,
+    /// The answers that were given up unchecked, and may still wait for another seat.
+    given_up: AnswerSet,
     needs_overview: bool,
     is_search_next: bool,
     is_behind: bool,
@@ -67,6 +72,8 @@ impl Worklist {
             claimed: from,
             unsearched: from..from,
             passed_before: LogTime(u64::MAX),
+            seats_frontier: LogTime(0),
+            given_up: AnswerSet::default(),
             needs_overview: false,
             is_search_next: false,
             is_behind: false,
@@ -85,7 +92,8 @@ impl Worklist {
     /// Only a seat can challenge the former, so a watcher that had none has passed them over.
     pub fn rewind(&mut self, now: LogTime, checked: &Checked, room: usize) {
         let frontier = self.frontier();
-        self.dealt_with = (frontier, now);
+        self.dealt_with = (frontier, now.after(self.margin_ms()));
+        self.given_up = AnswerSet::default();
         self.first_unseen = self.first_unseen.max(frontier);
         self.sweep = Sweep::new(AnswerNo(0), checked.words(), room);
         self.needs_overview = true;
@@ -122,6 +130,7 @@ impl Worklist {
 
     pub fn handle_overturned(&mut self, answer: AnswerNo, server: Prefix) {
         self.strike(answer, server);
+        self.given_up.remove(answer);
         self.suspect(server);
     }
 
@@ -197,7 +206,7 @@ impl Worklist {
                 if !is_late {
                     return Some(chosen);
                 }
-                self.missed += u64::from(chosen.answer >= self.first_unseen);
+                self.give_up(chosen.answer, chosen.window_closes_at);
             }
         }
     }
@@ -207,7 +216,7 @@ impl Worklist {
         let window_ms = self.settings.challenge_window_ms;
         while let Some(&late) = self.sweep.oldest().filter(|it| self.is_late(it, now)) {
             self.strike(late.answer, late.server);
-            self.missed += u64::from(late.answer >= self.first_unseen);
+            self.give_up(late.answer, late.window_closes_at);
             self.lag_ms = window_ms;
             // If the queue ends in closed windows, more may follow that are not worth reading.
             self.needs_overview |= self.sweep.oldest().is_none() && self.backlog() > 0;
@@ -225,11 +234,32 @@ impl Worklist {
     /// A watcher that cannot keep up would always be checking an answer in its last moment, and find
     /// each lie too late. So, while others wait, it passes over those that have next to no time left.
     fn is_late(&self, note: &ClaimNote, now: LogTime) -> bool {
-        let GameParams { response_window_ms, challenge_window_ms, .. } = self.settings;
         let do_others_wait = self.backlog() > 1;
-        let margin_ms =
-            if do_others_wait { response_window_ms.min(challenge_window_ms) / 20 } else { 0 };
+        let margin_ms = if do_others_wait { self.margin_ms() } else { 0 };
         note.window_closes_at.since(now) <= margin_ms && !self.is_held(note.window_closes_at)
+    }
+
+    fn margin_ms(&self) -> u64 {
+        self.settings.response_window_ms.min(self.settings.challenge_window_ms) / 20
+    }
+
+    /// It is too late for this watcher to check `answer`, unless it comes back for that with a seat.
+    pub fn give_up(&mut self, answer: AnswerNo, window_closes_at: LogTime) {
+        self.missed += u64::from(answer >= self.first_unseen);
+        if window_closes_at >= self.seats_frontier.after(self.settings.challenge_window_ms) {
+            self.given_up.insert(answer);
+        }
+    }
+
+    /// Nobody can challenge the answers before `first_open`, or those that were claimed before `seats_frontier`
+    /// once their windows have closed.
+    pub fn handle_finality(&mut self, first_open: AnswerNo, seats_frontier: LogTime) {
+        self.given_up.remove_before(first_open);
+        self.seats_frontier = seats_frontier;
+    }
+
+    pub fn given_up(&self) -> &AnswerSet {
+        &self.given_up
     }
 
     /// See [`Plan::passed_before`](crate::reports::Plan::passed_before).
@@ -242,7 +272,7 @@ impl Worklist {
         window_closes_at >= self.passed_before.after(self.settings.challenge_window_ms)
     }
 
-    /// An answer that was taken has not been checked after all.
+    /// An answer that was taken has turned out to be settled.
     pub fn count_missed(&mut self) {
         self.missed += 1;
     }
