@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tollgate_protocol::{AnswerNo, AnswerRef, KeptClaim, Query, Reply, Status, encode};
-use tollgate_rules::{Entry, Rules, Store};
+use tollgate_protocol::{AnswerNo, encode};
+use tollgate_rules::Entry;
 
 use crate::consensus::raft::{Commands, Raft};
 use crate::payloads::Payloads;
@@ -21,6 +21,10 @@ const PASS_PAUSE: Duration = Duration::from_secs(1);
 const ANSWERS_AN_ENTRY: usize = 64;
 
 pub async fn void_lost_answers(raft: Raft, payloads: Arc<Payloads>) {
+    tokio::join!(void_what_sweeps_miss(&raft, &payloads), void_what_readers_miss(&raft, &payloads));
+}
+
+async fn void_what_sweeps_miss(raft: &Raft, payloads: &Payloads) {
     let mut first = AnswerNo(0);
     loop {
         let lost = payloads.repair.lost_from(first, ANSWERS_AN_ENTRY);
@@ -30,32 +34,33 @@ pub async fn void_lost_answers(raft: Raft, payloads: Arc<Payloads>) {
             continue;
         };
         first = last.next();
-        if let Err(why) = void(&raft, &payloads, lost).await {
-            tracing::debug!("cannot void the answers whose tokens are lost: {why}");
+        void(raft, payloads, lost).await;
+    }
+}
+
+async fn void_what_readers_miss(raft: &Raft, payloads: &Payloads) {
+    loop {
+        sleep(PERIOD).await;
+        for missed in payloads.take_misses().chunks(ANSWERS_AN_ENTRY) {
+            if raft.is_leader() {
+                void(raft, payloads, missed.to_vec()).await;
+            }
         }
     }
 }
 
-async fn void(raft: &Raft, payloads: &Payloads, lost: Vec<AnswerNo>) -> io::Result<()> {
-    let mut claims = payloads.machine().with_rules(|rules| pending_claims(rules, lost)).await?;
-    if claims.is_empty() {
-        return Ok(());
+async fn void(raft: &Raft, payloads: &Payloads, answers: Vec<AnswerNo>) {
+    if let Err(why) = try_void(raft, payloads, answers).await {
+        tracing::debug!("cannot void the answers whose tokens are lost: {why}");
     }
-    // Every replica is asked once more, since this cannot be taken back.
-    let found = payloads.transcripts(claims.clone(), || {}).await?;
-    claims.retain(|claim| found.iter().all(|it| it.answer != claim.summary.answer));
-    let Some(first) = claims.first().map(|it| it.summary.answer) else { return Ok(()) };
-    tracing::warn!(count = claims.len(), %first, "no replica has these answers' tokens; undoing their sales");
-    let commands =
-        claims.iter().map(|it| Command::Rules(Entry::Void { answer: it.summary.answer }));
-    let bytes = Vec::from_iter(commands.flat_map(|command| encode(&command)));
-    raft.client_write(Commands::new(bytes.into())).await.map(drop).map_err(io::Error::other)
 }
 
-fn pending_claims(rules: &Rules<impl Store>, answers: Vec<AnswerNo>) -> Vec<KeptClaim> {
-    let is_pending = |&no: &AnswerNo| {
-        let query = Query::Answer { answer: AnswerRef::No(no), games_from: Query::NO_GAMES };
-        matches!(rules.query(&query), Reply::Answer(Some(view)) if view.status == Status::Pending)
-    };
-    answers.into_iter().filter(is_pending).filter_map(|no| rules.kept_claim(no)).collect()
+async fn try_void(raft: &Raft, payloads: &Payloads, answers: Vec<AnswerNo>) -> io::Result<()> {
+    // Every replica is asked once more, since this cannot be taken back.
+    let lost = payloads.lost_and_pending(answers).await?;
+    let Some(first) = lost.first() else { return Ok(()) };
+    tracing::warn!(count = lost.len(), %first, "no replica has these answers' tokens; undoing their sales");
+    let commands = lost.iter().map(|&answer| Command::Rules(Entry::Void { answer }));
+    let bytes = Vec::from_iter(commands.flat_map(|command| encode(&command)));
+    raft.client_write(Commands::new(bytes.into())).await.map(drop).map_err(io::Error::other)
 }

@@ -340,6 +340,16 @@ impl Payloads {
     ) -> io::Result<Vec<Transcript>> {
         transcripts::read(&self.disk, &self.fetcher, claims, begin).await
     }
+
+    /// See [`transcripts::lost_and_pending`].
+    pub async fn lost_and_pending(&self, answers: Vec<AnswerNo>) -> io::Result<Vec<AnswerNo>> {
+        transcripts::lost_and_pending(&self.disk, &self.fetcher, answers).await
+    }
+
+    /// See [`misses`](super::misses).
+    pub fn take_misses(&self) -> Vec<AnswerNo> {
+        self.disk.misses.take()
+    }
 }
 
 /// What an append says about payloads.

@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 use tollgate_segments::{Id, Presence, Store};
 
+use super::misses::Misses;
 use super::prefixes::{self, Prefixes};
 use super::verified::Verified;
 use crate::consensus::peer::refuse;
@@ -27,6 +28,7 @@ const TIMED_FLUSHES: usize = 8;
 pub(crate) struct PayloadDisk {
     pub machine: Arc<Machine>,
     pub bindings: Arc<Bindings>,
+    pub misses: Misses,
     log: Arc<dyn LogDisk>,
     cpu: Arc<dyn Cpu>,
     halt: Halt,
@@ -113,6 +115,7 @@ impl PayloadDisk {
             flush_times: Mutex::default(),
             arrivals: Arc::default(),
             prefixes: Mutex::default(),
+            misses: Misses::default(),
             pins: Pins { current, earlier: vec![] }.into(),
         })
     }

@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tollgate_protocol::AnswerNo;
 use tollgate_segments::{Id, Lookup, Presence, Store};
 use tollgate_wire::REPLICAS;
 
@@ -147,11 +148,12 @@ type Responses = BoxStream<'static, io::Result<response::Kind>>;
 /// Sends those of the wanted payloads that this replica has, no faster than the peer takes them, and then
 /// an empty response. The call fails instead if the disk has failed to read the payload of an answer.
 pub fn serve(disk: Arc<PayloadDisk>, Fetch { wanted }: Fetch) -> Responses {
-    let search = Search { wanted: wanted.into_iter(), may_have_more: false };
+    let search = Search { wanted: wanted.into_iter(), may_have_more: false, missed: vec![] };
     let responses = stream::try_unfold(Some((disk, search)), async |state| {
         let Some((disk, mut search)) = state else { return Ok(None) };
         let read = move |store: &Store| Ok((search.read_some(store)?, search));
-        let (payloads, search) = disk.with_store(read).await?;
+        let (payloads, mut search) = disk.with_store(read).await?;
+        search.missed.drain(..).for_each(|answer| disk.misses.note(answer));
         if payloads.is_empty() && search.may_have_more {
             return Err(io::Error::other("this replica's disk has failed to read a payload"));
         }
@@ -165,6 +167,7 @@ pub fn serve(disk: Arc<PayloadDisk>, Fetch { wanted }: Fetch) -> Responses {
 struct Search {
     wanted: std::vec::IntoIter<proto::Wanted>,
     may_have_more: bool,
+    missed: Vec<AnswerNo>,
 }
 
 impl Search {
@@ -181,7 +184,7 @@ impl Search {
                 }
                 // An append that asks for a recent payload gives nothing up, and must be free to ask elsewhere.
                 Lookup::Unreadable => self.may_have_more |= answer.is_some(),
-                Lookup::Absent | Lookup::Damaged => {}
+                Lookup::Absent | Lookup::Damaged => self.missed.extend(answer.map(AnswerNo)),
             }
         }
         Ok(payloads)

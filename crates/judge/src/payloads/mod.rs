@@ -15,6 +15,7 @@
 //! | [`fetch`] | Asks peers for payloads, and answers them |
 //! | [`commit_check`] | Finds out whether an entry is committed, without trusting the leader |
 //! | [`repair`] | Refills and scrubs the store, and deletes what is dead |
+//! | [`misses`] | Tells the leader of losses that readers meet |
 //! | [`room`] | Turns claims away before the disks are full |
 //! | [`export`] | Sends them to a backup |
 //! | [`transcripts`] | Joins the rules' headers with payloads, for readers |
@@ -27,6 +28,7 @@ mod disk;
 mod dropped_entries;
 mod export;
 mod fetch;
+mod misses;
 mod prefixes;
 mod push;
 mod repair;

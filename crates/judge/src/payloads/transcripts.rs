@@ -3,21 +3,63 @@
 use std::io;
 
 use tollgate_judge_state::payloads::{read_transcript, unpack};
-use tollgate_protocol::{KeptClaim, Transcript};
+use tollgate_protocol::{AnswerNo, AnswerRef, KeptClaim, Query, Reply, Status, Transcript};
+use tollgate_rules::{Rules, Store};
 
 use super::disk::PayloadDisk;
 use super::fetch::Fetcher;
 
-/// The transcripts of `claims`, with what this replica lacks fetched from its peers. One that every
-/// replica lacks is left out, since it has been deleted meanwhile. Fails if a silent peer may have it.
-///
-/// The job that reads the disk calls `begin` as it starts, and keeps it until it has run.
+/// Like [`search`], but it leaves out only answers that are settled. A watcher reports past what is left out. So
+/// if the tokens of a pending answer are lost, it fails until the leader has had that answer voided.
 pub async fn read(
     disk: &PayloadDisk,
     fetcher: &Fetcher,
     claims: Vec<KeptClaim>,
-    mut begin: impl FnMut() + Send + 'static,
+    begin: impl FnMut() + Send + 'static,
 ) -> io::Result<Vec<Transcript>> {
+    let (found, lost) = search(disk, fetcher, claims, begin).await?;
+    if lost.is_empty() {
+        return Ok(found);
+    }
+    let pending = disk.machine.with_rules(|rules| pending_claims(rules, lost)).await?;
+    if pending.is_empty() {
+        return Ok(found);
+    }
+    pending.iter().for_each(|claim| disk.misses.note(claim.summary.answer));
+    Err(io::Error::other("the payload of a pending answer is lost"))
+}
+
+/// Those of `answers` that are pending, and whose payloads no replica has. Fails if a silent peer may have one.
+pub async fn lost_and_pending(
+    disk: &PayloadDisk,
+    fetcher: &Fetcher,
+    answers: Vec<AnswerNo>,
+) -> io::Result<Vec<AnswerNo>> {
+    let claims = disk.machine.with_rules(|rules| pending_claims(rules, answers)).await?;
+    if claims.is_empty() {
+        return Ok(vec![]);
+    }
+    Ok(search(disk, fetcher, claims, || {}).await?.1)
+}
+
+fn pending_claims(rules: &Rules<impl Store>, answers: Vec<AnswerNo>) -> Vec<KeptClaim> {
+    let is_pending = |&no: &AnswerNo| {
+        let query = Query::Answer { answer: AnswerRef::No(no), games_from: Query::NO_GAMES };
+        matches!(rules.query(&query), Reply::Answer(Some(view)) if view.status == Status::Pending)
+    };
+    answers.into_iter().filter(is_pending).filter_map(|no| rules.kept_claim(no)).collect()
+}
+
+/// The transcripts of `claims`, with what this replica lacks fetched from its peers, and the answers that every
+/// replica lacks. Those are lost, or have been deleted meanwhile. Fails if a silent peer may have one.
+///
+/// The job that reads the disk calls `begin` as it starts, and keeps it until it has run.
+async fn search(
+    disk: &PayloadDisk,
+    fetcher: &Fetcher,
+    claims: Vec<KeptClaim>,
+    mut begin: impl FnMut() + Send + 'static,
+) -> io::Result<(Vec<Transcript>, Vec<AnswerNo>)> {
     let reading = disk.with_store(move |store| {
         begin();
         claims.into_iter().map(|claim| Ok((claim, read_transcript(store, &claim)?))).collect()
@@ -34,5 +76,13 @@ pub async fn read(
         let (_, payload) = fetched.iter().find(|(answer, _)| *answer == claim.summary.answer.0)?;
         Some(claim.join(unpack(payload.packed())?))
     };
-    Ok(own.into_iter().filter_map(|(claim, found)| found.or_else(|| join_fetched(claim))).collect())
+    let mut transcripts = Vec::with_capacity(own.len());
+    let mut lost = vec![];
+    for (claim, found) in own {
+        match found.or_else(|| join_fetched(claim)) {
+            Some(transcript) => transcripts.push(transcript),
+            None => lost.push(claim.summary.answer),
+        }
+    }
+    Ok((transcripts, lost))
 }

@@ -8,6 +8,7 @@ use tollgate_protocol::{
 
 use super::*;
 
+mod losses;
 mod readers;
 mod skipped;
 mod slow_flushes;

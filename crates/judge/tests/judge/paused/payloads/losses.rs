@@ -1,0 +1,53 @@
+//! Tokens that are damaged at every replica, and that a reader misses before any scrub does.
+
+use tollgate_protocol::{AnswerRef, By, Status};
+
+use super::*;
+
+/// Well within the pause between two passes of the scrub.
+const SOON: Duration = Duration::from_secs(2);
+
+impl Bench {
+    /// Sells an answer, and damages every copy of its tokens.
+    async fn sell_and_lose(&self) -> AnswerNo {
+        let (answer, _) = self.sell_many(1..2).await.remove(0);
+        sleep(MOMENT).await;
+        for node in &self.nodes {
+            assert!((0..8).all(|seed| node.state.payloads.flip_bit(seed).is_some()));
+        }
+        answer
+    }
+
+    async fn status_of(&self, answer: AnswerNo) -> Status {
+        self.client.answer(AnswerRef::No(answer)).await.unwrap().status
+    }
+}
+
+/// A watcher would take the answer for one that is pruned, and report past it.
+#[tokio::test(start_paused = true)]
+async fn no_read_leaves_out_an_answer_that_is_pending_and_the_first_to_miss_it_has_it_voided() {
+    for role in 0..2 {
+        let bench = Bench::new().await;
+        let lost = bench.sell_and_lose().await;
+        let node = bench.roles()[role];
+        assert!(node.read(lost).await.is_err(), "it is left out while it is pending");
+        sleep(SOON).await;
+        assert_eq!(bench.status_of(lost).await, Status::Overturned(By::Loss));
+        assert_eq!(node.read(lost).await, Ok(None));
+
+        // The replicas do not go on asking each other for it.
+        for node in &bench.nodes {
+            node.until_whole().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_gets_the_rest_of_a_page_as_soon_as_its_lost_answer_is_void() {
+    let bench = Bench::new().await;
+    let lost = bench.sell_and_lose().await;
+    let (kept, _) = bench.sell_many(2..3).await.remove(0);
+    let found = timeout(SOON, bench.client.transcripts_of(vec![lost, kept])).await.unwrap();
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.answer)), [kept]);
+    assert_eq!(bench.status_of(lost).await, Status::Overturned(By::Loss));
+}
