@@ -524,7 +524,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B130](bug-B130-an-accomplices-early-pass.md) | An accomplice's early pass delivered a wrong audited answer | [Yes](../README.md#known-issues) |
 | [B131](bug-B131-a-watcher-named-as-a-standby.md) | A watcher that was named as a standby volunteered in vain | No |
 | [B220](bug-B220-a-seats-report-held-its-own-stake.md) | A seat's report held the timeouts that would have freed its stake | No |
-| [B221](bug-B221-a-new-seat-skipped-waiting-lies.md) | A new seat passed over lies that still waited for an old one | [Yes](../README.md#known-issues) |
+| [B221](bug-B221-a-new-seat-skipped-waiting-lies.md) | A new seat passed over lies that still waited for an old one | No |
 | [B222](bug-B222-a-wrong-orphan-was-dropped.md) | A watcher found a late server's answer wrong, and did not challenge it | No |
 | [B140](bug-B140-backup-refuses-its-own-file.md) | After two true vouches, `backup` refused its own file | No |
 | [B141](bug-B141-a-failed-read-loses-tokens.md) | A read that failed once could lose tokens for good | No |
@@ -551,6 +551,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B271](bug-B271-choices-that-missed-a-hang-up.md) | Some choices of a closed stream ran to their limit | No |
 | [B237](bug-B237-closed-stream-paid-whole-twice.md) | A closed stream whose server was cut off was paid whole twice | No |
 | [B241 to B243](bug-B241-to-B243-slow-elections-and-voids.md) | An election that never ends, and two gaps in voiding | [Yes](../README.md#known-issues) |
+| [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | No |
+| [B243](bug-B243-what-a-void-cost.md) | A void cost a buyer its audit, and a volunteer its bond | No |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
 | [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |

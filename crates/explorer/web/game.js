@@ -196,7 +196,7 @@ function verdict(game) {
     return h("p.banner.pending", "The game is over. The judge had pruned it when this mirror came back.");
   }
   if (game.is_excused) {
-    return h("p.banner.pending", "The server lost the answer by itself, so its defender loses nothing.");
+    return h("p.banner.pending", "The answer fell, but not by this game, so its defender loses nothing.");
   }
   if (!winner) return h("p.banner.pending", "The game is in play.", whoseTurn(answer));
   const how = by === "timeout" ? "ran out of time" : "lost at a step that the judge ran";

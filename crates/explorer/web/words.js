@@ -104,6 +104,7 @@ export function outcome({ winner, by, is_excused, is_outcome_unknown }) {
   if (is_outcome_unknown) return pill("pending", "outcome pruned");
   if (is_excused) return pill("unchecked", "excused");
   if (!winner) return pill("disputed", "in play");
+  if (by === "loss") return pill("unchecked", "void");
   const name = winner === "server" ? "defence" : winner;
   return pill(winner === "server" ? "unchecked" : "overturned", `${name} won by ${by}`);
 }

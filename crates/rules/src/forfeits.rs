@@ -1,14 +1,15 @@
 //! Lost bonds that wait for the answer's verdict.
 //!
 //! A timeout says nothing of an answer. So a player that has timed out has its bond back if its side wins: a
-//! challenger if the answer falls, and a volunteer if it becomes final.
+//! challenger if the answer falls, and a volunteer if it becomes final. Both have if it is void, since nobody
+//! can tell who was right.
 //!
 //! The tree knows only who was the first to make a winning move, and that player may be out. So unless that
 //! is the server, the winner's share waits too. It goes to that player if it has not lost, or if its whole
 //! side has. Otherwise it goes to one who has won the verdict: the finder, or a defender that has played.
 
 use tollgate_game_tree::PlayerId;
-use tollgate_protocol::{AssertionNo, Credits, Refusal, Side, Status};
+use tollgate_protocol::{AssertionNo, By, Credits, Refusal, Side, Status};
 
 use crate::dispute::{Claimant, Dispute, Forfeit};
 use crate::numbers::AccountNo;
@@ -46,7 +47,7 @@ impl State {
         let Forfeit { loser, claimant, award, unburned } = forfeit;
         let (Claimant::Poster(opponent) | Claimant::Heir(opponent)) = claimant;
         let has_losers_side_won = dispute.has_fallen() == (opponent.side == Side::Server);
-        if let Some(unburned) = unburned.filter(|_| has_losers_side_won) {
+        if let Some(unburned) = unburned.filter(|_| has_losers_side_won || dispute.is_void()) {
             self.ledger.unlock(loser, award + unburned);
             return Ok(());
         }
@@ -68,6 +69,10 @@ impl State {
 }
 
 impl Dispute {
+    pub fn is_void(&self) -> bool {
+        self.answer.settled == Status::Overturned(By::Loss)
+    }
+
     fn has_fallen(&self) -> bool {
         matches!(self.answer.settled, Status::Overturned(_))
     }

@@ -2,7 +2,7 @@
 //!
 //! Nobody can check or defend it. Left alone it would become final unchecked, or cost an honest server or auditor
 //! its stake by a timeout. So the sale is undone: the price, the collateral and every bond in play go back. Fees
-//! have been burned, and stay so.
+//! have been burned, and stay so. A pass is never taken back, so the collateral pays for one, as on any answer that falls.
 
 use tollgate_protocol::{AnswerNo, By, Credits, Status};
 
@@ -27,6 +27,7 @@ impl State {
         let answer = &mut dispute.answer;
         self.fail_audit(answer);
         self.note_pending(answer);
+        self.repay_pass(answer);
         self.ledger.release(answer.payer(), answer.payer(), answer.price);
         self.ledger.unlock(answer.server, answer.collateral);
         self.ledger[answer.server].write_off_fees(Self::audit_price_advanced(answer));

@@ -113,7 +113,7 @@ impl State {
         if challenge.is_backed_by_seat {
             self.win_seat_game(party, dispute.answer.model);
         }
-        self.ledger[party].record.challenges_won += 1;
+        self.ledger[party].record.challenges_won += u64::from(!dispute.is_void());
         self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
         let (fees, total) = (dispute.fees_of(player), dispute.fees_advanced);
         let left = dispute.left();

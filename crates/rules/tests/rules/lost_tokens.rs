@@ -1,10 +1,11 @@
 //! An answer whose tokens the judge has lost is undone, and nobody is punished for that.
 
-use tollgate_protocol::{By, Status};
+use tollgate_protocol::{By, Side, Status, Verdict};
 
 use crate::auditing::*;
 use crate::harness::*;
 use crate::toy::Run;
+use crate::volunteers::*;
 
 const VOID: Status = Status::Overturned(By::Loss);
 
@@ -61,4 +62,44 @@ fn an_answer_that_is_final_or_unknown_is_not_voided() {
     room.rules.void(answer.next(), &mut ());
     assert_eq!(room.status(answer), Status::Final);
     assert_eq!(room.overview().counts.overturned, 0);
+}
+
+#[test]
+fn the_user_of_a_void_answer_pays_nothing_for_an_ordered_audit_that_has_passed() {
+    let mut room = Harness::new();
+    room.sit(WATCHER);
+    let answer = room.sell_with_audit_ordered(&Run::honest());
+    room.draw();
+    room.must(WATCHER, pass(answer, &Run::honest()));
+    room.rules.void(answer, &mut ());
+    room.close_windows();
+    let price = room.audit_price();
+    assert_eq!([USER, SERVER, WATCHER].map(|party| room.gain(party)), [0, -price, price]);
+    room.assert_conserved();
+}
+
+#[test]
+fn a_volunteer_that_has_timed_out_has_its_bond_back_if_the_answer_is_voided() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.must(VOLUNTEER, volunteer(answer));
+    room.must(OTHER, volunteer(answer));
+    miss_deadline(&mut room, SERVER, answer);
+    assert!(room.make_move(OTHER, answer, &Run::honest()));
+    miss_deadline(&mut room, VOLUNTEER, answer);
+    let timeout = Verdict { winner: Side::Challenger, by: By::Timeout };
+    assert_eq!(room.verdict(VOLUNTEER, answer), Some(timeout));
+
+    let challengers_gain = room.gain(RIVAL);
+    room.rules.void(answer, &mut ());
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!(room.status(answer), VOID);
+    assert_eq!([VOLUNTEER, OTHER, RIVAL].map(|party| room.gain(party)), [0, 0, challengers_gain]);
+}
+
+#[test]
+fn a_void_is_no_win_on_a_challengers_record() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.rules.void(answer, &mut ());
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!(room.account(RIVAL).record.challenges_won, 0);
 }

@@ -10,7 +10,7 @@ use tollgate_evidence::{Legend, SavedStep, precedence, settlement};
 use tollgate_model_import::{Catalog, ModelName, Tokenizer};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, By, Credits, GameHistory, GameView,
-    LogTime, Manifest, PartyKey, Scope, Side, Status, Token,
+    LogTime, Manifest, PartyKey, Scope, Side, Status, Token, Verdict,
 };
 
 use super::{Place, evidence, look_up};
@@ -295,9 +295,9 @@ impl fmt::Display for Report {
 impl fmt::Display for Game {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let GameView { party, side, is_excused, .. } = self.view;
-        let (deed, player) = match side {
-            Side::Challenger => ("Challenged", "challenger"),
-            Side::Server => ("Defended", "volunteer"),
+        let deed = match side {
+            Side::Challenger => "Challenged",
+            Side::Server => "Defended",
         };
         let heading = if self.story.is_empty() { "" } else { " In dispute, round by round:" };
         writeln!(f, "{deed} by {party:.12}.{heading}")?;
@@ -307,14 +307,28 @@ impl fmt::Display for Game {
         if let Some(instruction) = &self.instruction {
             writeln!(f, "      the judge ran: {instruction}")?;
         }
-        match self.view.verdict.map(|verdict| (verdict.winner, verdict.by)) {
-            None if is_excused => write!(f, "The answer fell before it had to play."),
-            None => write!(f, "The game is in play."),
-            Some((winner, By::Timeout)) if winner != side => {
-                write!(f, "The {player} ran out of time.")
-            }
-            Some((winner, _)) if winner == side => write!(f, "The {player} won."),
-            Some((winner, _)) => write!(f, "The {winner} won."),
-        }
+        write!(f, "{}", ending(side, self.view.verdict, is_excused))
     }
+}
+
+fn ending(side: Side, verdict: Option<Verdict>, is_excused: bool) -> String {
+    let player = match side {
+        Side::Challenger => "challenger",
+        Side::Server => "volunteer",
+    };
+    match verdict.map(|verdict| (verdict.winner, verdict.by)) {
+        None if is_excused => "The answer fell before it had to play.".to_owned(),
+        None => "The game is in play.".to_owned(),
+        Some((_, By::Loss)) => "The sale was undone, so nobody won.".to_owned(),
+        Some((winner, By::Timeout)) if winner != side => format!("The {player} ran out of time."),
+        Some((winner, _)) if winner == side => format!("The {player} won."),
+        Some((winner, _)) => format!("The {winner} won."),
+    }
+}
+
+#[test]
+fn nobody_wins_a_game_on_an_answer_whose_tokens_are_lost() {
+    let told = |by| ending(Side::Challenger, Some(Verdict { winner: Side::Challenger, by }), false);
+    assert_eq!(told(By::Step), "The challenger won.");
+    assert_eq!(told(By::Loss), "The sale was undone, so nobody won.");
 }
