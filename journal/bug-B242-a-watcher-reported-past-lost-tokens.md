@@ -18,5 +18,6 @@ A replica that lacks tokens asks every peer, and each notes what it could not fi
 
 **Limits.** Nothing is voided while a replica that may have the tokens is silent. As before, reads of that page then fail until the replica returns or is replaced, or the answer is pruned. A watcher's other checks wait behind that read, and it holds its report for as long as it would for any backlog.
 An answer that nobody reads is voided only if a scrub comes to it in time.
+Only read: a replica whose tokens become readable again while a void is uncommitted refuses that entry, and so may hold up a bare quorum.
 
 **Tests.** judge `no_read_leaves_out_an_answer_that_is_pending_and_the_first_to_miss_it_has_it_voided` and `a_client_gets_the_rest_of_a_page_as_soon_as_its_lost_answer_is_void`.
