@@ -422,7 +422,7 @@ class Clients:
 
     def learn(self, transcript, source):
         if transcript["no"] not in self.claims:
-            self.claims[transcript["no"]] = {"closes": transcript["closes"], "server": transcript["server"],
+            self.claims[transcript["no"]] = {"id": transcript["id"], "closes": transcript["closes"], "server": transcript["server"],
                                              "positions": transcript["task"]["prompt_len"] + len(transcript["output"]) - 1}
             self.unsettled.add(transcript["no"])
             for challenger in self.challengers:

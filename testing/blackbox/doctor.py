@@ -28,6 +28,11 @@ def delivered(r, condition=lambda attempt, purchase: True):
     return next(a for a in r.of["attempt"] if a["outcome"] == "ok" and r.is_right(r.claims[a["ids"][0]]) and condition(a, r.purchases[a["n"]]))
 
 
+def is_secret_call(r: checks.Record, end: dict) -> bool:
+    is_published = any(publish["id"] == end["id"] for publish in r.of["publish"])
+    return "tools" in r.purchases[r.claims[end["id"]]["n"]]["body"] and end["status"] == "final" and not end["games"] and not is_published
+
+
 def stall(r):
     return next(f for f in r.of["fault"] if f.get("stall") and f["end"] - f["start"] > 4)
 
@@ -306,6 +311,7 @@ spoils("publishing", "another answer is public")(lambda r, events: r.of["public"
 spoils("delivery", "a stop string is delivered")(lambda r, events: (a := delivered(r, lambda a, _: r.stop_length(r.claims[a["ids"][0]]))).update(text=a["text"] + chr(a["receipt"]["tokens"][-1])))
 edit("private", "the feed has tokens", lambda r: r.of["bulletin"][0], with_tokens=[0])
 spoils("private", "salts are public")(lambda r, events: [search.update(found=["salt"]) for search in r.of["search"]])
+spoils("private", "a prompt with tools is public")(lambda r, events: next(s for s in r.of["search"] if is_secret_call(r, r.by_number[s["no"]])).update(found=["prompt"]))
 
 
 def run(paths):

@@ -17,10 +17,18 @@ from wire import field
 
 PATIENCE_S = 30  # For one page, at a replica that should be serving.
 SEARCHED_ANSWERS = 300
+PIECE_BYTES = 40
 
 
 def transcripts_of(numbers: list[int]) -> bytes:
     return field(7, field(2, wire.packed(numbers)))
+
+
+def private_piece(prompt: bytes, published: list[bytes]) -> bytes:
+    """Its start, unless a published prompt begins alike, as all with tools do. Then it is where the two part."""
+    shared = max((len(os.path.commonprefix([prompt, other])) for other in published), default=0)
+    start = max(0, min(shared - PIECE_BYTES // 2, len(prompt) - PIECE_BYTES))
+    return prompt[start:start + PIECE_BYTES]
 
 
 class Readers:
@@ -128,12 +136,14 @@ class Readers:
         files = [path for mirror in self.market.of("mirror") for path in mirror.data.glob("archive.sqlite*")]
         places = {"the public log": self.public_log(),
                   "a mirror's archive": b"".join(path.read_bytes() for path in files)}
+        published = [transcript["prompt"] for no in claims if self.clients.claims[no]["id"] in self.clients.published
+                     for transcript in judge.ask(transcripts_of([no]))["transcripts"]["items"]]
         for no in random.sample(claims, min(len(claims), SEARCHED_ANSWERS)):
             for transcript in judge.ask(transcripts_of([no]))["transcripts"]["items"]:
-                task, start = transcript["task"], transcript["prompt"][:40]
+                task, piece = transcript["task"], private_piece(transcript["prompt"], published)
                 secrets = {"salt": bytes.fromhex(task["salt"]), "prompt's root": bytes.fromhex(task["prompt_root"])}
-                if len(start) == 40:
-                    secrets |= {"prompt": start, "prompt as words": start.decode("latin-1").encode("utf-32-le")}
+                if len(piece) == PIECE_BYTES:
+                    secrets |= {"prompt": piece, "prompt as words": piece.decode("latin-1").encode("utf-32-le")}
                 for place, data in places.items():
                     self.note("search", no=no, place=place, has_root=bytes.fromhex(transcript["root"]) in data,
                               found=[name for name, secret in secrets.items() if secret in data])

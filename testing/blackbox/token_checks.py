@@ -127,8 +127,7 @@ def private(r: Any) -> Cases:
     published = {publish["id"] for publish in r.of["publish"]}
     for search in r.of["search"]:
         end = r.by_number[search["no"]]
-        # All prompts with tools begin alike, and one of them may have been published.
-        if end["id"] in published or published and "tools" in r.purchases[r.claims[end["id"]]["n"]]["body"]:
+        if end["id"] in published:
             continue
         found = [name for name in search["found"] if name != "prompt's root" or r.claims[end["id"]]["n"] not in proved]
         # A place that lacks even the public root has shown nothing.

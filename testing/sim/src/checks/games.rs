@@ -22,7 +22,7 @@ pub(super) struct Games {
     /// By the key that signed the challenge or the enrolment.
     entered: BTreeMap<GameId, Moment>,
     verdicts: BTreeMap<GameId, (Verdict, Moment)>,
-    /// How many timeouts each challenger has been told of. It may have had one game more than that.
+    /// How many timeouts each challenger has tried to play on after. It may have had one game more than that.
     timeouts: BTreeMap<PartyKey, u32>,
     /// The assertions that a key has backed in reply to another, one for each game that came there.
     replies: BTreeMap<(PartyKey, AssertionNo), Vec<(AssertionNo, Moment)>>,
@@ -65,6 +65,15 @@ impl Games {
         ensure(is_new, || format!("{transaction:?} has been accepted twice"))
     }
 
+    /// `challenger` has asked for its game with this `serial`. That may begin unacknowledged, but only after a timeout.
+    pub fn handle_second_challenge(&mut self, challenger: PartyKey, serial: u32) {
+        let last = serial.checked_sub(1).map(|last| (challenger, Side::Challenger, last));
+        let verdict = last.and_then(|game| self.verdicts.get(&game));
+        if verdict.is_some_and(|(it, _)| (it.winner, it.by) == (Side::Server, By::Timeout)) {
+            self.learn_timeouts(challenger, serial);
+        }
+    }
+
     fn learn_timeouts(&mut self, challenger: PartyKey, count: u32) {
         let timeouts = self.timeouts.entry(challenger).or_default();
         *timeouts = count.max(*timeouts);
@@ -89,11 +98,6 @@ impl Games {
     }
 
     pub fn learn_verdict(&mut self, now: Moment, game: GameId, verdict: Verdict) -> Check {
-        if let ((party, Side::Challenger, serial), Side::Server, By::Timeout) =
-            (game, verdict.winner, verdict.by)
-        {
-            self.learn_timeouts(party, serial + 1);
-        }
         let (known, _) = *self.verdicts.entry(game).or_insert((verdict, now));
         ensure(known == verdict, || format!("{game:?} ended in {known:?}, and now in {verdict:?}"))
     }
@@ -188,4 +192,25 @@ impl Games {
 
 fn ensure(holds: bool, evidence: impl FnOnce() -> String) -> Check {
     if holds { Ok(()) } else { Err(evidence()) }
+}
+
+#[test]
+fn a_move_may_be_accepted_again_only_once_its_challenger_has_asked_for_a_second_game() {
+    use tollgate_protocol::{AnswerNo, Move};
+
+    let (now, challenger) = (Moment::default(), PartyKey([1; 32]));
+    let (reply_to, dissection) = (AssertionNo(2), Dissection::Stated(vec![].into()));
+    let made = Transaction::Move(Move { answer: AnswerNo(0), reply_to, segment: 0, dissection });
+    let backed = Ok(Effect::Backed { assertion: AssertionNo(3), ahead: 0 });
+    let accept = |games: &mut Games| games.learn_outcome(now, (challenger, false), &made, &backed);
+    for has_asked in [false, true] {
+        let mut games = Games::default();
+        accept(&mut games).unwrap();
+        let timeout = Verdict { winner: Side::Server, by: By::Timeout };
+        games.learn_verdict(now, (challenger, Side::Challenger, 0), timeout).unwrap();
+        if has_asked {
+            games.handle_second_challenge(challenger, 1);
+        }
+        assert_eq!(accept(&mut games).is_ok(), has_asked);
+    }
 }

@@ -229,6 +229,13 @@ impl History {
         }
     }
 
+    /// Only the mob asks for a second game before the judge has refused it a first one.
+    pub(super) fn handle_sent_by_mob(&mut self, by: PartyKey, transaction: &Transaction) {
+        if let &Transaction::ChallengeAgain { answer, serial, .. } = transaction {
+            self.answers.entry(answer).or_default().games.handle_second_challenge(by, serial);
+        }
+    }
+
     /// The judge accepts a move once and calls any copy a repeat, unless it has forgotten the first.
     pub(super) fn handle_outcome(
         &mut self,

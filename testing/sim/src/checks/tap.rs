@@ -105,6 +105,12 @@ impl Session {
         {
             batch.body.transactions.iter().for_each(|it| history.handle_sent_by_standby(it));
         }
+        if self.ends.contains(&Node::MOB)
+            && let Ok(batch) = Batch::decode(&submission.batch)
+        {
+            let transactions = batch.body.transactions.iter();
+            transactions.for_each(|it| history.handle_sent_by_mob(batch.signer, it));
+        }
     }
 
     fn handle_ack(&self, Ack { id, response, .. }: &Ack) {
