@@ -143,7 +143,7 @@ and [rejoining](rejoining.md).
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
 | [lineage](lineage.md) | One signed answer to whether an entry was kept |
 | [limits-and-why-they-stay](limits-and-why-they-stay.md) | Each limit of the manual: removed, shown to be needed, or still open |
-| [missed-planted-bugs](missed-planted-bugs.md) | What the simulator lacked. Loosened checks were restored too: of [money and moves](loosened-checks-money-and-moves.md), [disputes](loosened-checks-disputes.md), [selling](loosened-checks-selling.md), [the books](loosened-checks-books.md), [the clock](loosened-checks-clock.md) and [lost disks](loosened-checks-history.md) |
+| [missed-planted-bugs](missed-planted-bugs.md) | What the simulator lacked. Loosened checks were restored too: of [money and moves](loosened-checks-money-and-moves.md), [disputes](loosened-checks-disputes.md), [selling](loosened-checks-selling.md), [the books](loosened-checks-books.md), [the clock](loosened-checks-clock.md) and [lost disks](loosened-checks-history.md). [The last review](loosened-checks-last-review.md) restored two more |
 | [payout-model](payout-model.md) | A model check of bonds and payouts, on the rules themselves |
 | [leads-disputes](leads-disputes.md) | What came of the leads on disputes, and why some lies and costs stay |
 | [leads-clock](leads-clock.md), [failed-workloads](failed-workloads.md) | The leads on the clock and on load, and the failed workloads run again |
@@ -566,6 +566,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [S1](bug-S1-freezes-after-stalls.md) | Log time stood for over 5 s after stalls, clock jumps and cuts | No |
 | [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | No |
 | [B280](bug-B280-a-standbys-verdict-taken-for-a-loss.md) | The simulator took a standby's verdict for its server's loss | No |
+| [B281](bug-B281-floods-slow-log-time.md) | Floods slow log time | [Yes](../README.md#known-issues) |
 
 ## Decisions without a file of their own
 

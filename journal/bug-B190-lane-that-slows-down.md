@@ -20,4 +20,4 @@ In the third row all calls ended within 12 s, which is about a buyer's patience 
 **The attempt that failed.** After ten seconds in which some runs were too slow to end in time, the youngest of those gave way, and went back to their gateway's queue.
 Side by side on one lane, that served 41 against 46: the old build lost no run there, and so there was nothing to save. On seven starved lanes 51 were still lost. It showed no gain, so I undid it.
 
-**Test.** None. It takes a process that is slowed for over a minute.
+**Test,** expected to fail: server `a_lane_that_has_time_left_for_half_of_its_work_finishes_a_run`. A real lane loses three quarters of its time, and still advances its four runs in step. It had made 11,985 of their 12,000 tokens before one was finished.

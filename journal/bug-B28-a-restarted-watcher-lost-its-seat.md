@@ -18,4 +18,5 @@ Two more runs of that seed held, one of them on two cores that builds were using
 The response window is 3 s, and the watcher's allowance fell by 124 ms. So the disks were a wrong guess. On a host that buys half as fast, those pauses can use up the 5 s, as they [did on another seed](bug-W25-away-past-the-allowance.md#how-it-showed).
 That is the likely cause. It is not shown, since the first record is gone.
 
-**Test.** None of its own. The expected failure for that cause is `a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game`.
+**Tests.** The simulator stages those four rounds, with that scenario's clocks. With pauses of 3 s and empty disks the watcher keeps its seat: `a_watcher_keeps_its_seat_through_pauses_of_a_window_and_restarts_on_empty_disks`.
+With pauses of 6 s it loses it, so that cause is enough. `a_watcher_keeps_its_seat_through_pauses_of_two_windows` is expected to fail.

@@ -15,3 +15,4 @@ A file from an earlier release is given its checksum when it is first read. Sinc
 **What is left.** A model that is named by its commit has one listing. If that rotted before this release, and still parses, it is believed: nothing in the cache contradicts it, and such a cache must open with no hub.
 
 **Tests.** `no_flipped_bit_in_what_the_hub_once_said_changes_the_model` and `a_cache_from_before_checksums_opens_with_no_hub_and_a_wrong_fingerprint_in_it_heals`. Also `a_listing_that_rotted_before_it_had_a_checksum_hides_no_file`. All failed before.
+Expected to fail: `a_listing_that_rotted_before_it_had_a_checksum_hides_no_file_of_a_model_named_by_its_commit`.

@@ -15,3 +15,4 @@
 **What is left.** A model that is already registered keeps its old reading. `tollgate run` says whether one is affected. An `eos_token` that is not marked special is accepted, so a message can still spell it.
 
 **Test.** `files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_one_still_opens`. The check that it calls did not exist before.
+Expected to fail: `a_registered_model_is_read_as_transformers_reads_it`.

@@ -109,3 +109,5 @@ All of it needs an old copy of the operator's directory, wrong clocks, and a dis
 - **A salvage can still get the number of another salvage or a restore,** and nothing tells their disks apart. An old disk is then like an old image ([L3](bug-L3-advice-that-loses-data.md)). The second must go on from disks that the first gave up, with the clocks at the same second.
   `nor_does_a_disk_of_another_salvage_with_the_same_epoch` is expected to fail. The fix for restores was not extended to it: replicas that run on through a salvage call no roll, and so would not learn its first term.
   By reading, two restores are not told apart either by a chance of one in 65,536, or by a process of the first that still runs.
+
+Those tests have since been renamed. The one that is still expected to fail is judge `two_disks_from_before_a_restore_shut_nobody_out_though_the_record_is_lost_too`.

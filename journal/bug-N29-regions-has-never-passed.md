@@ -12,4 +12,5 @@ With under 14 cores the replicas have none of their own, and the relays that mak
 
 **In a release build** on nine cores, every purchase ended and every lie fell, and only the freeze failed: 10.7 s for 10. [Those cores cannot carry it](failed-workloads.md#the-regions), and round trips were measured at up to 400 ms. `regions-small` held, with 2.8 s.
 
-**Test.** The leader's main reason was `slow_commits`, with moves waiting, so the expected failure is [T6's](bug-T6-untraced-failures.md#a-second-tick).
+**Test.** lab `regions_keeps_every_promise` runs the workload, and is expected to fail on the freeze. It is ignored, since it needs a machine to itself, and has itself not been run.
+The leader's main reason was `slow_commits`, with moves waiting, which [T6's expected failure](bug-T6-untraced-failures.md#a-second-tick) shows on a paused clock.

@@ -17,4 +17,6 @@ No try took over 2.6 s. The last call ended 67 s after the load did, since clien
 
 **The benchmark passed falsely** if it measured too low a best, and so offered too little. It now measures again afterwards, and by the gateway's processor time, and fails if either shows a tenth more.
 
-**Test.** listener `a_connection_that_is_evicted_before_its_first_turn_is_told_when_to_come_back`. The goodput is a rate, which means nothing on cores that other tests share. `testing/bench/overload.py` measures it.
+**Test.** listener `a_connection_that_is_evicted_before_its_first_turn_is_told_when_to_come_back`. The goodput is a rate, which means nothing on cores that other tests share. `testing/bench/overload.py` measures it, and fails.
+
+Expected to fail: listener `a_connection_that_is_evicted_between_requests_is_told_when_to_come_back`, and `tls::a_connection_that_is_evicted_before_its_first_turn_is_told_when_to_come_back`, whose handshake is over when it is evicted.

@@ -406,6 +406,52 @@ mod tests {
         assert!(waited < 50, "five turns waited for {waited} of the hogs'");
     }
 
+    /// The share of its pace that log time keeps beside so many heavy `parties`, in percent. The judge's tick runs
+    /// once in each round of the runtime, and adds 40 ms at most. Each turn moves the paused clock by a slice.
+    async fn pace_beside(parties: u32) -> u32 {
+        const LONGEST_TICK: Duration = Duration::from_millis(40);
+        let scheduler = Arc::<Scheduler>::default();
+        let busy = Arc::new(Mutex::new(Duration::ZERO));
+        let flood = |number| {
+            let (scheduler, busy) = (scheduler.clone(), busy.clone());
+            async move {
+                loop {
+                    let work = || {
+                        *busy.lock() += SLICE;
+                        std::thread::sleep(SLICE);
+                    };
+                    take_turn(&scheduler, number, 1000, work).await;
+                }
+            }
+        };
+        let _floods: tokio::task::JoinSet<()> = (0..parties).map(flood).collect();
+        let tick = async move {
+            let mut passed = Duration::ZERO;
+            let mut gained = Duration::ZERO;
+            while passed < 2000 * SLICE {
+                let round = std::mem::take(&mut *busy.lock());
+                passed += round;
+                gained += round.min(LONGEST_TICK);
+                tokio::time::advance(round).await;
+            }
+            (100.0 * gained.div_duration_f64(passed)) as u32
+        };
+        tokio::spawn(tick).await.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn log_time_keeps_its_pace_beside_20_heavy_parties() {
+        assert!(pace_beside(20).await >= 90);
+    }
+
+    /// Known issue B281. Their line takes longer than a heavy party waits, so they all run beside the tick.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "log time has lost its pace")]
+    async fn log_time_keeps_its_pace_beside_200_heavy_parties() {
+        let percent = pace_beside(200).await;
+        assert!(percent >= 90, "log time has lost its pace, and keeps {percent}% of it");
+    }
+
     fn compute(span: Duration) {
         let end = processor_time() + span;
         while processor_time() < end {}

@@ -166,3 +166,18 @@ async fn a_connection_that_is_evicted_before_its_first_turn_is_told_when_to_come
     eventually("it is refused", crowd[0].read_to_string(&mut response)).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 503") && response.contains("retry-after: 5\r\n"));
 }
+
+/// Known issue N7. Its client may be sending the next request at that moment.
+#[tokio::test]
+#[should_panic(expected = "it is closed with no word")]
+async fn a_connection_that_is_evicted_between_requests_is_told_when_to_come_back() {
+    let address = start().await;
+    let mut pool = Vec::new();
+    for _ in 0..2 * ROOM_BYTES / CONNECTION_BYTES {
+        let mut idle = send(address, "").await;
+        assert_served(&mut idle, "/").await;
+        pool.push(idle);
+    }
+    let said = until_hung_up(&mut pool[0]).await;
+    assert!(said.contains("retry-after: "), "it is closed with no word");
+}

@@ -15,9 +15,9 @@ use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use tollgate_listener::{Usage, http};
+use tollgate_listener::{CONNECTION_BYTES, Usage, http};
 
-use crate::{eventually, listen};
+use crate::{ROOM_BYTES, eventually, listen};
 
 const FIRST: &str = "the first piece of the answer";
 
@@ -84,4 +84,23 @@ async fn a_peer_that_misses_the_last_event_has_not_received_its_response() {
     for says_goodbye in [false, true] {
         assert!(is_lost("data: [DONE]\n\n", says_goodbye).await);
     }
+}
+
+/// Known issue N7. Its handshake is over, so it could be told.
+#[tokio::test]
+#[should_panic(expected = "it is closed with no word")]
+async fn a_connection_that_is_evicted_before_its_first_turn_is_told_when_to_come_back() {
+    let (listener, address) = listen().await;
+    let (acceptor, connector) = both_ends();
+    tokio::spawn(http::serve_tls(listener, acceptor, Router::new(), pending()));
+    let socket = TcpStream::connect(address).await.unwrap();
+    let mut oldest = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+    let mut crowd = Vec::new();
+    for _ in 0..2 * ROOM_BYTES / CONNECTION_BYTES {
+        crowd.push(TcpStream::connect(address).await.unwrap());
+    }
+    let mut said = String::new();
+    // A close with no goodbye is an error under TLS.
+    let _ = eventually("it is hung up on", oldest.read_to_string(&mut said)).await;
+    assert!(said.contains("retry-after: "), "it is closed with no word");
 }

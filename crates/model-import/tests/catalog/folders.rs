@@ -300,6 +300,18 @@ fn files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_on
     check(&agreeing.with(CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 32})).on_disk()).unwrap();
 }
 
+/// Known issue B40. A Mistral has no such key in `transformers`, so its window holds either way.
+#[test]
+#[should_panic(expected = "it keeps its old reading")]
+fn a_registered_model_is_read_as_transformers_reads_it() {
+    let root = |keys| {
+        let mistral = json!({"model_type": "mistral", "sliding_window": 8});
+        Saved::llama().with(CONFIG, mistral).with(CONFIG, keys).on_disk().model().unwrap().root()
+    };
+    let is_ignored = root(json!({"use_sliding_window": false})) == root(json!({}));
+    assert!(is_ignored, "it keeps its old reading");
+}
+
 #[test]
 fn a_count_that_is_no_whole_number_is_called_so() {
     for layers in [json!(1.0), json!("1")] {

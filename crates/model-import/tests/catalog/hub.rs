@@ -260,3 +260,18 @@ fn a_listing_that_rotted_before_it_had_a_checksum_hides_no_file() {
         assert_eq!([digest(&[]).unwrap(), digest(&offline).unwrap()], [first; 2]);
     }
 }
+
+/// Known issue B39. Such a model has one listing, so nothing in the cache contradicts it.
+#[test]
+#[should_panic(expected = "the rotten listing is believed")]
+fn a_listing_that_rotted_before_it_had_a_checksum_hides_no_file_of_a_model_named_by_its_commit() {
+    let ends = Saved::llama().with("generation_config.json", json!({"eos_token_id": [2, 5]}));
+    let hub = Hub::serving(FIRST, ends.files());
+    let pinned = name(&format!("{NAME}@{FIRST}"));
+    let digest = || hub.catalog(&[]).tokenizer(&pinned).unwrap().digest();
+    let first = digest();
+    let path = remembered(&hub, &format!("revisions/{FIRST}"));
+    let unsealed = fs::read_to_string(&path).unwrap().replace("checksum", "unknown");
+    fs::write(path, unsealed.replace("generation", "generatioo")).unwrap();
+    assert!(digest() == first, "the rotten listing is believed");
+}

@@ -2,6 +2,7 @@
 
 mod absences;
 mod liar;
+mod privacy;
 mod refusals;
 mod strangers;
 mod world;

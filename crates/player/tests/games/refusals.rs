@@ -6,7 +6,7 @@ use tollgate_protocol::{Admission, AnswerNo, By, Status, Transaction};
 use crate::world::{HONEST, OPERATOR, PARAMS, SERVER, World, key};
 use crate::{CHALLENGERS, FALLS_BY_STEP, RIVAL, STANDBY, VOLUNTEERS, WATCHER, games, liar};
 
-fn admit(world: &mut World, party: u8, version: u64, is_admitted: bool) {
+pub fn admit(world: &mut World, party: u8, version: u64, is_admitted: bool) {
     let admission = Admission { version, is_admitted };
     world.must(OPERATOR, Transaction::Admit { to: key(party), admission });
 }

@@ -2,6 +2,7 @@
 
 mod last_credits;
 mod recoveries;
+mod seats;
 
 use std::time::Duration;
 

@@ -1,0 +1,35 @@
+//! The workloads that have never passed at their full size. Each needs a large machine to itself:
+//!
+//! ```sh
+//! cargo test --release -p tollgate-lab --test open_workloads -- --ignored --test-threads 1
+//! ```
+
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+/// Runs a workload with the flags that it asks for, and panics with the line that says what broke.
+fn assert_holds(workload: &str) {
+    let out = TempDir::new().unwrap();
+    let mut run = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../workloads/run.py"));
+    run.args([workload, "--lab", env!("CARGO_BIN_EXE_tollgate-lab"), "--out"]).arg(out.path());
+    let output = run.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+/// Known issue B191.
+#[test]
+#[ignore = "801 processes, in about 70 GB"]
+#[should_panic(expected = "the run had not ended by its limit")]
+fn real_market_keeps_every_promise() {
+    assert_holds("real-market");
+}
+
+/// Known issue N29.
+#[test]
+#[ignore = "220 processes, on 14 quiet cores or more"]
+#[should_panic(expected = "freeze: log time took")]
+fn regions_keeps_every_promise() {
+    assert_holds("regions");
+}
