@@ -3,6 +3,9 @@
 //! Payloads are forgotten a *generation* at a time, oldest first. The newest two always stay, so a
 //! payload has at least one generation in which to get its claim into the log. An older one stays until
 //! a checkpoint has passed every entry that holds one of its payloads.
+//!
+//! What a start finds is one generation, which is owed no such time. Otherwise a process that kept restarting
+//! would never forget any, and no segment could be deleted.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -18,6 +21,8 @@ struct Generation {
     began_by: Option<Duration>,
     /// The last log entry that needs one of its payloads.
     held_until: u64,
+    /// Whether an earlier process wrote it.
+    is_inherited: bool,
 }
 
 pub struct Recent {
@@ -29,9 +34,9 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// The first generation is held until the entry `held_until`.
+    /// The first generation is for what a start finds, and is held until the entry `held_until`.
     pub fn new(held_until: u64) -> Self {
-        let newest = Generation { held_until, ..Generation::default() };
+        let newest = Generation { held_until, is_inherited: true, ..Generation::default() };
         Self { older: VecDeque::new(), newest, checkpoint: 0 }
     }
 
@@ -88,6 +93,7 @@ impl Recent {
     }
 
     fn forget(&mut self) {
+        self.older.pop_front_if(|it| it.is_inherited && it.held_until < self.checkpoint);
         while self.older.len() > 1 && self.older[0].held_until <= self.checkpoint {
             self.older.pop_front();
         }

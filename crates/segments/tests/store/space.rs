@@ -91,3 +91,22 @@ fn a_payload_of_two_answers_lasts_as_long_as_the_later() {
     (0..4).for_each(|hours| store.collect(&live, 2, Duration::from_hours(hours)).unwrap());
     assert_whole(&store, &live);
 }
+
+#[test]
+fn a_store_that_is_opened_again_every_few_seconds_deletes_what_is_dead_and_keeps_what_is_held() {
+    let files = Arc::new(MemoryFiles::default());
+    let reopen = |last| Store::open(files.clone(), Config::default(), last).unwrap();
+    claim(&reopen(0), 0..1);
+    for answer in 1..50 {
+        let store = reopen(answer);
+        // The last claim is in the log, and has yet to be applied again.
+        store.collect(&live(answer - 1..answer - 1), answer - 1, Duration::ZERO).unwrap();
+        assert!(store.bind(answer - 1, &id(answer - 1)));
+        claim(&store, answer..answer + 1);
+        store.sync().unwrap();
+        let live = live(answer - 1..answer + 1);
+        store.collect(&live, answer + 1, Duration::from_secs(5)).unwrap();
+        assert_whole(&store, &live);
+    }
+    assert!(stored_bytes(&files) < 8000, "it has {} bytes", stored_bytes(&files));
+}
