@@ -10,6 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::storage::{Snapshot, SnapshotMeta};
+use tokio::time::timeout;
 use tollgate_protocol::encode;
 
 use crate::admission::MOST_FORWARDED;
@@ -37,6 +38,9 @@ const CHECKED_AT_ONCE: usize = 32;
 
 /// How long a backup waits for its entry to be committed and applied, and for the checkpoint there.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(600);
+
+/// A voter that is being sent a candidate's log waits this long for its next ping.
+const CANDIDATE_SILENCE: Duration = Duration::from_secs(2);
 
 type Answers = BoxStream<'static, io::Result<Answer>>;
 
@@ -134,7 +138,9 @@ impl Replica {
             Asked::Doubt(leader) => {
                 Answer::Candidacy(self.monitor.candidacy(&self.leader_transfer, leader).await?)
             }
-            Asked::Campaign(campaign) => return self.vote(campaign).await,
+            Asked::Campaign(campaign) => {
+                return self.vote(campaign, only!(Asked::Ping, all(first).skip(1))).await;
+            }
             Asked::ReadIndex(_) => return Ok(self.lead_reads(only!(Asked::ReadIndex, all(first)))),
             Asked::RollCall(_) => {
                 Answer::Report(encode(&self.rejoin.answer_roll_call().await?).into())
@@ -311,7 +317,11 @@ impl Replica {
         append
     }
 
-    async fn vote(&self, campaign: Campaign) -> io::Result<Answers> {
+    async fn vote(
+        &self,
+        campaign: Campaign,
+        mut pings: impl Stream<Item = Nothing> + Send + Unpin + 'static,
+    ) -> io::Result<Answers> {
         let request = VoteRequest::<Types>::decode(campaign)?;
         let term = request.vote.leader_id.term;
         let last = request.last_log_id.map(raft::position).unwrap_or_default();
@@ -319,12 +329,13 @@ impl Replica {
         if !self.rejoin.admits_campaign(campaign.binding, term, last) {
             return Err(rejoining());
         }
-        let ballot = match campaign.binding {
-            true => self.raft.vote(request).await,
-            false => self.raft.pre_vote(request).await,
-        };
-        let ballot = ballot.map_err(io::Error::other)?;
-        let is_early = campaign.binding && ballot.vote_granted && self.rejoin.is_behind(last);
+        if !campaign.binding {
+            return Ok(stream::iter([self.pre_vote(request, last).await]).boxed());
+        }
+        // It is taken before the vote, since pre-votes queue up behind that flush.
+        let held = self.rejoin.is_behind(last).then(|| self.catch_ups.hold_ballot());
+        let ballot = self.raft.vote(request).await.map_err(io::Error::other)?;
+        let is_early = ballot.vote_granted && self.rejoin.is_behind(last);
         let ballot = Answer::Ballot(ballot.encode());
         if !is_early {
             return Ok(stream::iter([Ok(ballot)]).boxed());
@@ -334,8 +345,27 @@ impl Replica {
             applied: self.machine.applied().index,
         };
         let rejoin = self.rejoin.clone();
-        let ballot = async move { rejoin.wait_for_log(term, last).await.map(|()| ballot) };
+        let ballot = async move {
+            let _held = held;
+            let silence =
+                async { while let Ok(Some(_)) = timeout(CANDIDATE_SILENCE, pings.next()).await {} };
+            tokio::select! {
+                biased;
+                arrived = rejoin.wait_for_log(term, last) => arrived.map(|()| ballot),
+                () = silence => Err(io::Error::other("the candidate has fallen silent")),
+            }
+        };
         Ok(stream::iter([Ok(Answer::Behind(behind))]).chain(ballot.into_stream()).boxed())
+    }
+
+    /// Refuses a campaign that would end a transfer of the log, as [`raft::CatchUps`] explains.
+    async fn pre_vote(&self, request: VoteRequest<Types>, last: Position) -> io::Result<Answer> {
+        let ballot = self.raft.pre_vote(request).await.map_err(io::Error::other)?;
+        let is_sending = self.catch_ups.is_gaining() && last <= self.host.log.state().last;
+        if ballot.vote_granted && (is_sending || self.catch_ups.is_receiving()) {
+            return Err(io::Error::other("a voter is catching up with a candidate"));
+        }
+        Ok(Answer::Ballot(ballot.encode()))
     }
 
     async fn install(
@@ -415,7 +445,7 @@ impl Replica {
 
     async fn export(&self) -> io::Result<Answers> {
         let lease = self.payloads.lease();
-        let export = tokio::time::timeout(CHECKPOINT_PATIENCE, self.hashed_rows()).await??;
+        let export = timeout(CHECKPOINT_PATIENCE, self.hashed_rows()).await??;
         let payloads = self.payloads.export(lease.clone(), export.position.index)?;
         let end = End { vote: None, position: Some(raft::log_id(export.position).encode()) };
         let parts = snapshot::parts(export, end, self.host.cpu.clone(), self.halt.clone());

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::encode;
 use tollgate_wire::{Backoff, REPLICAS};
 
+use super::catch_ups::CatchUps;
 use super::convert::log_id;
 use super::handle::Raft;
 use super::types::Commands;
@@ -59,6 +60,7 @@ pub struct Transfers {
     backoffs: Arc<Mutex<[Option<Backoff>; REPLICAS]>>,
     /// A follower needs rows that its peers have hashed.
     pub hash_wanted: Arc<Notify>,
+    pub catch_ups: CatchUps,
 }
 
 /// The purge that the retention calls for.

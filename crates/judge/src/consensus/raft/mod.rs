@@ -4,6 +4,7 @@
 //! empty one under the same number, and the rejoin rule makes that safe.
 
 mod applier;
+mod catch_ups;
 mod choosing;
 mod commit_limit;
 mod compaction;
@@ -27,6 +28,7 @@ use openraft::SnapshotPolicy;
 
 use self::applier::Applier;
 pub(crate) use self::applier::SnapshotData;
+pub(crate) use self::catch_ups::CatchUps;
 pub(crate) use self::commit_limit::CommitLimit;
 pub(crate) use self::compaction::{Transfers, compact, order_checkpoints};
 pub(crate) use self::convert::{Wire, log_id, members, position, swap_payloads, vote};

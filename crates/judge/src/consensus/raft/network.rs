@@ -204,9 +204,17 @@ impl NetVote<Types> for Connection {
         if !self.via.chooser.supervisor.may_campaign() {
             return Err(unreachable(io::Error::other("the last election may yet succeed")));
         }
-        self.campaign(proto::Campaign { binding: false, ..request.encode() })
-            .await
-            .map_err(unreachable)
+        if self.via.transfers.catch_ups.is_standing_back() {
+            return Err(unreachable(io::Error::other("another may be able to send its log")));
+        }
+        let campaign = proto::Campaign { binding: false, ..request.encode() };
+        let ballot = self.campaign(campaign).await.map_err(unreachable::<RPCError<Types>>)?;
+        let purged = self.via.chooser.log.state().purged.index;
+        let needs_snapshot = ballot.last_log_id.map_or(0, |last| last.index) < purged;
+        if ballot.vote_granted && needs_snapshot && self.via.transfers.catch_ups.is_gaining() {
+            return Err(unreachable(io::Error::other("other voters are nearer to catching up")));
+        }
+        Ok(ballot)
     }
 }
 
@@ -223,13 +231,16 @@ impl NetSnapshot<Types> for Connection {
         // The rows may be of a later entry. Raft goes on from this one, and the follower skips the rest.
         // An anchor's are of an earlier one. The follower then refuses an append, and Raft goes back.
         let index = snapshot.meta.last_log_id.map_or(0, |last| last.index);
-        tokio::select! {
-                    biased;
-                    closed = cancel => Err(closed.into()),
-                    installed = self.choose_and_send(vote, index) => {
-         installed.map(|(response, _)| response).map_err(unreachable)
-        }
-                }
+        let (response, _) = tokio::select! {
+            biased;
+            closed = cancel => return Err(closed.into()),
+            installed = self.choose_and_send(vote, index) => {
+                installed.map_err(unreachable::<StreamingError<Types>>)?
+            }
+        };
+        // This follower may complete a quorum, which a leader in a quiet spell would not learn.
+        self.via.chooser.supervisor.lease().renew(vote.leader_id.term, Instant::now());
+        Ok(response)
     }
 }
 
@@ -267,7 +278,10 @@ impl Connection {
         let sending = Arc::<Sending>::default();
         let parts = snapshot::parts(export, end, cpu, halt.clone()).map({
             let sending = sending.clone();
+            let catch_ups = transfers.catch_ups.clone();
+            let peer = self.peer;
             move |part| {
+                catch_ups.handle_gain(peer);
                 sending.progress.notify_one();
                 if part.end.is_some() {
                     sending.done_at.get_or_init(Instant::now);
@@ -294,11 +308,7 @@ impl Connection {
             theirs if theirs > vote && is_made_up(self.via.chooser.id, &theirs) => {
                 Err(unexpected())
             }
-            theirs => {
-                // This follower may complete a quorum, which a leader in a quiet spell would not learn.
-                self.via.chooser.supervisor.lease().renew(vote.leader_id.term, Instant::now());
-                Ok(SnapshotResponse::new(theirs))
-            }
+            theirs => Ok(SnapshotResponse::new(theirs)),
         }
     }
 }

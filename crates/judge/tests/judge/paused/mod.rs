@@ -27,6 +27,7 @@ use crate::test_market::{TestMarket, identity};
 mod admission;
 mod backups;
 mod boasting;
+mod catch_up;
 mod clock;
 mod comparison;
 mod counters;
@@ -168,6 +169,14 @@ impl Bench {
     }
 
     async fn keeping(log_retention_bytes: u64, genesis: Genesis) -> Self {
+        Self::opened_by(TestMarket::open, log_retention_bytes, genesis).await
+    }
+
+    async fn opened_by(
+        open: impl AsyncFnOnce(&Client, &Identity) -> TestMarket,
+        log_retention_bytes: u64,
+        genesis: Genesis,
+    ) -> Self {
         let (switch, mut nodes) = (Switch::default(), vec![]);
         let delays = Delays::default();
         for id in 0..5 {
@@ -186,7 +195,7 @@ impl Bench {
         }
         crate::memory::found(&switch, &genesis, identity(0)).await;
         let client = Client::new(genesis, Dialer(switch.clone()), 0);
-        let test_market = TestMarket::open(&client, &identity(0)).await;
+        let test_market = open(&client, &identity(0)).await;
         let server = test_market.party(&client, 1).await;
         client.clock().wait_for(|&now| now > LogTime(0)).await.unwrap();
         Self { nodes, switch, delays, client, test_market, server }

@@ -15,7 +15,7 @@ impl Bench {
         Self::new().await.leave_behind(count).await
     }
 
-    async fn leave_behind(self, count: usize) -> (Self, [usize; 5]) {
+    pub(super) async fn leave_behind(self, count: usize) -> (Self, [usize; 5]) {
         let ids = self.roles().map(|node| node.id as usize);
         ids[5 - count..].iter().for_each(|&id| self.unplug(id as ReplicaId));
         self.sell(0).await;

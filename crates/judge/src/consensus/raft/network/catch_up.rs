@@ -6,11 +6,14 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
+use std::time::Duration;
 
+use futures::channel::mpsc;
 use futures::{StreamExt, stream};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest};
 use openraft::type_config::alias::VoteOf;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Connection;
 use crate::consensus::peer::unexpected;
@@ -19,33 +22,50 @@ use crate::consensus::raft::lease::HEARTBEAT;
 use crate::consensus::raft::log::MAX_APPEND_BYTES;
 use crate::consensus::raft::types::Types;
 use crate::host::{Link, Pool, Vote};
-use crate::proto::{Behind, Campaign, request, response};
+use crate::proto::{Behind, Campaign, Nothing, request, response};
 
 type Append = AppendEntriesRequest<Types>;
 
 impl Connection {
     pub(super) async fn wait_for_ballot(&self, campaign: Campaign) -> io::Result<response::Kind> {
-        let question = stream::iter([request::Kind::Campaign(campaign)]);
-        let mut answers = self.via.peers.exchange(self.peer, Link::Control, question);
-        let mut answer = answers.next().await.ok_or_else(unexpected)??;
-        if let response::Kind::Behind(behind) = answer {
-            let VoteRequest { vote, last_log_id, .. } = VoteRequest::<Types>::decode(campaign)?;
-            let vote = VoteOf::<Types> { committed: true, ..vote };
-            tokio::select! {
-                biased;
-                Err(why) = self.watch_campaign(vote) => return Err(why),
-                sent = self.send_log(vote, behind, last_log_id.map_or(0, |it| it.index)) => sent?,
-                never = self.keep_rivals_off(vote) => match never {},
+        let (pings, outgoing) = mpsc::unbounded();
+        let requests = stream::iter([request::Kind::Campaign(campaign)]).chain(outgoing);
+        let mut answers = self.via.peers.exchange(self.peer, Link::Control, requests);
+        let behind = match answers.next().await.ok_or_else(unexpected)?? {
+            response::Kind::Behind(behind) => behind,
+            ballot => return Ok(ballot),
+        };
+        let VoteRequest { vote, last_log_id, .. } = VoteRequest::<Types>::decode(campaign)?;
+        let vote = VoteOf::<Types> { committed: true, ..vote };
+        let catch_ups = &self.via.transfers.catch_ups;
+        let _sending = catch_ups.begin(self.peer);
+        tokio::select! {
+            biased;
+            ballot = answers.next() => {
+                let ballot = ballot.ok_or_else(unexpected)??;
+                catch_ups.handle_caught_up(self.peer);
+                Ok(ballot)
             }
-            answer = answers.next().await.ok_or_else(unexpected)??;
+            Err(why) = self.ping_while_campaigning(vote, pings) => Err(why),
+            Err(why) = self.send_log(vote, behind, last_log_id.map_or(0, |it| it.index)) => {
+                catch_ups.give_up(self.peer);
+                Err(why)
+            }
         }
-        Ok(answer)
     }
 
     /// Fails once the campaign is lost, or won. Raft itself sends the rest then.
-    async fn watch_campaign(&self, vote: VoteOf<Types>) -> io::Result<Infallible> {
+    ///
+    /// The voter gives up on a candidate that falls silent. Heartbeats would not do, since they wait for its disk.
+    async fn ping_while_campaigning(
+        &self,
+        vote: VoteOf<Types>,
+        pings: mpsc::UnboundedSender<request::Kind>,
+    ) -> io::Result<Infallible> {
         loop {
             self.check_campaigning(vote)?;
+            // If the call has failed, its responses say why.
+            let _ = pings.unbounded_send(request::Kind::Ping(Nothing {}));
             sleep(HEARTBEAT).await;
         }
     }
@@ -57,40 +77,53 @@ impl Connection {
         is_on.then_some(()).ok_or_else(|| io::Error::other("the campaign is over"))
     }
 
-    /// A snapshot can outlast many election timeouts, and each new campaign would start it again.
-    async fn keep_rivals_off(&self, vote: VoteOf<Types>) -> Infallible {
+    /// A voter may refuse its first snapshot, to say what its witnesses can bear out. So a failure is tried again.
+    async fn send_log(&self, vote: VoteOf<Types>, voter: Behind, last: u64) -> io::Result<()> {
+        let catch_ups = &self.via.transfers.catch_ups;
+        let patience = catch_ups.patience(self.peer);
+        let mut previous = voter.last.min(last);
+        let mut gained_at = Instant::now();
         loop {
-            let heartbeat =
-                Append { vote, prev_log_id: None, entries: vec![], leader_commit: None };
-            let sent = self.via.peers.ask(self.peer, request::Kind::Append(heartbeat.encode()));
-            _ = tokio::join!(sent, sleep(HEARTBEAT));
+            match self.send_next(vote, voter, previous..last, patience).await {
+                Ok(None) => return Ok(()),
+                Ok(Some(next)) => {
+                    catch_ups.handle_gain(self.peer);
+                    previous = next;
+                    gained_at = Instant::now();
+                }
+                Err(why) if gained_at.elapsed() >= patience => return Err(why),
+                Err(_) => sleep(HEARTBEAT).await,
+            }
         }
     }
 
-    async fn send_log(&self, vote: VoteOf<Types>, voter: Behind, last: u64) -> io::Result<()> {
-        let mut previous = voter.last.min(last);
-        loop {
-            let Some(append) = self.read_append(vote, previous, last).await? else {
-                previous =
-                    self.choose_and_send(vote, self.via.chooser.log.state().purged.index).await?.1;
-                continue;
-            };
-            // Otherwise the log may have changed while it was read.
-            self.check_campaigning(vote)?;
-            let end = previous + append.entries.len() as u64;
-            let append = request::Kind::Append(append.encode());
-            let answer = self.via.peers.wait_on(self.peer, Link::Log, append).await?;
-            let response::Kind::Appended(appended) = answer else { return Err(unexpected()) };
-            previous = match AppendResult::<Types>::decode(appended)? {
-                Ok(_) if end == last => return Ok(()),
-                Ok(_) => end,
-                // What it has applied is committed, and so fits.
-                Err(AppendError::Conflict { .. }) if previous > voter.applied => {
-                    let purged = self.via.chooser.log.state().purged.index;
-                    if previous > purged { voter.applied.max(purged) } else { voter.applied }
-                }
-                Err(_) => return Err(io::Error::other("the voter has turned the log down")),
-            };
+    /// Sends one append, or a snapshot. Gives the entry to go on after, unless the voter now has the last.
+    async fn send_next(
+        &self,
+        vote: VoteOf<Types>,
+        voter: Behind,
+        Range { start: previous, end: last }: Range<u64>,
+        patience: Duration,
+    ) -> io::Result<Option<u64>> {
+        let purged = || self.via.chooser.log.state().purged.index;
+        let Some(append) = timeout(patience, self.read_append(vote, previous, last)).await?? else {
+            return Ok(Some(self.choose_and_send(vote, purged()).await?.1));
+        };
+        // Otherwise the log may have changed while it was read.
+        self.check_campaigning(vote)?;
+        let end = previous + append.entries.len() as u64;
+        let append = request::Kind::Append(append.encode());
+        let answer =
+            timeout(patience, self.via.peers.wait_on(self.peer, Link::Log, append)).await?;
+        let response::Kind::Appended(appended) = answer? else { return Err(unexpected()) };
+        match AppendResult::<Types>::decode(appended)? {
+            Ok(_) => Ok((end != last).then_some(end)),
+            // What it has applied is committed, and so fits.
+            Err(AppendError::Conflict { .. }) if previous > voter.applied => {
+                let purged = purged();
+                Ok(Some(if previous > purged { voter.applied.max(purged) } else { voter.applied }))
+            }
+            Err(_) => Err(io::Error::other("the voter has turned the log down")),
         }
     }
 
