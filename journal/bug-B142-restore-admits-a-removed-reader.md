@@ -12,7 +12,7 @@
 
 ## The moment before the removal is repeated
 
-**Fix.** Before it signs a new history, the command gives all five replicas its signed list (`recovery::removed_readers`). Each refuses a listed key's reads and transactions for as long as its state admits that key at a lower version. Transactions count, because a game that the key began then would let it read that answer afterwards.
+**Fix.** Before it signs a new history, the command gives all five replicas its signed list (`recovery::removed_readers`). Each refuses a listed key's reads and transactions for as long as its state admits that key at a lower version. Transactions count, because a game that the key began then would let it read that answer afterwards. That was [too much](bug-B251-a-barred-reader-could-not-move.md), and it now refuses only what needs the admission.
 
 **Rejected.** Refusing every reader until the operator has finished. If the command were killed, honest watchers would be kept out while log time ran. Keeping the list in the replica's record, which is written again at every change of the commit mark.
 

@@ -99,13 +99,16 @@ impl State {
 
     /// Refuses a key that may not read `answer`, apart from any game or audit that it has on it.
     pub fn check_may_read(&self, key: PartyKey, answer: &Answer) -> Result<(), Refusal> {
+        let may_read = self.access(key).reads_all() || self.reads_unadmitted(key, answer)?;
+        if may_read { Ok(()) } else { Err(Refusal::NotAdmitted) }
+    }
+
+    fn reads_unadmitted(&self, key: PartyKey, answer: &Answer) -> Result<bool, Refusal> {
         let server = &self.ledger[answer.server];
-        let may_read = self.access(key).reads_all()
-            || key == self.ledger[answer.user].key
+        Ok(key == self.ledger[answer.user].key
             || key == server.key
             || Some(key) == server.standby
-            || self.is_published(answer.no)?;
-        if may_read { Ok(()) } else { Err(Refusal::NotAdmitted) }
+            || self.is_published(answer.no)?)
     }
 
     fn has_game_or_audit(&self, dispute: &Dispute, party: AccountNo) -> Result<bool, Refusal> {
@@ -152,10 +155,16 @@ impl<S: Store> Rules<S> {
             .then(|| self.read(&(), || state.nth_publication(nth)))??
     }
 
+    /// Whether answer `no` would be withheld from `key` if that were no admitted reader.
+    pub fn needs_admission(&self, key: PartyKey, no: AnswerNo) -> bool {
+        self.is_withheld(Some(key), no)
+    }
+
+    /// Whether a `reader` that does not read all answers may not read this one.
     fn is_withheld(&self, reader: Option<PartyKey>, no: AnswerNo) -> bool {
         let state = &self.state;
         let may_read = || match reader {
-            Some(key) => state.check_may_read(key, &state.answer(no)?).map(|()| true),
+            Some(key) => state.reads_unadmitted(key, &state.answer(no)?),
             None => state.is_public(no),
         };
         let is_playing = || {

@@ -141,13 +141,8 @@ impl Admission {
     ) -> Option<Result<(Vec<Outcome>, Option<Logged>), Refusal>> {
         let leading = self.leader()? == self.id;
         let (body, signer) = (&batch.signed.body, batch.signed.signer);
-        // A game or an audit that it took on now would let it read that answer after its removal.
-        if signer != self.machine.genesis.operator
-            && self.rejoin.barred_readers.has(signer, &self.machine).await.ok()?
-        {
-            let busy = Err(Refusal::Busy { retry_after_ms: 1000 });
-            return Some(Ok((vec![busy; body.transactions.len()], None)));
-        }
+        let barred =
+            self.rejoin.barred_readers.barred_in(signer, body, &self.machine).await.ok()?;
         let (class, has_claims) = (body.lane(), !batch.payloads.is_empty());
         // Log time is held back from now on, so that the wait for a signature check costs the party
         // none.
@@ -176,7 +171,7 @@ impl Admission {
             }
             Flow::Stranger(_) => None,
         };
-        let prechecked = self.precheck(batch, flow, cost, term).await;
+        let prechecked = self.precheck(batch, barred, flow, cost, term).await;
         // A signature check counts as progress only while no batch waits to be forwarded.
         hold.1
             .iter()
@@ -236,6 +231,7 @@ impl Admission {
     async fn precheck(
         self: &Arc<Self>,
         batch: Received,
+        barred: Vec<usize>,
         flow: Flow,
         cost: u64,
         term: u64,
@@ -249,7 +245,7 @@ impl Admission {
         };
         let check = move |gathered: Option<(Arc<Self>, _)>, verdicts: &[bool]| {
             gathered.map(|(admission, batch)| {
-                precheck::check(&admission.machine, batch, flow, verdicts)
+                precheck::check(&admission.machine, batch, &barred, flow, verdicts)
             })
         };
         self.signatures.verify(flow, cost, gather, check).await?

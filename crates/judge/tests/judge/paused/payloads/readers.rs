@@ -24,7 +24,7 @@ async fn a_copy_of_a_signed_read_is_of_no_use_once_it_has_expired() {
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_whose_removal_the_state_lacks_neither_reads_nor_challenges() {
-    let bench = Bench::new().await;
+    let bench = Bench::opened_by(TestMarket::open_in_private, RETENTION_BYTES, genesis()).await;
     let answer = bench.sell(0).await;
     let reader = bench.test_market.party(&bench.client, 7).await;
     let decide = async |version, is_admitted| {
@@ -51,8 +51,51 @@ async fn a_reader_whose_removal_the_state_lacks_neither_reads_nor_challenges() {
     assert!(matches!(outcomes[..], [Err(Refusal::Busy { .. })]));
 
     decide(11, false).await;
-    assert!(read().await.is_ok());
+    assert!(read().await == Ok(Reply::Refused(Refusal::NotAdmitted)));
     assert_eq!(peers.removed_readers(0).await.unwrap(), signed_by(0).body);
     decide(12, true).await;
     assert!(matches!(read().await, Ok(Reply::Transcripts(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_removal_the_state_lacks_still_plays_the_game_that_it_has() {
+    let bench = Bench::opened_by(TestMarket::open_in_private, RETENTION_BYTES, genesis()).await;
+    let [played, other] = [bench.sell(0).await, bench.sell(1).await];
+    let reader = bench.test_market.party(&bench.client, 7).await;
+    let admission = Admission { version: 10, is_admitted: true };
+    let operator = bench.client.party(identity(0));
+    for to in [reader.key(), bench.server.key()] {
+        operator.transact(Transaction::Admit { to, admission }).await.unwrap();
+    }
+    reader.transact(Transaction::challenge(played)).await.unwrap();
+    let record = Mutex::default();
+    let peers = crate::memory::operator(&bench.switch, &genesis(), identity(0), &record).peers;
+    let removed = RemovedReaders(vec![(reader.key(), 11), (bench.server.key(), 11)]);
+    let removed = identity(0).sign(genesis().cluster, removed);
+    for id in 0..5 {
+        peers.bar_readers(id, &removed).await.unwrap();
+    }
+
+    // What must wait shares batches with the moves.
+    let waiting = [
+        Transaction::challenge(other),
+        Transaction::Defend { answer: other, contest: AssertionNo(0) },
+    ];
+    let playing = async {
+        for (number, player) in [&bench.server, &reader].into_iter().enumerate() {
+            player.transact(bench.test_market.reply(played, number)).await.unwrap();
+        }
+    };
+    let waiting = waiting.map(|it| reader.transact(it).boxed());
+    tokio::select! {
+        biased;
+        (outcome, ..) = futures::future::select_all(waiting) => panic!("{outcome:?}"),
+        played = timeout(SECOND, playing) => played.expect("its moves are refused"),
+    }
+
+    let replica = bench.nodes[0].replica.as_party(reader.key());
+    let read = |answers| replica.query(Query::Transcripts(Scope::Only(answers)));
+    let page = read(vec![played]).await;
+    assert!(matches!(page, Ok(Reply::Transcripts(page)) if page.items.len() == 1));
+    assert!(read(vec![played, other]).await.is_err());
 }
