@@ -487,7 +487,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../README.md#known-issues) |
 | [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | No |
 | [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | No |
-| [P15](bug-P15-vote-before-catching-up.md) | A replica can vote before it has caught up | [Yes](../README.md#known-issues) |
+| [P15](bug-P15-vote-before-catching-up.md) | A replica voted before it had caught up, and answers before it has every token | [Yes](../README.md#known-issues) |
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | No |
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
 | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../README.md#known-issues) |
@@ -537,6 +537,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B148](bug-B148-vouch-for-disks-that-were-given-up.md) | A vouch for disks that a salvage had given up confirmed what was then lost | No |
 | [B200](bug-B200-signed-reads-never-expired.md) | A signed read never expired | No |
 | [B201](bug-B201-removal-between-two-restores.md) | A removal between two restores was lost | No |
+| [B241](bug-B241-an-election-that-never-ended.md) | Voters on slow disks never elected a leader | No |
+| [B250](bug-B250-expired-tokens-outlast-restarts.md) | Expired tokens stayed at a replica that kept restarting | No |
+| [B251](bug-B251-a-barred-reader-could-not-move.md) | A reader that was barred after a restore could not play its games | No |
 | [B150](bug-B150-blocked-leader-keeps-the-lead.md) | One replica's port or queue could stop log time for good | No |
 | [B151](bug-B151-failover-waits-for-the-clock.md) | Clients waited for a clock that was waiting for them | No |
 | [B170](bug-B170-permit-does-not-readmit.md) | A permit did not admit a watcher that had been removed | No |

@@ -17,12 +17,16 @@
 | Copying from the peer that set the bound, under a made-up vote | That vote would shut out the real leader of its term. Under the old leader's vote, the copy could overwrite what that leader had just sent |
 | Copying at the pre-vote | Nothing has been promised then, so two candidates could send their logs at once |
 
-**Cost.** After a power cut with stale disks, the election lasts as long as the copy. Nothing could be committed during that copy before either. A snapshot that is still on its way when the candidate wins is begun again. A voter names the candidate as its leader meanwhile, and serves no party.
+**Cost.** After a power cut with stale disks, the election lasts as long as the copy. Nothing could be committed during that copy before either. A snapshot that is still on its way when the candidate wins is begun again. A voter may name the candidate as its leader meanwhile, and serves no party. On slow disks this fix made [B241](bug-B241-an-election-that-never-ended.md).
 
 **Tests.** judge `replicas_that_have_not_caught_up_elect_nobody` was expected to fail, and passes. `a_vote_that_does_not_wait_for_the_candidates_log_comes_early_after_a_power_cut` is the model's.
 
 ## Answering while it refills (open)
 
 A replica that has its log answers before it has every token, and fetches those that a read needs. Its answers are right. `/readyz` says that it is fetching tokens, and `operator wait` does not pass. To answer nothing meanwhile would take its port away for hours at full size, and the judge's only ports after a salvage.
+
+It votes meanwhile too, and its disk counts as lost. So if two more disks are lost just then, the judge waits for a salvage.
+
+Expected to fail: judge `a_replica_answers_nobody_until_it_has_refilled` and `replicas_that_refill_slowly_hold_the_only_copies_as_soon_as_they_answer`.
 
 It once called itself whole if the last holder's disk failed a read. That was [B141](bug-B141-a-failed-read-loses-tokens.md), and is fixed.

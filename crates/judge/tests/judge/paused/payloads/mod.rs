@@ -10,6 +10,7 @@ use super::*;
 
 mod losses;
 mod readers;
+mod restarts;
 mod skipped;
 mod slow_flushes;
 
@@ -54,7 +55,8 @@ impl Bench {
         state.payloads.crash(id as u64);
         let (log, state) = if keeps_disk { (log, state) } else { <_>::default() };
         let delays = Delays::default();
-        *node = boot_keeping(log_bytes, genesis(), delays, &self.switch, node.id, log, state).await;
+        let genesis = self.client.genesis().clone();
+        *node = boot_keeping(log_bytes, genesis, delays, &self.switch, node.id, log, state).await;
     }
 
     async fn disk_mark(&self, id: usize) -> Disk {
