@@ -30,4 +30,4 @@ One run of each on real processes, on a busy machine:
 | 0.5 s | Nothing served in 60 s: 161 snapshots, 82 terms | Served after 33 s: 4 snapshots, one campaign |
 | 2 s | Not run | Served after 88 s: 3 snapshots, one campaign |
 
-**Tests.** judge `voters_on_slow_disks_get_their_snapshots_and_elect_a_leader`, of whose 24 cases 16 failed, and `a_replica_that_keeps_restarting_ends_no_other_voters_transfer`. The other two in `paused/catch_up.rs` passed before, and show that the hold ends.
+**Tests.** judge `voters_on_slow_disks_get_their_snapshots_and_elect_a_leader`, of whose 24 cases 16 failed, and `a_replica_that_keeps_restarting_ends_no_other_voters_transfer`. The other two in `paused/catch_up.rs` passed before, and show that the hold ends. The simulator has `four_replicas_on_slow_disks_get_the_fifths_state_and_elect_it`.

@@ -1,5 +1,7 @@
 //! Staged runs in which replicas lose their disks, or the operator begins epochs.
 
+use tollgate_judge::{Replica, Role};
+
 use super::Run;
 use crate::faults::{Fault, Loss};
 use crate::rng::SharedRng;
@@ -66,4 +68,26 @@ fn any_order_of_lagging_emptying_and_restarting_ends_in_a_judge_with_every_token
         let record = run.finish();
         assert_eq!(record.violation, None, "seed {seed}: {}", record.account);
     }
+}
+
+#[test]
+fn four_replicas_on_slow_disks_get_the_fifths_state_and_elect_it() {
+    let mut scenario = Scenario::draw(0, Kind::Tokens);
+    scenario.log_retention_bytes = 16 << 10;
+    let mut run = Run::calm(scenario);
+    let [holder, voters @ ..] = Node::REPLICAS;
+    run.milestones.lock().healed_at_ms = None;
+    voters[..2].iter().for_each(|&node| run.strike(10_200, crash(node, Loss::Unflushed)));
+    run.pass(10_000);
+    run.strike(200, crash(holder, Loss::Unflushed));
+    voters[2..].iter().for_each(|&node| run.strike(200, crash(node, Loss::Everything)));
+    voters.into_iter().for_each(|node| run.strike(60_000, Fault::SlowDisk(node, 1000)));
+    run.pass(55_000);
+    let serves = |node| {
+        let role = run.world.network.service::<Replica>(node).map(|it| it.status().role);
+        matches!(role, Some(Role::Leader | Role::Follower))
+    };
+    assert!(voters.into_iter().filter(|&node| serves(node)).count() >= 2, "nobody is elected");
+    let record = run.finish();
+    assert_eq!(record.violation, None, "{}", record.account);
 }
