@@ -553,7 +553,6 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B270](bug-B270-retry-of-a-voided-answer.md) | The retry of a voided answer got a 422 | No |
 | [B271](bug-B271-choices-that-missed-a-hang-up.md) | Some choices of a closed stream ran to their limit | No |
 | [B237](bug-B237-closed-stream-paid-whole-twice.md) | A closed stream whose server was cut off was paid whole twice | No |
-| [B241 to B243](bug-B241-to-B243-slow-elections-and-voids.md) | An election that never ends, and two gaps in voiding | [Yes](../README.md#known-issues) |
 | [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | No |
 | [B243](bug-B243-what-a-void-cost.md) | A void cost a buyer its audit, and a volunteer its bond | No |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
