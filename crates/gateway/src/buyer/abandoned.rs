@@ -7,6 +7,9 @@
 //!
 //! With any limit, the note also warns a retry that the answer may yet be claimed short. If its server has since sent
 //! the whole answer, the note says so.
+//!
+//! A full disk can lose that note. So a stream that could be abandoned also notes any limit that it has lowered, in a
+//! second set of notes, and its retry takes a short claim only if one of the two bears it out.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs;
@@ -63,7 +66,7 @@ impl Abandoned {
         Some(self.folders.lock().clone()).filter(|folders| !folders.is_empty())
     }
 
-    /// The reader of answer `id` has left.
+    /// Answer `id` may end early.
     pub async fn note(&self, id: AnswerId, note: Note) {
         {
             let mut latest = self.latest.lock();
@@ -77,7 +80,7 @@ impl Abandoned {
                 .collect::<io::Result<()>>()
         });
         if let Ok(Ok(Err(error))) = timeout(NOTE_TIMEOUT, writing).await {
-            tracing::warn!(%error, "cannot note a hang-up; after a restart, its retry would get a short answer");
+            tracing::warn!(%error, "cannot note an early end; a retry at a peer or after a restart may pay again");
         }
     }
 

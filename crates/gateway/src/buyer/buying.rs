@@ -13,7 +13,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::market::OnUnsent;
 
-use super::abandoned::Note;
+use super::abandoned::{Abandoned, Note};
 use super::cost::Cost;
 use super::early_end::{EarlyEnd, FUNDED_AHEAD_TOKENS, Shortening, deliver};
 use super::evidence::{Evidence, Lookout};
@@ -60,6 +60,8 @@ pub struct Buying<'a, R> {
     has_reached_run: bool,
     /// What it has noted of its reader's leaving.
     noted: Option<Note>,
+    /// The lowest limit that a retry can know of.
+    noted_limit: u32,
     /// Whether a restart could lose the proof of some tokens, which therefore must not be streamed.
     has_unsaved_tokens: bool,
     /// Whether an earlier try may have had the answer end early, for reasons of its own.
@@ -136,6 +138,7 @@ impl<'a, R: Route> Buying<'a, R> {
             was_made_whole: false,
             has_reached_run: false,
             noted: None,
+            noted_limit: purchase.max_tokens,
             has_unsaved_tokens: false,
             is_retry: false,
             left_running: vec![],
@@ -503,9 +506,26 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// The length below which a claim was cut short for a reader who had left.
     async fn cut_below(&self) -> Result<u32, Failure> {
-        match self.buyer.abandoned.read(self.evidence.id).await {
+        let Buyer { abandoned, lowered, .. } = self.buyer;
+        let limit_in = async |notes: &Abandoned| match notes.read(self.evidence.id).await {
             Err(_) if self.is_retry => Err(Failure::Unrecorded(Unrecorded::Unavailable)),
-            note => Ok(note.ok().flatten().map_or(0, |note| note.limit)),
+            note => Ok(note.ok().flatten().map(|note| note.limit)),
+        };
+        let may_have_left = self.is_retry && self.purchase.early_end.is_abandoned.is_some();
+        match limit_in(abandoned).await? {
+            None if may_have_left => Ok(limit_in(lowered).await?.unwrap_or(u32::MAX)),
+            limit => Ok(limit.unwrap_or(0)),
+        }
+    }
+
+    /// Lets a retry tell an end at a lowered limit from a hang-up whose note has been lost.
+    async fn note_if_lowered(&mut self) {
+        let EarlyEnd { is_abandoned, is_closing, .. } = &self.purchase.early_end;
+        let limit = self.lowest_limit();
+        if is_abandoned.is_some() && !is_closing && limit < self.noted_limit {
+            self.noted_limit = limit;
+            let note = Note { limit, was_made_whole: false, expires_at: self.last_expiry };
+            self.buyer.lowered.note(self.evidence.id, note).await;
         }
     }
 
@@ -594,6 +614,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let order = self.order(listing);
         let on_unsent = self.record(listing, &order).await?;
         self.last_expiry = order.expires_at;
+        self.note_if_lowered().await;
         if self.hold.is_some() || !self.streamed.is_empty() {
             self.save(self.hold.is_some()).await;
         }
@@ -737,6 +758,8 @@ impl<'a, R: Route> Buying<'a, R> {
             sellers.at(listing.server, &listing.endpoint),
             permit,
         ));
+        // This comes second, since the run is using up credits that others need.
+        self.note_if_lowered().await;
     }
 
     async fn note_progress(&mut self, shortening: &mut Shortening<'_>, received: &Received<'_>) {

@@ -21,7 +21,7 @@ mod silence;
 mod unclaimed;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub struct Buyer {
     audits: Arc<AuditFeed>,
     unclaimed: Arc<Unclaimed>,
     abandoned: Arc<Abandoned>,
+    /// The limits that were lowered for want of credits or of stake.
+    lowered: Arc<Abandoned>,
     queue: Arc<Queue>,
     written_seed: Option<u64>,
     cache_salt: Option<[u8; 32]>,
@@ -199,7 +201,7 @@ impl<R> Purchase<R> {
 impl Buyer {
     /// A buyer of the model that `manifest` describes.
     pub fn new(client: Client, sellers: Arc<dyn Sellers>, manifest: Manifest) -> Self {
-        let (tokenizer, audits, unclaimed, abandoned, queue) = Default::default();
+        let (tokenizer, audits, unclaimed, abandoned, lowered, queue) = Default::default();
         Self {
             client,
             sellers,
@@ -208,6 +210,7 @@ impl Buyer {
             audits,
             unclaimed,
             abandoned,
+            lowered,
             queue,
             written_seed: None,
             cache_salt: None,
@@ -259,7 +262,7 @@ impl Buyer {
         folder: PathBuf,
         users: impl IntoIterator<Item = Identity>,
     ) -> io::Result<()> {
-        self.abandoned.keep_in(folder.with_file_name("abandoned"));
+        self.keep_notes_beside(&folder);
         if self.unclaimed.keep_in(folder)? {
             self.await_inherited_claims(users);
         }
@@ -268,11 +271,17 @@ impl Buyer {
 
     /// The same, for a `folder` that outlasts that one, and that any number of buyers may share.
     pub(crate) fn keep_tokens_in(&self, folder: PathBuf, users: Vec<Identity>) -> io::Result<()> {
-        self.abandoned.keep_in(folder.with_file_name("abandoned"));
+        self.keep_notes_beside(&folder);
         if self.unclaimed.keep_durably_in(folder)? {
             self.await_inherited_claims(users);
         }
         Ok(())
+    }
+
+    fn keep_notes_beside(&self, folder: &Path) {
+        let notes = folder.with_file_name("abandoned");
+        self.lowered.keep_in(notes.join("lowered"));
+        self.abandoned.keep_in(notes);
     }
 
     fn await_inherited_claims(&self, users: impl IntoIterator<Item = Identity>) {

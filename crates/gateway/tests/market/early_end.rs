@@ -939,7 +939,18 @@ async fn a_stream_with_no_key_that_ended_at_the_last_credit_is_paid_once_though_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chat_with_no_limit_that_its_reader_cut_short_is_not_given_out_by_a_peer_gateway() {
+    retry_a_cut_chat_at_a_peer(Square::open().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chat_that_was_cut_short_is_not_given_out_though_its_hang_up_could_not_be_noted() {
     let square = Square::open().await;
+    std::fs::create_dir(square.dir.path().join("gateways")).unwrap();
+    std::fs::write(square.dir.path().join("gateways/abandoned"), "no folder").unwrap();
+    retry_a_cut_chat_at_a_peer(square).await;
+}
+
+async fn retry_a_cut_chat_at_a_peer(square: Square) {
     let (user, mut runs) = (square.party(Credits(400)).await, Vec::new());
     for name in ["second", "third"] {
         square.server(name, |config| runs.push(Runs::hold(config))).await;
