@@ -229,6 +229,11 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// An order `is_shared` if other gateways must see it: one that is audited, or that outlasts its purchase.
     async fn save(&mut self, is_shared: bool) {
+        self.save_until(is_shared, !is_shared).await;
+    }
+
+    /// The same, but it stops waiting at a hang-up if it `heeds_hang_up`.
+    async fn save_until(&mut self, is_shared: bool, heeds_hang_up: bool) {
         if let Some(file) = &mut self.file {
             let saving = async {
                 match is_shared {
@@ -240,7 +245,7 @@ impl<'a, R: Route> Buying<'a, R> {
             self.has_unsaved_tokens = tokio::select! {
                 biased;
                 saved = saving => saved.is_err(),
-                () = self.purchase.early_end.abandoned(), if !is_shared => true,
+                () = self.purchase.early_end.abandoned(), if heeds_hang_up => true,
                 () = self.evidence.keep_watch(self.last_expiry) => true,
             };
         }
@@ -800,7 +805,9 @@ impl<'a, R: Route> Buying<'a, R> {
                 Some(Some(Delivery::Logprobs(lists)))
                     if received.accept_logprobs(self.purchase.logprobs, &lists) => {}
                 other => {
-                    self.save(self.hold.is_some()).await;
+                    // A write to the file itself that is not waited for must be the last.
+                    let is_shared = self.hold.is_some() && !self.purchase.early_end.is_abandoned();
+                    self.save_until(is_shared, true).await;
                     return other;
                 }
             }

@@ -631,6 +631,45 @@ async fn hang_up(square: &Square, mut purchase: Purchase) -> Result<Bought, Fail
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_hang_up_ends_an_audited_run_while_the_disk_hangs() {
+    let square = Square::open().await;
+    let (user, mut runs) = (square.party(PLENTY).await, None);
+    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
+    let _auditor = square.auditor().await;
+    let folder = square.dir.path().join("buyer");
+    square.buyer.remember_in(folder.clone(), []).unwrap();
+    let (stream, mut tokens) = mpsc::unbounded_channel();
+    let (abandon, is_abandoned) = watch::channel(false);
+    let mut purchase = purchase(&user, &[&server]);
+    purchase.stream = Some(stream);
+    purchase.audit = Some(PATIENCE);
+    purchase.early_end.is_abandoned = Some(is_abandoned);
+    purchase.retry_for = PATIENCE;
+    let plot = async {
+        let mut run = run_of_three(&square, runs.as_mut().unwrap()).await;
+        tokens.recv().await.unwrap();
+        // To open a pipe for writing blocks until it has a reader.
+        let file = folder.read_dir().unwrap().next().unwrap().unwrap().path();
+        std::fs::remove_file(&file).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &file, rustix::fs::Mode::RWXU).unwrap();
+        run.made = 5;
+        run.send(3);
+        square.client.overview().await;
+        abandon.send_replace(true);
+        // After 30 s the gateway gives the disk up.
+        let permit = eventually("a permit to end", async || matches!(run.next(), Next::End(_)));
+        let is_permitted = tokio::time::timeout(Duration::from_secs(25), permit).await.is_ok();
+        let _reader = std::fs::File::options().read(true).write(true).open(&file).unwrap();
+        std::fs::remove_file(&file).unwrap();
+        assert!(is_permitted, "the run goes on while the disk hangs");
+    };
+    tokio::select! {
+        () = plot => {}
+        bought = square.buyer.buy(purchase) => panic!("{bought:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_hang_up_is_repeated_until_the_server_has_heard_it() {
     let square = Square::open().await;
     let (user, mut runs) = (square.party(PLENTY).await, None);
