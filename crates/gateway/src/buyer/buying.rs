@@ -480,6 +480,7 @@ impl<'a, R: Route> Buying<'a, R> {
     /// The part of a claimed `output` that is for the user, if it is an answer to this request.
     async fn wanted<'o>(&self, output: &'o [Token]) -> Result<&'o [Token], Failure> {
         let early_end = &self.purchase.early_end;
+        early_end.is_resumable.send_replace(true);
         let mut wanted = early_end.wanted(&self.task, output);
         // A request with the same key and other stop strings must not take this for an end at the last credit.
         if self.is_retry
@@ -774,6 +775,9 @@ impl<'a, R: Route> Buying<'a, R> {
         if self.noted.is_some() {
             self.note_if_abandoned().await;
         }
+        if self.was_made_whole {
+            self.purchase.early_end.is_resumable.send_replace(true);
+        }
     }
 
     async fn note_if_abandoned(&mut self) {
@@ -787,6 +791,7 @@ impl<'a, R: Route> Buying<'a, R> {
         {
             self.buyer.abandoned.note(self.evidence.id, note).await;
             self.noted = Some(note);
+            self.purchase.early_end.is_resumable.send_replace(true);
         }
     }
 

@@ -75,6 +75,8 @@ pub struct EarlyEnd {
     /// Becomes true when nobody wants any more of the answer, now or in a retry. None if no try of this
     /// purchase can be abandoned.
     pub is_abandoned: Option<watch::Receiver<bool>>,
+    /// Is set once a retry cannot mistake the answer: its hang-up has been noted, or its server has made all of it.
+    pub is_resumable: watch::Sender<bool>,
     /// Whether the length limit is only a default, which gives way to what the user can afford.
     pub fits_balance: bool,
     /// The most of the balance that such a limit may come to, if other purchases need the rest.

@@ -121,6 +121,7 @@ impl Completion {
         let stops = requested.search();
         let early_end = EarlyEnd {
             is_abandoned: (request.stream && !ticket.has_key).then_some(is_abandoned),
+            is_resumable: hang_up.is_resumable.clone(),
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),
             ..early_end(&model, &request, requested)

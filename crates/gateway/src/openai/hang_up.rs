@@ -13,12 +13,14 @@ use tokio::time::timeout;
 
 use super::dispatch::Dispatch;
 
-/// How long an abandoned purchase may keep the same request waiting.
+/// How long an abandoned purchase may keep the same request waiting at this gateway.
 const SETTLING: Duration = Duration::from_secs(5);
 
 /// Abandons a purchase that is still under way when this is dropped, if its stream has begun.
 pub struct HangUp {
     is_abandoned: watch::Sender<bool>,
+    /// See [`EarlyEnd::is_resumable`](crate::buyer::EarlyEnd::is_resumable).
+    pub is_resumable: watch::Sender<bool>,
     /// Set once the purchase may be abandoned.
     dispatch: Option<Arc<Dispatch>>,
 }
@@ -27,7 +29,7 @@ impl HangUp {
     /// Also gives the purchase's end of the signal, which it must drop when it ends.
     pub fn new() -> (Self, watch::Receiver<bool>) {
         let (is_abandoned, signal) = watch::channel(false);
-        (Self { is_abandoned, dispatch: None }, signal)
+        (Self { is_abandoned, is_resumable: watch::Sender::default(), dispatch: None }, signal)
     }
 
     /// Tokens are being sent to the client.
@@ -40,7 +42,7 @@ impl HangUp {
 
 impl Drop for HangUp {
     /// The answer may turn out whole after all, and a retry should then get it without paying again. So the
-    /// request keeps its purchase until that is known. A retry passes over an answer that was cut short.
+    /// request keeps its purchase until a retry can find that out. A retry passes over an answer that was cut short.
     fn drop(&mut self) {
         if let (Some(dispatch), Ok(runtime)) = (self.dispatch.take(), Handle::try_current())
             && !dispatch.must_run_on()
@@ -51,13 +53,21 @@ impl Drop for HangUp {
             if purchase.send(!is_counted).is_err() {
                 return;
             }
+            let mut is_resumable = self.is_resumable.subscribe();
             runtime.spawn(async move {
                 // A proxy may pass a try's close on only after the SDK has retried, and that retry wants the whole answer.
                 if is_counted && dispatch.ticket.is_superseded().await {
                     return;
                 }
                 _ = purchase.send(true);
-                let _ = timeout(SETTLING, purchase.closed()).await;
+                // A peer waits only a moment for a purchase that is held, and then buys anew.
+                let settling = async {
+                    if is_resumable.wait_for(|&it| it).await.is_ok() {
+                        dispatch.ticket.leave();
+                    }
+                    purchase.closed().await;
+                };
+                let _ = timeout(SETTLING, settling).await;
                 drop(dispatch);
             });
         }

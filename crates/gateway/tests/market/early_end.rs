@@ -474,6 +474,26 @@ async fn a_closed_stream_whose_answer_was_made_whole_is_paid_once_though_its_cla
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_whole_answer_that_waits_for_its_claim_is_free_for_a_peer_as_soon_as_it_is_closed() {
+    let (square, user, _, mut runs) = market().await;
+    let [first, peer] = peers(&square, &user).await;
+    let response = send_stream(&first.clone().router(), 1, None);
+    let mut run = Stepped::new(&square, runs.next().await);
+    run.made = run.truth.len();
+    run.send(0);
+    response.await.unwrap().next().await.unwrap().unwrap();
+
+    let events = tokio::select! {
+        events = send_stream(&peer.router(), 1, None) => events.unwrap(),
+        _ = runs.next() => panic!("it has bought anew"),
+    };
+    run.finish(&run.job.order.task);
+    let last = events.fold(None, async |_, event| event.ok()).await;
+    assert_eq!(last.unwrap(), "data: [DONE]\n\n");
+    assert_eq!(square.client.overview().await.counts.claimed, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_choices_of_a_closed_stream_are_bought_again_all_or_none() {
     let square = Square::open().await;
     let mut runs = None;
