@@ -35,11 +35,18 @@ impl Logs {
         self.home.join(hex::encode(tollgate_wire::random::<16>()))
     }
 
+    /// Whether the log at `path` still has what shows that its process lives.
+    pub(super) fn is_begun(path: &Path) -> bool {
+        path.join(LOCK).exists()
+    }
+
     /// Makes the log at `path`, and gives its two locks.
     pub(super) fn begin(&self, path: &Path) -> io::Result<[File; 2]> {
         disk::make_folder(&self.home)?;
         let _guard = self.guard()?;
         disk::make_folder(path)?;
+        // A cleaner may have left this one, and its lock is then still this process's.
+        _ = fs::remove_file(path.join(SETTLED));
         // On a disk with no locks the log still serves for a restart.
         let locked = |name| disk::open(&path.join(name)).inspect(|file| _ = file.lock());
         Ok([locked(LOCK)?, locked(SETTLED)?])

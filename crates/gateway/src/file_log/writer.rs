@@ -112,7 +112,7 @@ impl Writer {
     }
 
     fn begin_segment(&mut self) -> io::Result<()> {
-        if self.lock.is_none() || !self.path.exists() {
+        if self.lock.is_none() || !Logs::is_begun(&self.path) {
             let [lock, settled] = self.logs.begin(&self.path)?;
             self.lock = Some(lock);
             self.moves.signal_with(settled);

@@ -113,6 +113,13 @@ pub fn is_entered(folder: &Path) -> bool {
     folder.with_added_extension(MARK).exists()
 }
 
+/// Keeps a cleaner that goes by age from removing the mark alone. The purchases that peers have taken would then be
+/// put back too. It blocks.
+pub fn date_mark(folder: &Path) {
+    let mark = File::open(folder.with_added_extension(MARK));
+    _ = mark.and_then(|mark| mark.set_modified(SystemTime::now()));
+}
+
 /// Whether a cleaner has removed `folder`, or its mark.
 pub fn is_cleaned(folder: &Path) -> bool {
     !folder.exists() || !is_entered(folder) && !folder.with_added_extension("lock").exists()
@@ -252,8 +259,7 @@ impl FileLock {
             if *last_seen == Place::Here {
                 match Lock::take(&path) {
                     Ok(lock) => return lock.map_or(Outcome::Held, keep),
-                    Err(error) if is_missing(&error) && path.parent().is_some_and(Path::exists) => {
-                    }
+                    Err(error) if is_missing(&error) && !path.parent().is_none_or(is_cleaned) => {}
                     Err(error) if disk::is_shortage(&error) => return Outcome::OutOfFiles,
                     // The disk has failed or been wiped, and memory must serve.
                     Err(_) => return Outcome::Taken,

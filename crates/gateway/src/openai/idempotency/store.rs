@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use futures::executor::block_on;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -44,6 +45,8 @@ pub struct Handle {
     pub file: Arc<FileLock>,
     /// Whether the only servers that it may use have answered a retry with a claim that the judge refused.
     pub is_stuck: AtomicBool,
+    /// Whether a try here has saved it, and so may have ordered it.
+    pub is_saved: AtomicBool,
     /// When the judge was last asked whether it has a claim.
     pub asked_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -224,19 +227,29 @@ impl Store {
     pub fn restore_folder(&self) -> io::Result<()> {
         let folder = self.disk.get().map(|disk| &disk.folder);
         let Some(folder) = folder.filter(|it| locks::is_cleaned(it)) else { return Ok(()) };
-        // In a folder that is still there, a missing file is one that a peer has taken.
-        if !folder.exists() {
-            disk::make_folder(folder)?;
-            let keys = self.with_table(|table| table.unfinished_keys());
-            let paths = Vec::from_iter(keys.iter().map(|key| files::path(folder, key)));
-            paths.iter().try_for_each(|path| disk::open(path).map(drop))?;
-            disk::flush_names(&paths)?;
+        disk::make_folder(folder)?;
+        let log = self.log();
+        // Under the table's lock, so that none is finished or left in between.
+        let (keys, has_held) = self.with_table(|table| {
+            let mut held = table.held();
+            held.retain(|(_, handle)| handle.is_saved.load(SeqCst));
+            held.iter().for_each(|(key, _)| log.write(&files::path(folder, key), []));
+            (table.unfinished_keys(), !held.is_empty())
+        });
+        let paths = Vec::from_iter(keys.iter().map(|key| files::path(folder, key)));
+        paths.iter().try_for_each(|path| disk::open(path).map(drop))?;
+        disk::flush_names(&paths)?;
+        if has_held {
+            block_on(log.flush()).map_err(io::Error::other)?;
         }
+        // This comes last, since the next gateway uses the copy in the log of purchases only while there is no mark.
         locks::enter(folder)
     }
 
     /// It blocks.
     fn tidy(&self) {
+        _ = self.restore_folder();
+        self.disk.get().inspect(|disk| locks::date_mark(&disk.folder));
         self.learn_calls();
         let peers = self.disk.get().map_or(Ok(vec![]), |disk| locks::peer_folders(&disk.folder));
         if let Ok(peers) = peers {

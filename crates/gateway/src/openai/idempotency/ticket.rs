@@ -143,6 +143,7 @@ impl Ticket {
     pub async fn save(&self) -> Result<(), ApiError> {
         self.held.lock().iter_mut().for_each(|held| {
             held.may_be_ordered = true;
+            held.handle.is_saved.store(true, Relaxed);
             self.store.add_copy(held.key);
         });
         let Some((_, path, hold)) = self.file() else { return Ok(()) };

@@ -317,6 +317,11 @@ impl<F: Clone + Default> Table<F> {
         self.purchases.unfinished_keys()
     }
 
+    /// The purchases that requests hold.
+    pub fn held(&self) -> Vec<(PurchaseKey, F)> {
+        self.purchases.held()
+    }
+
     /// That of the latest try of the call that has this purchase, if any has.
     pub fn retry_count(&self, nonce: Nonce) -> Option<u32> {
         self.calls.retry_count(nonce)

@@ -66,6 +66,11 @@ impl<F: Clone> Purchases<F> {
         self.unfinished.iter().map(|(_, nonce)| self.all[nonce].key).collect()
     }
 
+    pub fn held(&self) -> Vec<(PurchaseKey, F)> {
+        let held = self.all.values().filter(|it| it.left_at_s.is_none());
+        held.map(|it| (it.key, it.file.clone())).collect()
+    }
+
     pub fn unfinished_of(&self, fingerprint: Fingerprint) -> Vec<(Nonce, F)> {
         self.like(fingerprint).map(|it| (it.key.nonce, it.file.clone())).collect()
     }

@@ -444,3 +444,52 @@ async fn a_retry_at_a_peer_waits_for_a_gateway_that_has_yet_to_see_its_client_le
     }
     assert!(!request(&second, &ann, b"hi").await.is_retry, "two requests have one answer");
 }
+
+/// Removes every file under `path`, and every folder too unless it `spares_folders`.
+fn clean(path: &std::path::Path, spares_folders: bool) {
+    match (path.is_dir(), spares_folders) {
+        (false, _) => std::fs::remove_file(path).unwrap(),
+        (true, false) => std::fs::remove_dir_all(path).unwrap(),
+        (true, true) => path.read_dir().unwrap().for_each(|it| clean(&it.unwrap().path(), true)),
+    }
+}
+
+/// A gateway whose folder has a purchase for "hi" from its predecessor.
+fn with_an_unfinished_purchase(cache: &std::path::Path, user: &Identity) -> Idempotency {
+    let folder = cache.join("127.0.0.1:1");
+    disk::make_folder(&folder).unwrap();
+    disk::open(&files::path(&folder, &key(user, 7))).unwrap();
+    beside(cache, 1)
+}
+
+#[tokio::test]
+async fn an_unfinished_purchase_outlasts_a_cleaner_that_spares_folders() {
+    for is_restored in [false, true] {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let gateway = with_an_unfinished_purchase(cache.path(), &ann);
+        clean(cache.path(), true);
+        if is_restored {
+            gateway.store.restore_folder().unwrap();
+        }
+        assert_eq!(request(&gateway, &ann, b"hi").await.nonce, [7; 16]);
+    }
+}
+
+#[tokio::test]
+async fn purchases_under_way_outlast_a_cleaner_and_then_a_kill() {
+    for spares_folders in [false, true] {
+        let (ann, home) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let cache = home.path().join("gateways");
+        let last = with_an_unfinished_purchase(&cache, &ann);
+        let resumed = ordered(&last, &ann, b"hi").await;
+        let new = ordered(&last, &ann, b"new").await;
+        clean(&cache, spares_folders);
+        last.store.restore_folder().unwrap();
+        assert!(!request(&beside(&cache, 2), &ann, b"new").await.is_retry, "it is still held");
+
+        kill(&last);
+        let next = beside(&cache, 11);
+        assert_eq!(request(&next, &ann, b"hi").await.nonce, resumed.nonce);
+        assert_eq!(request(&next, &ann, b"new").await.nonce, new.nonce);
+    }
+}
