@@ -34,6 +34,8 @@ pub struct CallWriter {
     files: VecDeque<PathBuf>,
     files_made: u64,
     is_failing: bool,
+    /// What failed writes have left, the oldest first.
+    unwritten: VecDeque<CallRecord>,
 }
 
 struct OpenFile {
@@ -60,6 +62,7 @@ impl CallWriter {
             files: VecDeque::new(),
             files_made: 0,
             is_failing: false,
+            unwritten: VecDeque::new(),
         }
     }
 
@@ -77,9 +80,24 @@ impl CallWriter {
         let written = self.try_append(records);
         if let (Err(error), false) = (&written, self.is_failing) {
             let folder = self.folder.display();
-            tracing::warn!(%error, %folder, "cannot log calls; a retry after a restart may pay again");
+            tracing::warn!(%error, %folder, "cannot log calls; a retry at a peer or after a restart may pay again");
         }
         self.is_failing = written.is_err();
+        if self.is_failing {
+            self.unwritten.extend(records.iter().cloned());
+            self.unwritten.drain(..self.unwritten.len().saturating_sub(CALLS_KEPT));
+        }
+    }
+
+    /// Whether some calls are known only to this process.
+    pub fn is_behind(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
+    /// Tries the failed writes again. It blocks.
+    pub fn catch_up(&mut self) {
+        let records = Vec::from(std::mem::take(&mut self.unwritten));
+        self.append(&records);
     }
 
     fn try_append(&mut self, records: &[CallRecord]) -> io::Result<()> {
@@ -102,8 +120,15 @@ impl CallWriter {
             frames.extend(&body);
             frames.extend(checksum(&body));
         }
-        current.file.write_all_at(&frames, HEADER.len() + current.frames * FRAME_BYTES)?;
-        current.file.first().sync_data()?;
+        let written =
+            current.file.write_all_at(&frames, HEADER.len() + current.frames * FRAME_BYTES);
+        written.and_then(|()| current.file.first().sync_data()).inspect_err(|_| {
+            // A disk that stays full must not push the sound files out, one with each try.
+            _ = self.files.pop_back_if(|_| current.frames == 0).map(|it| twin_file::remove(&it));
+        })?;
+        if self.files.len() > FILES_KEPT {
+            _ = self.files.pop_front().map(|oldest| twin_file::remove(&oldest));
+        }
         current.frames += records.len();
         self.current = Some(current);
         Ok(())
@@ -118,9 +143,6 @@ impl CallWriter {
             .and_then(|file| disk::flush(file.first(), &path).map(|()| file))
             .inspect_err(|_| _ = twin_file::remove(&path))?;
         self.files.push_back(path);
-        if self.files.len() > FILES_KEPT {
-            _ = self.files.pop_front().map(|oldest| twin_file::remove(&oldest));
-        }
         Ok(OpenFile { file, frames: 0, made_at: SystemTime::now() })
     }
 }

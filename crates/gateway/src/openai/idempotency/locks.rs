@@ -94,10 +94,11 @@ pub fn enter(folder: &Path) -> io::Result<()> {
     // An early release took purchases from a folder that had this file, unless the file was locked.
     let old_mark = folder.with_added_extension("lock");
     let last = File::options().write(true).open(&old_mark).ok();
-    let mark = folder.with_added_extension(MARK);
+    let mark = mark_of(folder);
     let enter = move || {
         _ = fs::remove_file(old_mark);
-        fs::write(mark, [])
+        // One that is there keeps its date.
+        File::options().append(true).create(true).open(mark).map(drop)
     };
     match last {
         // A gateway of that release is still stopping here, and its purchases have no locks.
@@ -110,14 +111,11 @@ pub fn enter(folder: &Path) -> io::Result<()> {
 
 /// Whether some gateway has [entered](enter) `folder`.
 pub fn is_entered(folder: &Path) -> bool {
-    folder.with_added_extension(MARK).exists()
+    mark_of(folder).exists()
 }
 
-/// Keeps a cleaner that goes by age from removing the mark alone. The purchases that peers have taken would then be
-/// put back too. It blocks.
-pub fn date_mark(folder: &Path) {
-    let mark = File::open(folder.with_added_extension(MARK));
-    _ = mark.and_then(|mark| mark.set_modified(SystemTime::now()));
+pub fn mark_of(folder: &Path) -> PathBuf {
+    folder.with_added_extension(MARK)
 }
 
 /// Whether a cleaner has removed `folder`, or its mark.

@@ -23,6 +23,7 @@ mod store;
 pub mod table;
 mod ticket;
 mod turns;
+mod unlogged;
 
 use std::io;
 use std::path::PathBuf;
@@ -148,10 +149,10 @@ impl Arrival<'_> {
 
     /// This or one of the next two must be called once, before the methods below them.
     pub async fn note_body(&mut self, body: &[u8]) -> Result<(), Hung> {
-        if self.is_counted() && self.retry_count > Some(0) {
-            self.idempotency.store.read_calls().await?;
-        }
-        self.begin_try(body, true);
+        let is_retry = self.is_counted() && self.retry_count > Some(0);
+        // If its own call may be missing, the only one that is known could be another.
+        let may_continue = !is_retry || self.idempotency.store.read_calls().await?;
+        self.begin_try(body, may_continue);
         Ok(())
     }
 

@@ -19,6 +19,7 @@ use super::call_log::{CallReader, CallWriter};
 use super::files;
 use super::locks::{self, FileLock, Hold, Lock};
 use super::table::{Fingerprint, Nonce, PurchaseKey, Table, Try};
+use super::unlogged::Warning;
 use crate::disk;
 use crate::file_log::FileLog;
 use crate::openai::error::ApiError;
@@ -31,6 +32,8 @@ const TIDIED_EVERY_S: u64 = 10;
 const RESTORED_EVERY_S: u64 = 2;
 /// How often the file of a purchase that is under way is dated, since a peer takes up no old one.
 const DATED_EVERY_S: u64 = 60;
+/// A write of calls that takes so long may hang, and holds all later ones up.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// Small, since the next gateway reads the whole log while it waits for a purchase that is in it.
 const LOG_SEGMENT_BYTES: usize = 256 << 10;
 
@@ -72,6 +75,7 @@ struct Disk {
     log: FileLog,
     reader: Mutex<CallReader>,
     writer: Mutex<CallWriter>,
+    warning: Warning,
 }
 
 impl Store {
@@ -107,8 +111,9 @@ impl Store {
             .iter()
             .filter_map(|(path, _)| Some((files::key(path)?, FileLock::in_last_log())));
         let writer = CallWriter::new(folder.with_file_name("calls"));
-        let disk =
-            Disk { folder, is_new, log, reader: writer.reader().into(), writer: writer.into() };
+        let warning = Warning::inherited_in(&folder);
+        let reader = writer.reader().into();
+        let disk = Disk { folder, is_new, log, reader, writer: writer.into(), warning };
         self.disk.set(disk).map_err(|_| io::Error::other("the gateway has a folder already"))?;
         self.learn_calls();
         for (key, file) in saved.chain(logged) {
@@ -249,7 +254,7 @@ impl Store {
     /// It blocks.
     fn tidy(&self) {
         _ = self.restore_folder();
-        self.disk.get().inspect(|disk| locks::date_mark(&disk.folder));
+        self.catch_up_calls();
         self.learn_calls();
         let peers = self.disk.get().map_or(Ok(vec![]), |disk| locks::peer_folders(&disk.folder));
         if let Ok(peers) = peers {
@@ -362,13 +367,27 @@ impl Store {
         self.watchdog.run(refile).await
     }
 
-    /// Tells the table of the calls that other gateways have logged.
-    pub async fn read_calls(self: &Arc<Self>) -> Result<(), Hung> {
+    /// Tells the table of the calls that other gateways have logged, and says whether those are all that they have had.
+    pub async fn read_calls(self: &Arc<Self>) -> Result<bool, Hung> {
         if self.disk.get().is_none() {
-            return Ok(());
+            return Ok(true);
         }
         let store = self.clone();
-        self.watchdog.run(move || store.learn_calls()).await
+        let read = move || {
+            // This comes first, since a warning is taken back only after the calls are written.
+            let lacks_some = store.disk.get().is_some_and(|it| it.warning.is_raised(&it.folder));
+            store.learn_calls();
+            !lacks_some
+        };
+        self.watchdog.run(read).await
+    }
+
+    /// Logs the calls whose writes have failed, and tells peers whether any are still missing. It blocks.
+    pub fn catch_up_calls(&self) {
+        let Some(disk) = self.disk.get() else { return };
+        let mut writer = disk.writer.try_lock_for(STUCK_AFTER);
+        writer.iter_mut().for_each(|writer| writer.catch_up());
+        disk.warning.set(&disk.folder, writer.as_ref().is_none_or(|writer| writer.is_behind()));
     }
 
     /// It blocks.
@@ -384,6 +403,9 @@ impl Store {
             let Some(disk) = store.disk.get() else { return };
             let mut writer = disk.writer.lock();
             writer.append(&store.with_table(Table::poll_records));
+            if writer.is_behind() {
+                disk.warning.set(&disk.folder, true);
+            }
         };
         let runtime = tokio::runtime::Handle::try_current().ok();
         let is_due =

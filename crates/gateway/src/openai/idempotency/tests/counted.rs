@@ -104,3 +104,29 @@ async fn the_retry_of_a_refused_request_gets_no_choice_of_another_call() {
     assert_ne!(own, other);
     assert_eq!(second_choice("2").await, own);
 }
+
+#[tokio::test]
+async fn the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answer() {
+    for case in ["at a peer", "after a restart", "once it is logged"] {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [first, peer] = [1, 2].map(|seed| beside(cache.path(), seed));
+        let earlier = deliver(sdk_try(&peer, &ann, 0).await).await;
+        let [calls, aside] = ["calls", "aside"].map(|name| cache.path().join(name));
+        std::fs::rename(&calls, &aside).unwrap();
+        std::fs::write(&calls, "no folder").unwrap();
+        drop(sdk_try(&first, &ann, 0).await);
+        std::fs::remove_file(&calls).unwrap();
+        std::fs::rename(&aside, &calls).unwrap();
+
+        let retried_at = match case {
+            "after a restart" => beside(cache.path(), 11),
+            "once it is logged" => {
+                first.store.catch_up_calls();
+                assert!(peer.store.read_calls().await.unwrap(), "the warning stays");
+                peer
+            }
+            _ => peer,
+        };
+        assert_ne!(sdk_try(&retried_at, &ann, 1).await.nonce, earlier, "{case}");
+    }
+}

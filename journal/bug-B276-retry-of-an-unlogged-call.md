@@ -1,0 +1,19 @@
+# B276: on a full disk, an SDK's retry got an earlier call's answer
+
+**Found by** an independent check of clients' records.
+
+**How it showed.** Two gateways shared a cache on a full disk. A call got a 503 at one, and its retry at the other got the answer of an earlier call with that body, in 141 cases of 141. That went on after there was room again.
+
+**Cause.** A record of a call was dropped if its write failed. The peer knew only the earlier call, and took the retry for that one's.
+
+**Fix.** Such records are kept, and written again every ten seconds. Meanwhile the gateway sets the date of its mark in the cache 16 minutes ahead, which needs no room and outlasts a kill. It does the same while a write is stuck. A peer or a successor that sees such a date repeats no call, and treats the retry as any other request.
+
+| Option | Result |
+|---|---|
+| Only write the records again | Reasoned. It leaves the time until then |
+| Repeat no call while one's own writes fail | Reasoned. A peer's may succeed, and room comes back before the records do |
+| Hold a lock as the warning | Reasoned. A restart, the usual cure for a full disk, would end it |
+
+**Cost.** An SDK's retry lists the peers' marks. While a warning stands, one whose whole response was lost pays again. A disk that has become read-only takes no warning, and one that hangs gets it only after up to 15 seconds.
+
+**Test.** `the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answer`.
