@@ -1,6 +1,6 @@
 //! The readers that the operator has removed, and the watchers that it has barred from seats.
 //!
-//! A restore or a salvage may undo either, and nobody would miss that as they miss credits. So each is kept
+//! A restore, a salvage or a vouch may undo either, and nobody would miss that as they miss credits. So each is kept
 //! beside the operator's key with the version that it took, and is sent again to a judge that has not got that
 //! far. A later decision has a higher version, and stands.
 //!
@@ -9,10 +9,13 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::Context;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use tollgate_client::Party;
 use tollgate_judge::{Operator, OperatorError, RemovedReaders};
 use tollgate_protocol::{Admission, PartyKey, Permit, Refusal, TERMS_PER_EPOCH, Transaction};
@@ -23,6 +26,9 @@ use super::{Office, replicas, status};
 use crate::patience::patiently;
 
 const FILE: &str = "removals.json";
+const MISSING_AFTER: Duration = Duration::from_secs(3);
+/// How long a judge may take to serve once it has been vouched for.
+const FIRST_ELECTION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Removals {
@@ -132,16 +138,57 @@ pub async fn learn(office: &Office, replica: ReplicaId) -> anyhow::Result<()> {
 
 /// Has all five replicas refuse the removed readers. It must come before any new history begins.
 pub async fn announce(dir: &Path, operator: &Operator<RecordFile>) -> Result<(), OperatorError> {
+    try_join_all(replicas().map(|replica| announce_to(dir, operator, replica))).await.map(drop)
+}
+
+/// The same before a vouch for `vouched`, when others may be missing.
+pub async fn announce_to_those_present(
+    dir: &Path,
+    operator: &Operator<RecordFile>,
+    vouched: ReplicaId,
+) -> Result<(), OperatorError> {
+    let others = replicas().filter(|&it| it != vouched);
+    join_all(others.map(|it| timeout(MISSING_AFTER, announce_to(dir, operator, it)))).await;
+    announce_to(dir, operator, vouched).await
+}
+
+async fn announce_to(
+    dir: &Path,
+    operator: &Operator<RecordFile>,
+    replica: ReplicaId,
+) -> Result<(), OperatorError> {
     // A file that cannot be read must not keep the judge down. `repeat_undone` reports it.
     let readers = Vec::from_iter(Removals::read(dir).unwrap_or_default().readers);
     for page in readers.chunks(RemovedReaders::PER_CALL) {
         let signed = operator.identity.sign(operator.cluster, RemovedReaders(page.to_vec()));
-        for replica in replicas() {
-            let told = operator.peers.bar_readers(replica, &signed).await;
-            told.map_err(|why| OperatorError::Silent(replica, why))?;
-        }
+        let told = operator.peers.bar_readers(replica, &signed).await;
+        told.map_err(|why| OperatorError::Silent(replica, why))?;
     }
     Ok(())
+}
+
+/// Repeats what a new epoch has undone. The epoch has begun, so a failure is only a warning.
+pub async fn repeat_in_new_epoch(office: &Office) {
+    if let Err(why) = repeat_undone(office).await {
+        eprintln!(
+            "warning: readers that you removed may read again ({why:#}); run `tollgate operator wait`"
+        );
+    }
+}
+
+/// The same after a vouch. The judge has no leader until the last replica that waits has had one.
+pub async fn repeat_after_vouch(office: &Office) {
+    if Removals::read(&office.dir).is_ok_and(|it| it == Removals::default()) {
+        return;
+    }
+    let survey = status::survey_within(&office.cluster, FIRST_ELECTION);
+    match survey.leader() {
+        Ok(_) => repeat_in_new_epoch(office).await,
+        Err(_) => eprintln!(
+            "The judge has no leader yet, so your removals are not yet made again. The next `vouch` \
+             does that, and so does `tollgate operator wait`."
+        ),
+    }
 }
 
 /// Makes each removal again that the judge has undone, if the operator's key is here.

@@ -37,11 +37,7 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
         operator.salvage(new_history_id(), args.accept_loss).await
     };
     let Salvaged { source, history } = patiently_as_peer(salvaging).await??;
-    if let Err(why) = removals::repeat_undone(office).await {
-        eprintln!(
-            "warning: readers that you removed may read again ({why:#}); run `tollgate operator wait`"
-        );
-    }
+    removals::repeat_in_new_epoch(office).await;
     output.print(&Report {
         replica: source,
         last_index: history.from.index,

@@ -125,10 +125,15 @@ pub fn execute(office: &Office, output: Output) -> anyhow::Result<()> {
 
 /// A [`survey`] that waits out a change of leader. The last command may itself have begun one.
 pub fn settled_survey(cluster: &Cluster) -> Report {
+    survey_within(cluster, ELECTION)
+}
+
+/// A [`survey`] that waits up to this long for a leader.
+pub fn survey_within(cluster: &Cluster, patience: Duration) -> Report {
     let began = Instant::now();
     loop {
         let report = survey(cluster);
-        if report.leader.is_some() || began.elapsed() >= ELECTION {
+        if report.leader.is_some() || began.elapsed() >= patience {
             return report;
         }
         std::thread::sleep(POLL);

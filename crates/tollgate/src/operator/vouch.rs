@@ -4,7 +4,7 @@ use std::fmt;
 
 use tollgate_wire::ReplicaId;
 
-use super::{Office, replica_parser};
+use super::{Office, removals, replica_parser};
 use crate::output::Output;
 use crate::patience::patiently_as_peer;
 
@@ -40,7 +40,13 @@ pub async fn execute(
     office: &Office,
     output: Output,
 ) -> anyhow::Result<()> {
-    let report = patiently_as_peer(office.recovery()?.vouch(replica, accept_loss)).await??;
+    let operator = office.recovery()?;
+    let vouching = async {
+        removals::announce_to_those_present(&office.dir, &operator, replica).await?;
+        operator.vouch(replica, accept_loss).await
+    };
+    let report = patiently_as_peer(vouching).await??;
+    removals::repeat_after_vouch(office).await;
     output.print(&Report { replica, last_index: report.last.index })
 }
 
