@@ -51,7 +51,7 @@ pub use metrics::Reading;
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
 pub use recovery::backup::BackedUp;
-pub use recovery::backup::keeping::keep_backup;
+pub use recovery::backup::keeping::{keep_backup, protect_only_copy};
 pub use recovery::backup::restoring::{begin_restore, restore, restore_onto};
 pub use recovery::operator::{
     FoundingState, Operator, OperatorError, OperatorRecord, RecordStore, Salvaged,

@@ -46,11 +46,13 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
     let (replica, BackedUp { position, lost_payloads }) =
         copying.await.context("no backup was made")?;
 
-    tollgate_judge::keep_backup(draft.path(), &file)
+    tollgate_judge::protect_only_copy(&file, &lost_payloads)
+        .and_then(|()| tollgate_judge::keep_backup(draft.path(), &file))
         .with_context(|| format!("cannot save {}", file.display()))?;
     let bytes = draft.keep()?.0.metadata()?.len();
     // The directory may be read-only.
     _ = super::removals::learn(office, replica).await;
+    let lost_payloads = lost_payloads.len() as u64;
     output.print(&Report { file, replica, index: position.index, bytes, lost_payloads })
 }
 

@@ -320,3 +320,48 @@ async fn a_removal_between_two_restores_outranks_the_admission_in_the_newer_back
     restore(&mut judges, &newer);
     assert!(!Client::connect(&judges.cluster()).access(key).await.reads_all());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_vouch_for_old_images_lets_no_removed_reader_back_in() {
+    let mut judges = Judges::start().await;
+    let key = Identity::from_secret([1; 32]).key();
+    judges.operate(&["admit", &key.to_string()]).unwrap();
+    let old = [0, 1, 2];
+    judges.back_up(&old).await;
+    judges.operate(&["admit", &key.to_string(), "--remove"]).unwrap();
+
+    judges.kill(&ALL);
+    old.into_iter().for_each(|replica| judges.boot(replica, Disk::Old));
+    for replica in old {
+        judges.stuck(replica).await;
+    }
+    for replica in old {
+        judges.operate(&["vouch", &replica.to_string(), "--accept-loss"]).unwrap();
+    }
+    let access = patiently("a read", Client::connect(&judges.cluster()).access(key)).await;
+    assert!(!access.reads_all(), "a removed reader reads again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_lacks_tokens_replaces_none_that_has_them() {
+    let mut judges = Judges::start().await;
+    let traffic = Traffic::start(&judges).await;
+    traffic.flows().await;
+    traffic.audit(&mut judges, &ALL).await;
+    let [whole, other] =
+        ["whole", "other"].map(|name| judges.layout.dir().join(name).display().to_string());
+    judges.operate(&["backup", &whole]).unwrap();
+    let saved = fs::read(&whole).unwrap();
+
+    judges.kill(&ALL);
+    for replica in ALL {
+        fs::remove_dir_all(judges.data(replica).join("payloads")).unwrap();
+        judges.boot(replica, Disk::Intact);
+    }
+    judges.by_rank(ALL).await;
+    assert!(judges.operate(&["backup", &whole]).unwrap_err().contains("their only copy"));
+    assert!(fs::read(&whole).unwrap() == saved);
+    for _ in 0..2 {
+        assert_ne!(judges.operate(&["backup", &other]).unwrap()["lost_payloads"], 0);
+    }
+}

@@ -1,5 +1,6 @@
 //! Puts a new backup in the place of an earlier one, and of nothing else.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 use tollgate_protocol::ClusterId;
 use tollgate_rules::Table;
 
-use super::file::{ANY_MAGIC, BackupReader, damaged};
+use super::file::{ANY_MAGIC, BackupReader, damaged, end};
 use crate::Position;
 use crate::consensus::peer::snapshot;
 use crate::state::{Lineage, Milestones};
@@ -28,6 +29,37 @@ pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
         .for_each(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
     Successor::check(draft, file)?.replace(file)?;
     directory.sync_all()
+}
+
+/// Fails if `file` is a backup with the tokens of any of the answers that the judge has `lost`.
+pub fn protect_only_copy(file: &Path, lost: &BTreeSet<u64>) -> io::Result<()> {
+    if lost.is_empty() || earlier_backup(file)?.is_none() {
+        return Ok(());
+    }
+    match has_any_payload(file, lost) {
+        Ok(true) => Err(io::Error::other(
+            "it holds tokens that every replica has lost. That file may be their only copy, so keep \
+             it; use another name",
+        )),
+        // A damaged backup cannot be restored.
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(()),
+        other => other.map(drop),
+    }
+}
+
+fn has_any_payload(file: &Path, answers: &BTreeSet<u64>) -> io::Result<bool> {
+    let mut file = BackupReader::new(io::BufReader::new(File::open(file)?))?;
+    // The first format has its tokens in its rows, which only an upgrade can read.
+    if !file.has_payloads {
+        return Ok(true);
+    }
+    while end(&file.read_part()?).is_none() {}
+    while let Some(payloads) = file.read_payloads()? {
+        if payloads.iter().any(|(answer, ..)| answers.contains(answer)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A whole backup that is about to replace a file, under a name by which its rivals find it.

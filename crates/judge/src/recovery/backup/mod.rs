@@ -6,6 +6,7 @@ pub mod restoring;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::io::{self, Write};
 use std::time::Duration;
@@ -26,12 +27,12 @@ use crate::{Position, ReplicaId};
 const HASHING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// What a backup holds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct BackedUp {
     /// The last entry that it reflects.
     pub position: Position,
-    /// How many live answers it has no payload for, because no replica has one.
-    pub lost_payloads: u64,
+    /// The live answers that it has no payload for, because no replica has one.
+    pub lost_payloads: BTreeSet<u64>,
 }
 
 impl Peers {
@@ -92,13 +93,13 @@ async fn copy_rows(
     }
 }
 
-/// Returns how many payloads no replica has.
+/// Returns the answers whose payloads no replica has.
 async fn copy_payloads(
     responses: &mut impl Responses,
     cluster: ClusterId,
     file: &mut BackupWriter<impl Write>,
-) -> io::Result<u64> {
-    let mut lost = 0;
+) -> io::Result<BTreeSet<u64>> {
+    let mut lost = BTreeSet::new();
     loop {
         let response::Kind::ExportedPayloads(sent) = next(responses).await? else {
             return Err(unexpected());
@@ -112,7 +113,7 @@ async fn copy_payloads(
                 || io::Error::other(format!("the replica sent wrong tokens for answer {answer}"));
             match payload {
                 Some(payload) => payloads.push(verify(cluster, answer, payload).ok_or_else(wrong)?),
-                None => lost += 1,
+                None => _ = lost.insert(answer),
             }
         }
         file.write_payloads(&payloads)?;

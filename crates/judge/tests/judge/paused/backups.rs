@@ -62,7 +62,7 @@ async fn a_backup_takes_from_peers_the_tokens_that_its_source_has_lost_and_count
         }
         let mut backup = vec![];
         let made = bench.operators_peers().back_up(0, genesis().cluster, &mut backup).await;
-        assert_eq!(made.unwrap().lost_payloads, lost);
+        assert_eq!(made.unwrap().lost_payloads.len() as u64, lost);
         assert_eq!(bench.count_restored(&genesis(), &backup).await, ANSWERS - lost);
     }
 }
@@ -102,7 +102,7 @@ async fn a_slow_backup_gets_the_tokens_whose_retention_ends_while_it_runs() {
     timeout(600 * SECOND, emptied(other)).await.unwrap();
     sleep(10 * SECOND).await;
 
-    assert_eq!(copying.await.unwrap().lost_payloads, 0);
+    assert_eq!(copying.await.unwrap().lost_payloads.len(), 0);
     assert_eq!(bench.count_restored(&genesis, &backup.take()).await, ANSWERS);
     timeout(10 * SECOND, emptied(source)).await.unwrap();
 }
