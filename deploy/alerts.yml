@@ -9,7 +9,7 @@ groups:
         expr: tollgate_deadline_seconds < tollgate_full_allowance_seconds / 2
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} forfeits a game in {{ $value | humanizeDuration }}"
+          summary: "{{ $labels.instance }} forfeits a game or its seat in {{ $value | humanizeDuration }}"
           action: Restart it or give it more cores, and read its log for refused moves.
 
       # The judge charges a late move only when it is made, so the first half sees it coming.
@@ -20,7 +20,7 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is late with moves, or has been"
+          summary: "{{ $labels.instance }} is late with moves or reports, or has been"
           action: Find out why. An allowance grows back a hundred times slower than it is spent.
 
       - alert: CutOff

@@ -9,7 +9,9 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::Client;
-use tollgate_protocol::{AccountView, AnswerNo, Credits, GameParams, LogTime, PartyKey, Scope};
+use tollgate_protocol::{
+    AccountView, AnswerNo, Credits, GameParams, LogTime, PartyKey, ReportView, Scope,
+};
 use tollgate_service::Probes;
 
 use crate::startup::not_admitted;
@@ -48,16 +50,19 @@ pub struct Account {
 struct Reading {
     view: AccountView,
     min_stake: Credits,
-    /// The earliest of the moves that it owes.
+    /// The earliest of the moves that it owes, and of the reports that are overdue.
     deadline: Option<LogTime>,
     /// The least allowance that it has in any game as a volunteer. A standby always has one.
     volunteers_allowance_ms: Option<u64>,
+    /// What is left of the allowance for its seat's reports, which is apart from that for its moves.
+    seats_allowance_ms: Option<u64>,
     lacks_access: bool,
 }
 
 impl Reading {
     fn allowance_ms(&self) -> u64 {
-        self.view.allowance_ms.min(self.volunteers_allowance_ms.unwrap_or(u64::MAX))
+        let others = [self.volunteers_allowance_ms, self.seats_allowance_ms];
+        others.into_iter().flatten().fold(self.view.allowance_ms, u64::min)
     }
 }
 
@@ -194,13 +199,25 @@ async fn read(client: &Client, party: PartyKey, part: Part, min_stake: Credits) 
     };
     // Any stranger can name the key as its standby.
     pending_moves.retain(|it| it.standby_for.is_none() || it.standby_for == server);
-    let deadline = pending_moves.iter().filter_map(|pending_move| pending_move.deadline).min();
+    let (now, window_ms) = (client.now(), client.genesis().settings.challenge_window_ms);
+    let reports = || view.seats.iter().filter_map(|seat| seat.reports);
+    let due_at = |report: &ReportView| report.checked_before.after(window_ms);
+    let seats_allowance_ms = reports().map(|it| it.deadline.since(due_at(&it).max(now))).min();
+    let overdue = reports().filter(|it| due_at(it) < now).map(|it| it.deadline);
+    let deadline = pending_moves.iter().filter_map(|it| it.deadline).chain(overdue).min();
     let unspent_ms = server.map(|_| client.genesis().settings.standby_allowance_ms());
     let volunteers_allowance_ms =
         pending_moves.iter().filter_map(|it| it.allowance_ms).chain(unspent_ms).min();
     let lacks_access =
         part == Part::Watcher { needs_access: true } && !client.access(party).await.reads_all();
-    Some(Reading { view, min_stake, deadline, volunteers_allowance_ms, lacks_access })
+    Some(Reading {
+        view,
+        min_stake,
+        deadline,
+        volunteers_allowance_ms,
+        seats_allowance_ms,
+        lacks_access,
+    })
 }
 
 /// No party is ready without the judge.

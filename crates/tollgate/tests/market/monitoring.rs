@@ -107,3 +107,19 @@ fn a_server_that_sits_on_a_move_shows_its_deadline_coming() {
     let first = eventually("it owes a move", || Some(left()).filter(|it| it.is_finite()));
     eventually("the deadline draws nearer", || (left() < first).then_some(()));
 }
+
+#[test]
+fn a_watcher_that_is_late_with_a_report_shows_its_seats_allowance_spent() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 2s --allowance 1h");
+    eventually("it has a seat", || {
+        (level(&local, "watcher-0", "watcher_seated") == 1.0).then_some(())
+    });
+    local.kill("watcher-0");
+    let log_time = |local: &Local| level(local, "judge-0", "judge_log_time_seconds");
+    let late = log_time(&local) + 6.0;
+    eventually("its report is late", || (log_time(&local) > late).then_some(()));
+    local.restart("watcher-0", &[]);
+    let allowance = || level(&local, "watcher-0", "allowance_seconds");
+    eventually("it shows", || (allowance() < 3597.0).then_some(()));
+}
