@@ -23,9 +23,11 @@ use tollgate_party::link;
 use tollgate_party::obligations::Obligations;
 use tollgate_party::rough_span;
 use tollgate_party::soundness::Soundness;
-use tollgate_party::startup::{RETRY, load};
+use tollgate_party::startup::{RETRY, load, wait};
 use tollgate_player_runtime::{Notice, PlayerRuntime, Setup, sales_bytes};
-use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Root, Side, Status};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Refusal, Root, Side, Status,
+};
 use tollgate_service::Probes;
 use tollgate_wire::read_key;
 
@@ -36,6 +38,7 @@ pub use self::prices::Prices;
 use self::sales::{Meters, Sales, withdraw_offer};
 use crate::batcher::Batcher;
 use crate::claimant::Claimant;
+use crate::config::OpenError;
 use crate::filing::{file_left_over, last_on_another_model};
 use crate::listing::Confinement;
 use crate::outbox::FileOutbox;
@@ -144,14 +147,21 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             let claimant = Claimant { party: party.clone(), target_stake: Credits(args.stake) };
             file_left_over(&outbox, &[claimant], &manifest).await;
         }
-        // A key with no account yet can have no standby either.
+        // A restore may have undone its account. A key with none has nothing to defend.
+        while !args.retire && client.account(party.key()).await.is_none() {
+            wait(probes, OpenError::NoAccount(party.key()).to_string()).await;
+        }
         let process = party.start_process().await.unwrap_or(0);
         // A claim of the key's last process may have been on its way at the first check.
         let sold = (!args.retire).then(|| manifest.root());
         let confined_at =
             party.confine(sold).await.context("cannot shut out the last process's claims")?;
         obligations.check(&manifest, args.retire).await?;
-        party.name_standby(args.standby).await.context("cannot name the standby")?;
+        match party.name_standby(args.standby).await {
+            // The sales name it once they have staked.
+            Err(Refusal::NotBonded { .. }) if !args.retire => {}
+            named => named.context("cannot name the standby")?,
+        }
         let overview = client.overview().await;
         tokio::spawn(blame(party.clone(), overview.now, falls, soundness.clone()));
         let tariff = args.prices.tariff(overview.terms, &manifest);

@@ -24,14 +24,14 @@ use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::RETRY;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
-use tollgate_protocol::{Manifest, Side, Speed};
+use tollgate_protocol::{Manifest, Refusal, Side, Speed};
 use tollgate_service::{Probes, Stop, in_bulkhead};
 use tollgate_wire::market;
 
 use super::endpoint::Reception;
 use super::hooks::Hooks;
 use super::prices::Asked;
-use crate::config::{Config, FilingReport, Limits};
+use crate::config::{Config, FilingReport, Limits, OpenError};
 use crate::listing::Confinement;
 use crate::outbox::FileOutbox;
 use crate::provider::Provider;
@@ -75,7 +75,7 @@ pub struct Meters {
 }
 
 impl Sales {
-    /// Sells until `stop`. A failure ends this only if the server has nothing to defend.
+    /// Sells until `stop`. A failure ends this only if the server has nothing to defend, and credits would not cure it.
     pub async fn run(
         self,
         party: &Party,
@@ -106,7 +106,11 @@ impl Sales {
                     return Ok(());
                 };
                 sales.stand_by(format!("{error:#}"));
-                if obligations.open().await.is_none() {
+                let lacks_credits = matches!(
+                    error.downcast_ref(),
+                    Some(OpenError::Refused(_, Refusal::NotBonded { .. }))
+                );
+                if !lacks_credits && obligations.open().await.is_none() {
                     return Err(error.context("cannot sell"));
                 }
                 tokio::time::sleep(RETRY).await;

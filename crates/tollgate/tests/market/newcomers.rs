@@ -262,3 +262,27 @@ fn a_server_that_no_gateway_could_reach_is_refused_by_name_and_lists_no_offer() 
     server.wait_until("ready");
     buy(dir);
 }
+
+/// A restore leaves a server that joined after the backup in this position.
+#[test]
+fn a_server_with_a_standby_waits_for_its_account_and_its_credits() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
+    let new =
+        |file| run(dir, &format!("key new {file}")).unwrap()["key"].as_str().map(String::from);
+    let [key, standby] = ["me.key", "standby.key"].map(|file| new(file).unwrap());
+    let settings = format!("{}\nstandby = '{standby}'", seller(ports.take().unwrap()));
+    let mut server = Service::start(dir, &mut ports, "server", &settings);
+    server.wait_until(&format!("{key} has no account"));
+    run(dir, &format!("operator issue {key} --total 1")).unwrap();
+    server.wait_until(&format!("defending, but not selling: {key} cannot stake"));
+    run(dir, &format!("operator issue {key} --total 9000000")).unwrap();
+    server.wait_until("ready");
+    buy(dir);
+    let cluster =
+        tollgate_wire::Cluster::read(&tollgate_wire::Founding::cluster_path(dir)).unwrap();
+    let account = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        tollgate_client::Client::connect(&cluster).account(key.parse().unwrap()).await.unwrap()
+    });
+    assert_eq!(account.standby, standby.parse().ok());
+}
