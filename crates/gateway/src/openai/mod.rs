@@ -329,7 +329,7 @@ async fn complete(
     let dispatch = find(&gateway, &payer, &mut arrival, tab, (&prepared, 0)).await?;
     let (request, input) = prepared.choice(0);
     drop(prepared);
-    purchase(&gateway, payer.again(), arrival, dispatch, permit, request, input).await
+    purchase(&gateway, payer.again(), arrival, dispatch, permit, (request, input), false).await
 }
 
 /// The retry of a try that went unnoted could be taken for another call's.

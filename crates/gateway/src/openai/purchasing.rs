@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use tollgate_listener::Usage;
-use tollgate_protocol::Credits;
+use tollgate_protocol::{Credits, Status};
 
 use super::choices::{self, Responses};
 use super::completion::{self, Completion};
@@ -20,6 +20,7 @@ use super::input::{Input, Prepared};
 use super::payer::Payer;
 use super::records::RecordsOf;
 use super::request::Request;
+use super::retry_table::Nonce;
 use super::{Gateway, funding, other_prompts, resuming};
 use crate::buyer::Unrecorded;
 use crate::purchase_log::Hold;
@@ -28,6 +29,9 @@ use crate::purchase_log::Hold;
 const RIVAL_PATIENCE: Duration = Duration::from_secs(5);
 /// Nothing wakes it then.
 const RIVAL_POLL: Duration = Duration::from_millis(500);
+
+/// The most answers that one keyed choice buys in search of one that stands.
+const MOST_REPLACED: usize = 16;
 
 /// A choice whose purchase has been found.
 struct Choice<'a> {
@@ -63,6 +67,10 @@ pub async fn purchase_each(
         arrivals.push(arrival);
     }
     try_join_all(arrivals[1..].iter_mut().map(|it| it.inherit_keyed(&records))).await?;
+    // An audited choice that falls is bought again by its own purchase.
+    if arrivals[0].has_key() && !prepared.request().audit {
+        replace_fallen(&records, &mut arrivals).await?;
+    }
     let places = identities.iter().map(|_| gateway.admit(user.key()));
     let places = [Ok(first.1)].into_iter().chain(places).collect::<Result<Vec<_>, _>>()?;
     let finding = arrivals
@@ -80,6 +88,37 @@ pub async fn purchase_each(
     }));
     let _nonces = keep_nonces(gateway, payer, &prepared, &mut all).await?;
     Ok(buy_all(gateway, payer, &prepared, all).await?.merge(prepared.is_stream()).await)
+}
+
+/// Has each keyed choice that was overturned and refunded bought anew, or the others could never be delivered.
+/// If none stands, nothing is paid for, and the request ends as one with a single choice does.
+async fn replace_fallen(
+    records: &RecordsOf<'_>,
+    arrivals: &mut [Arrival<'_>],
+) -> Result<(), ApiError> {
+    let chains = arrivals.iter().map(|it| Vec::from_iter(it.keyed_nonces().take(MOST_REPLACED)));
+    let latest = Vec::from_iter(chains.map(|chain| first_not_fallen(records, chain)));
+    let latest = try_join_all(latest).await?;
+    if latest.iter().flatten().any(|&(_, stands)| stands) {
+        for (arrival, latest) in arrivals.iter_mut().zip(latest) {
+            latest.into_iter().for_each(|(nonce, _)| arrival.replace_keyed_nonce(nonce));
+        }
+    }
+    Ok(())
+}
+
+/// Also says whether that one has been claimed.
+async fn first_not_fallen(
+    records: &RecordsOf<'_>,
+    nonces: Vec<Nonce>,
+) -> Result<Option<(Nonce, bool)>, ApiError> {
+    for nonce in nonces {
+        match records.status(nonce).await? {
+            Some(Status::Overturned(_)) => {}
+            status => return Ok(Some((nonce, status.is_some()))),
+        }
+    }
+    Ok(None)
 }
 
 /// Finds which choices an `Idempotency-Key` has bought, and keeps the others' nonces for this request.
@@ -130,7 +169,7 @@ async fn buy_all(
     let buy = |choice, payer| {
         let Choice { index, arrival, dispatch, place, .. } = choice;
         let (request, input) = prepared.choice(index);
-        (index, purchase(gateway, payer, arrival, dispatch, place, request, input))
+        (index, purchase(gateway, payer, arrival, dispatch, place, (request, input), true))
     };
     let unbought = Vec::from_iter(rest.iter().map(|it| (it.index, &it.dispatch.ticket)));
     let mut of_claimed = payer.again();
@@ -188,9 +227,11 @@ pub async fn purchase(
     mut arrival: Arrival<'_>,
     mut dispatch: Arc<Dispatch>,
     mut permit: Place,
-    request: Request,
-    input: Input,
+    (request, input): (Request, Input),
+    is_one_of_several: bool,
 ) -> Result<Response, ApiError> {
+    // An SDK does not retry a 410, so the other choices would be paid for in vain.
+    let replaces_fallen = is_one_of_several && !request.audit;
     let user = payer.user().key();
     let start = |request, input, payer: &mut Payer, dispatch: Arc<Dispatch>, permit| {
         let payer = std::mem::replace(payer, payer.again());
@@ -216,6 +257,7 @@ pub async fn purchase(
             match start(request, input, &mut payer, dispatch.clone(), permit).await?.respond().await
             {
                 Err(error) if error.code == KEY_REUSED => {}
+                Err(error) if replaces_fallen && error.status == StatusCode::GONE => {}
                 response => return Ok(dispatch.send(response.into_response())),
             }
         }

@@ -1,6 +1,6 @@
 //! What the log of purchases and the judge know of one user's purchases.
 
-use tollgate_protocol::{AnswerId, AnswerRef, Identity, PartyKey, Salt};
+use tollgate_protocol::{AnswerId, AnswerRef, Identity, PartyKey, Salt, Status};
 
 use super::Gateway;
 use super::error::ApiError;
@@ -45,6 +45,13 @@ impl RecordsOf<'_> {
             (transcript.task.salt == Salt::NONE).then_some(id)
         };
         self.patiently(reading).await
+    }
+
+    /// The status of the answer that `nonce` has bought, if the judge has one.
+    pub async fn status(&self, nonce: Nonce) -> Result<Option<Status>, ApiError> {
+        let Some(id) = self.spent_on(nonce).await? else { return Ok(None) };
+        let view = self.patiently(self.0.client.agreed_answer(AnswerRef::Id(id))).await?;
+        Ok(view.map(|it| it.status))
     }
 
     async fn patiently<T>(&self, asking: impl Future<Output = T>) -> Result<T, ApiError> {

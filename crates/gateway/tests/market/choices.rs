@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
+use axum::body::Body;
+use axum::http::Request;
 use futures::future::join_all;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tollgate_gateway::Folders;
-use tollgate_protocol::{BusyCause, Credits, Decline, Delivery};
+use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Equivocation, Transaction};
+use tower::ServiceExt;
 
 use crate::hostile::post;
 use crate::rogue::Deal;
-use crate::square::{PLENTY, PRICE, Square, eventually};
+use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, eventually};
 use crate::usage::{get, start};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -151,4 +154,58 @@ async fn a_key_that_is_reused_with_more_choices_or_other_stop_strings_is_refused
 async fn a_gateway_with_other_books_refuses_a_key_that_is_reused_with_more_choices() {
     assert_eq!(reuse_key_with(json!({"n": 2}), true).await, 422, "it has bought another choice");
     assert_eq!(reuse_key_with(json!({"stop": "never"}), true).await, 422);
+}
+
+/// The first response is lost, and one of its three choices is then overturned.
+async fn assert_a_retry_replaces_a_fallen_choice(idempotency_key: &str) {
+    let square = Square::open().await;
+    let (keep, mut lies) = mpsc::unbounded_channel();
+    let server = square.rogue("server", move |deal| {
+        let keep = keep.clone();
+        async move {
+            let receipt = deal.claim(&deal.truth).await.unwrap();
+            let (lie, salt) = (deal.excerpt(0, &deal.falsehood()), deal.order.body.task.salt);
+            _ = keep.send(Equivocation::find(receipt.body.answer, &lie, &deal.truth, salt));
+            vec![deal.says(&deal.truth), Delivery::Receipt(receipt)]
+        }
+    });
+    server.await;
+    let user = square.party(PLENTY).await;
+    let api = start(&square, &user).await.router();
+    let send = async |retry_count: u32, key: &str| {
+        let body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "n": 3,
+            "ignore_eos": true});
+        let request = Request::post("/v1/completions")
+            .header("authorization", "Bearer free")
+            .header("idempotency-key", key)
+            .header("x-stainless-retry-count", retry_count);
+        api.clone().oneshot(request.body(Body::from(body.to_string())).unwrap()).await.unwrap()
+    };
+    assert_eq!(send(0, idempotency_key).await.status(), 200);
+    let evidence = lies.recv().await.unwrap().unwrap();
+    square.client.party(user).transact(Transaction::Contradict(evidence.into())).await.unwrap();
+    square.plain_server("other").await;
+
+    // With a key, the replacement is found again too.
+    let mut retry_count = 0;
+    for _ in 0..if idempotency_key.is_empty() { 1 } else { 2 } {
+        eventually("a retry gets its choices", async || {
+            retry_count += 1;
+            let status = send(retry_count, idempotency_key).await.status();
+            assert_ne!(status, 410, "the choices that stand are paid for in vain");
+            status == 200
+        })
+        .await;
+        assert_eq!(square.client.overview().await.counts.claimed, 4);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyed_retry_buys_an_overturned_choice_anew_and_takes_up_the_others() {
+    assert_a_retry_replaces_a_fallen_choice("key").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_sdks_retry_buys_an_overturned_choice_anew_and_takes_up_the_others() {
+    assert_a_retry_replaces_a_fallen_choice("").await;
 }

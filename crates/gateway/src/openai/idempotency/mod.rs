@@ -26,6 +26,7 @@ mod turns;
 mod unlogged;
 
 use std::io;
+use std::iter::successors;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,6 +141,18 @@ impl Idempotency {
 impl Arrival<'_> {
     pub fn has_key(&self) -> bool {
         self.key.is_some()
+    }
+
+    /// Of the purchase that its `Idempotency-Key` names, and of each that replaces the one before.
+    pub fn keyed_nonces(&self) -> impl Iterator<Item = Nonce> {
+        successors(self.keyed_nonce, |nonce| Some(secret_hash(self.user, "replacement", nonce)))
+    }
+
+    /// Has its `Idempotency-Key` name a later one of [those](Self::keyed_nonces).
+    pub fn replace_keyed_nonce(&mut self, nonce: Nonce) {
+        if self.keyed_nonce.replace(nonce) != Some(nonce) {
+            self.has_inherited = false;
+        }
     }
 
     /// Whether the table must [be told the body](Self::note_refusal) even if the request is refused.
