@@ -54,7 +54,7 @@ CREATE INDEX servers ON accounts (sales) WHERE sales NOT NULL;
 CREATE INDEX watchers ON accounts (wins) WHERE wins NOT NULL;
 
 -- `status` is 0 for pending, 1 for final, and 2 for overturned. `decided_by` is then 0 for a step, 1 for
--- a timeout, and 2 for a contradiction. `settled_at` is null if that happened in a gap.
+-- a timeout, 2 for a contradiction, and 3 for lost tokens. `settled_at` is null if that happened in a gap.
 CREATE TABLE answers (
     number INTEGER PRIMARY KEY,
     id BLOB NOT NULL,

@@ -1,12 +1,12 @@
 //! Accounts.
 
 use rusqlite::Row;
-use tollgate_protocol::{Credits, PartyKey};
+use tollgate_protocol::{By, Credits, PartyKey};
 
 use super::{Archive, party};
 use crate::error::Result;
 use crate::records::{Account, Earnings, Party};
-use crate::schema::{decoded, number};
+use crate::schema::{by_code, decoded, number};
 
 /// A list of accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +81,12 @@ impl Archive {
                 }
             }
         }
+        // A voided answer's collateral goes back.
+        let select =
+            "SELECT collateral FROM accounts CROSS JOIN answers INDEXED BY overturned_by_server
+                      ON accounts.id = server WHERE key = ? AND status = 2 AND decided_by = ?";
+        let voided = self.all(select, (server.0, by_code(By::Loss)), |row| number(row, 0))?;
+        earnings.lost = Credits(voided.into_iter().fold(earnings.lost.0, u64::saturating_sub));
         Ok(earnings)
     }
 

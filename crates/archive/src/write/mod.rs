@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use tollgate_protocol::{AnswerNo, Event, Genesis, LogTime, Manifest, Staffing, Status};
+use tollgate_protocol::{AnswerNo, AnswerRef, Event, Genesis, LogTime, Manifest, Staffing, Status};
 
 pub use self::changes::Batch;
 use self::changes::{Changes, Fact};
 pub use self::state::State;
 pub use self::writer::Flush;
 use self::writer::Writer;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::read::Archive;
 use crate::records::{Account, Deviation, Gap, Head, Seats, Signature, Tokens};
 use crate::schema;
@@ -92,7 +92,8 @@ impl Recorder {
     /// Says that `state` is as of entry `index`, because it has been opened or taken from a snapshot.
     /// If the archive ends before that, it has a [`Gap`], and later flushes copy what the state has.
     pub fn resume(&mut self, index: u64, state: &mut dyn State) -> Result<()> {
-        self.is_current = index >= self.head.last_entry;
+        self.is_current = false;
+        self.catch_up(index, state)?;
         if index > self.head.last_entry {
             // What is touched but not yet written is read from the new state, like the rest.
             self.writer.latest().wait()?;
@@ -120,7 +121,7 @@ impl Recorder {
         events: &[Event],
         state: &mut dyn State,
     ) -> Result<()> {
-        self.is_current = index >= self.head.last_entry;
+        self.catch_up(index, state)?;
         let now = state.now();
         if index > self.head.last_entry {
             self.head.last_entry = index;
@@ -132,6 +133,32 @@ impl Recorder {
             || self.fact_bytes >= FLUSH_BYTES
             || instant.elapsed() >= Duration::from_millis(FLUSH_INTERVAL_MS);
         if is_due { self.flush(state).map(drop) } else { Ok(()) }
+    }
+
+    /// Notes whether `state` has got as far as the archive, and fails if it has got there by another log.
+    /// A mirror that was upgraded with no backup has nothing else by which to tell.
+    fn catch_up(&mut self, index: u64, state: &dyn State) -> Result<()> {
+        let has_caught_up = index >= self.head.last_entry;
+        if has_caught_up && !self.is_current && !self.is_continued_by(state)? {
+            let finding = Error::OtherHistory.to_string();
+            self.deviation(Deviation { finding, has_stopped: true })?.wait()?;
+            return Err(Error::OtherHistory);
+        }
+        self.is_current = has_caught_up;
+        Ok(())
+    }
+
+    fn is_continued_by(&self, state: &dyn State) -> Result<bool> {
+        self.writer.latest().wait()?;
+        let archive = Archive::open(&self.directory)?;
+        let Some((no, id)) = archive.last_answer()? else { return Ok(true) };
+        let is_there = no.0 < state::overview(state).counts.claimed
+            && state::answer(state, no, u64::MAX).is_none_or(|it| it.receipt.id == id);
+        if !is_there {
+            // Damage must not pass for another log.
+            archive.answer(AnswerRef::No(no))?;
+        }
+        Ok(is_there)
     }
 
     fn gather(&mut self, now: LogTime, batches: &[Batch], events: &[Event], state: &dyn State) {

@@ -55,6 +55,12 @@ fn it_follows_a_forced_audit_and_takes_a_late_refund_off_the_earnings() {
 }
 
 #[test]
+fn a_voided_answer_is_refunded_and_its_collateral_is_not_lost() {
+    let earnings = follow(&Script::with_a_void()).archive().earnings(SERVER.key());
+    assert_eq!(earnings.unwrap(), Earnings { refunded: PRICE, ..Earnings::default() });
+}
+
+#[test]
 fn it_follows_a_challenger_that_times_out_and_plays_again() {
     let script = Script::with_a_second_game();
     let mut mirror = follow(&script);

@@ -232,3 +232,20 @@ fn a_flipped_bit_in_an_index_is_refused_or_does_no_harm() {
     let found = Archive::open(directory.path()).and_then(|it| it.answer(AnswerRef::Id(id)));
     assert!(!matches!(found, Ok(None)), "a damaged index hides a row");
 }
+
+#[test]
+fn a_snapshot_of_a_log_that_lacks_its_last_answer_stops_it_and_changes_no_answer() {
+    for count in [2, 5] {
+        let (script, other) = (Script::new(), Script::with_other_answers(count));
+        let (mut mirror, mut restored) = (Mirror::new(&script), Mirror::new(&other));
+        let before = mirror.finish().answer(AnswerRef::No(OPEN)).unwrap();
+        restored.finish();
+
+        let index = mirror.applied as u64 + 1;
+        let error = mirror.recorder.resume(index, &mut restored.rules).unwrap_err();
+        assert!(error.to_string().contains("the judge has undone"), "{error}");
+        let archive = Archive::open(mirror.directory.path()).unwrap();
+        assert!(archive.head.deviation.as_ref().unwrap().has_stopped);
+        assert_eq!(archive.answer(AnswerRef::No(OPEN)).unwrap(), before);
+    }
+}

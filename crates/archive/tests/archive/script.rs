@@ -6,7 +6,7 @@ use tollgate_archive::{
     Tokens,
 };
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, AssertionNo, AuditStatus, Credits, Entropy, Equivocation,
+    AnswerNo, AnswerRef, AnswerView, AssertionNo, AuditStatus, By, Credits, Entropy, Equivocation,
     GameParams, GameView, Genesis, MILLION, Offer, Order, Query, Reply, Scope, Side, SignedTokens,
     Status, Tariff, Transaction,
 };
@@ -36,6 +36,7 @@ pub enum Entry {
     Tick,
     DeferredWork,
     Draw,
+    Void(AnswerNo),
 }
 
 pub struct Script {
@@ -234,6 +235,22 @@ impl Script {
         script
     }
 
+    /// So many right answers, none of which is in any other script.
+    pub fn with_other_answers(count: usize) -> Self {
+        let mut script = Self::empty(Harness::with(SETTINGS, 6));
+        (0..99).for_each(|_| _ = script.room.order(task()));
+        (0..count).for_each(|_| script.sell(&Run::honest()));
+        script
+    }
+
+    /// One challenged answer, whose tokens every replica then loses.
+    pub fn with_a_void() -> Self {
+        let (mut script, answer) = Self::challenged(&Run::honest());
+        apply(&mut script.room.rules, &Entry::Void(answer));
+        script.entries.push(Entry::Void(answer));
+        script
+    }
+
     /// One answer with a long window, which the rival has just challenged.
     fn challenged(sold: &Run) -> (Self, AnswerNo) {
         let settings = GameParams { challenge_window_ms: 1_000_000, ..SETTINGS };
@@ -367,7 +384,7 @@ impl<'a> Mirror<'a> {
                 Entry::Transaction(party, transaction) => {
                     Some((party.key(), std::slice::from_ref(transaction), &*outcomes))
                 }
-                Entry::Tick | Entry::DeferredWork | Entry::Draw => None,
+                Entry::Tick | Entry::DeferredWork | Entry::Draw | Entry::Void(_) => None,
             };
             let (index, events) = (self.applied as u64, self.rules.events());
             self.recorder.record(index, batch.as_slice(), &events, &mut self.rules).unwrap();
@@ -382,7 +399,7 @@ impl<'a> Mirror<'a> {
             (Entry::Transaction(party, transaction), outcome) => {
                 Some((party.key(), std::slice::from_ref(transaction), outcome.as_slice()))
             }
-            (Entry::Tick | Entry::DeferredWork | Entry::Draw, _) => None,
+            (Entry::Tick | Entry::DeferredWork | Entry::Draw | Entry::Void(_), _) => None,
         }));
         self.applied = end;
         let events = self.rules.events();
@@ -441,6 +458,7 @@ impl<'a> Mirror<'a> {
                     earnings.refunded += price
                 }
                 Status::Final => earnings.earned += price,
+                Status::Overturned(By::Loss) => earnings.refunded += price,
                 Status::Overturned(_) => {
                     earnings.refunded += price;
                     earnings.lost += view.collateral;
@@ -555,6 +573,10 @@ fn apply(rules: &mut Rules<MemoryStore>, entry: &Entry) -> Option<Outcome> {
         }
         Entry::DeferredWork => {
             do_deferred_work(rules);
+            None
+        }
+        Entry::Void(answer) => {
+            rules.void(*answer, &mut ());
             None
         }
         Entry::Draw => {
