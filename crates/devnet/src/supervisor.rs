@@ -1,5 +1,6 @@
 //! Starting, disturbing and stopping the processes of a local cluster.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -45,6 +46,8 @@ pub fn follow_supervisor() {
 pub struct Supervisor {
     logs: PathBuf,
     processes: Vec<Process>,
+    /// The variables of this process that its nodes do not inherit.
+    withheld: Vec<OsString>,
 }
 
 #[derive(Debug)]
@@ -58,7 +61,14 @@ impl Supervisor {
     /// A supervisor whose nodes append their output to `logs/NAME.log`.
     pub fn new(logs: PathBuf) -> anyhow::Result<Self> {
         fs::create_dir_all(&logs).with_context(|| format!("cannot create {}", logs.display()))?;
-        Ok(Self { logs, processes: vec![] })
+        Ok(Self { logs, processes: vec![], withheld: vec![] })
+    }
+
+    /// Its nodes inherit no variable whose name starts with `prefix`.
+    pub fn withhold_variables(&mut self, prefix: &str) {
+        let names = std::env::vars_os().map(|(name, _)| name);
+        self.withheld
+            .extend(names.filter(|it| it.as_encoded_bytes().starts_with(prefix.as_bytes())));
     }
 
     /// Every node, dead or alive, in the order started.
@@ -87,11 +97,13 @@ impl Supervisor {
     /// Runs a node's `argv` again, killing it first if it is alive.
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         self.kill(name)?;
-        let log = self.log(name);
+        let (log, withheld) = (self.log(name), self.withheld.clone());
         let process = self.process(name)?;
         fs::create_dir_all(&process.node.data)?;
         let (program, arguments) = process.node.argv.split_first().context("argv is empty")?;
-        let child = spawn_tethered(Command::new(program).args(arguments), &log)
+        let mut command = Command::new(program);
+        withheld.into_iter().for_each(|name| _ = command.env_remove(name));
+        let child = spawn_tethered(command.args(arguments), &log)
             .with_context(|| format!("cannot run {program} for {name}"))?;
         process.node.pid = child.id();
         process.child = Some(child);

@@ -80,6 +80,8 @@ impl OldJudge {
 
         let binary = binary.display().to_string();
         let mut supervisor = Supervisor::new(work.join("logs"))?;
+        // They are the replica's usual settings, and `bind` is among them.
+        supervisor.withhold_variables("TOLLGATE_JUDGE_");
         for Replica { id, secrets, data, .. } in replicas {
             symlink(std::path::absolute(secrets)?, Founding::replica_path(&folder, *id))?;
             let name = Role::Judge.name(*id as usize);

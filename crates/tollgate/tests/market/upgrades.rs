@@ -392,3 +392,17 @@ fn an_old_backup_restores_a_judge_and_an_old_mirror_that_has_no_backup_keeps_its
         assert_overturned_with_its_history(&local, &local.settled(id));
     }
 }
+
+#[test]
+fn the_old_judge_does_not_inherit_the_variable_that_would_open_it_to_parties() {
+    let fixture = Fixture::unpack("630d404a");
+    let [source, old, seen] = ["old.sh", "old", "seen"].map(|name| fixture.path(name));
+    let script = format!("#!/bin/sh\necho \"bind=$TOLLGATE_JUDGE_BIND\" >>{}\n", seen.display());
+    fs::write(&source, script).unwrap();
+    // A file that this process has had open for writing may be busy while another test forks.
+    assert!(Command::new("install").args([&source, &old]).status().unwrap().success());
+    let mut upgrade = tollgate(&fixture.path("market"), "upgrade");
+    upgrade.arg("--old-binary").arg(old).env("TOLLGATE_JUDGE_BIND", "127.0.0.1");
+    assert!(!upgrade.output().unwrap().status.success());
+    assert_eq!(fs::read_to_string(seen).unwrap().lines().next(), Some("bind="));
+}
