@@ -8,6 +8,6 @@
 
 **Fix.** A missing mark is enough to show a cleaner. The purchases under way are flushed to the gateway's log before the mark is written, and that log takes a new lock if its own has gone. The mark is dated every ten seconds, so that a cleaner which goes by age does not remove it alone.
 
-**Cost.** One more system call in ten seconds. A purchase that a peer had taken before the cleaning is put back too, as it was after a whole folder's removal, so a like request can get that answer again for nothing.
+**Cost.** One more system call in ten seconds. To put more files back would have widened [B277](bug-B277-cleaned-cache-revived-a-purchase.md).
 
 **Tests.** `an_unfinished_purchase_outlasts_a_cleaner_that_spares_folders` and `purchases_under_way_outlast_a_cleaner_and_then_a_kill`.

@@ -228,6 +228,20 @@ impl FileLock {
         *self.found_at.lock() = Some(path);
     }
 
+    /// Notes that a peer has taken the file, if it is no longer at `path` and no cleaner has come. It blocks.
+    pub fn note_if_taken(&self, path: &Path) {
+        let mut last_seen = self.last_seen.lock();
+        if *last_seen == Place::Here && path.metadata().is_err_and(|error| was_taken(path, &error))
+        {
+            *last_seen = Place::Elsewhere;
+        }
+    }
+
+    /// Whether it is another gateway's to keep. It blocks.
+    pub fn is_elsewhere(&self) -> bool {
+        *self.last_seen.lock() == Place::Elsewhere
+    }
+
     /// Locks the file for `hold`. One in another folder goes to `path`, if it `may_move`.
     pub async fn take(
         self: Arc<Self>,
@@ -257,7 +271,7 @@ impl FileLock {
             if *last_seen == Place::Here {
                 match Lock::take(&path) {
                     Ok(lock) => return lock.map_or(Outcome::Held, keep),
-                    Err(error) if is_missing(&error) && !path.parent().is_none_or(is_cleaned) => {}
+                    Err(error) if was_taken(&path, &error) => {}
                     Err(error) if disk::is_shortage(&error) => return Outcome::OutOfFiles,
                     // The disk has failed or been wiped, and memory must serve.
                     Err(_) => return Outcome::Taken,
@@ -411,6 +425,11 @@ fn remove_unless_held(path: &Path) {
 /// Whether the file has gone.
 fn try_remove(path: &Path) -> bool {
     fs::remove_file(path).err().is_none_or(|error| is_missing(&error))
+}
+
+/// Whether this failure to find a purchase's file shows that another gateway has moved or removed it.
+fn was_taken(path: &Path, error: &io::Error) -> bool {
+    is_missing(error) && path.parent().is_some_and(|folder| !is_cleaned(folder))
 }
 
 fn is_missing(error: &io::Error) -> bool {

@@ -28,8 +28,6 @@ use crate::watchdog::{Hung, Watchdog};
 
 /// How often old purchases are forgotten and the peers' calls are read, if no request does that.
 const TIDIED_EVERY_S: u64 = 10;
-/// How often a gateway looks whether its cache has been cleaned.
-const RESTORED_EVERY_S: u64 = 2;
 /// How often the file of a purchase that is under way is dated, since a peer takes up no old one.
 const DATED_EVERY_S: u64 = 60;
 /// A write of calls that takes so long may hang, and holds all later ones up.
@@ -221,27 +219,34 @@ impl Store {
             }
             if second.is_multiple_of(TIDIED_EVERY_S) {
                 tidying = Some(spawn_blocking(move || store.tidy()));
-            } else if second.is_multiple_of(RESTORED_EVERY_S) && store.disk.get().is_some() {
+            } else if store.disk.get().is_some() {
                 // A disk that fails is warned of when a purchase is saved.
                 tidying = Some(spawn_blocking(move || _ = store.restore_folder()));
             }
         }
     }
 
-    /// Puts back what a cleaner has removed, so that peers and the next gateway find its purchases. It blocks.
+    /// Puts back what a cleaner has removed, so that peers and the next gateway find its purchases. Until one comes, it
+    /// notes those that peers take, which must not come back. It blocks.
     pub fn restore_folder(&self) -> io::Result<()> {
-        let folder = self.disk.get().map(|disk| &disk.folder);
-        let Some(folder) = folder.filter(|it| locks::is_cleaned(it)) else { return Ok(()) };
+        let Some(Disk { folder, .. }) = self.disk.get() else { return Ok(()) };
+        if !locks::is_cleaned(folder) {
+            for (key, handle) in self.with_table(|table| table.all_unfinished()) {
+                handle.file.note_if_taken(&files::path(folder, &key));
+            }
+            return Ok(());
+        }
         disk::make_folder(folder)?;
         let log = self.log();
         // Under the table's lock, so that none is finished or left in between.
-        let (keys, has_held) = self.with_table(|table| {
+        let (unfinished, has_held) = self.with_table(|table| {
             let mut held = table.held();
             held.retain(|(_, handle)| handle.is_saved.load(SeqCst));
             held.iter().for_each(|(key, _)| log.write(&files::path(folder, key), []));
-            (table.unfinished_keys(), !held.is_empty())
+            (table.all_unfinished(), !held.is_empty())
         });
-        let paths = Vec::from_iter(keys.iter().map(|key| files::path(folder, key)));
+        let own = unfinished.iter().filter(|(_, handle)| !handle.file.is_elsewhere());
+        let paths = Vec::from_iter(own.map(|(key, _)| files::path(folder, key)));
         paths.iter().try_for_each(|path| disk::open(path).map(drop))?;
         disk::flush_names(&paths)?;
         if has_held {

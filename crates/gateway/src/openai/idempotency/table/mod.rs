@@ -313,8 +313,8 @@ impl<F: Clone + Default> Table<F> {
     }
 
     /// Those purchases.
-    pub fn unfinished_keys(&self) -> Vec<PurchaseKey> {
-        self.purchases.unfinished_keys()
+    pub fn all_unfinished(&self) -> Vec<(PurchaseKey, F)> {
+        self.purchases.all_unfinished()
     }
 
     /// The purchases that requests hold.

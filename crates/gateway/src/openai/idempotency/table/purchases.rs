@@ -62,8 +62,9 @@ impl<F: Clone> Purchases<F> {
         self.unfinished.len()
     }
 
-    pub fn unfinished_keys(&self) -> Vec<PurchaseKey> {
-        self.unfinished.iter().map(|(_, nonce)| self.all[nonce].key).collect()
+    pub fn all_unfinished(&self) -> Vec<(PurchaseKey, F)> {
+        let unfinished = self.unfinished.iter().map(|(_, nonce)| &self.all[nonce]);
+        unfinished.map(|it| (it.key, it.file.clone())).collect()
     }
 
     pub fn held(&self) -> Vec<(PurchaseKey, F)> {

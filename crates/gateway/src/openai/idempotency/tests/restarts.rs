@@ -493,3 +493,24 @@ async fn purchases_under_way_outlast_a_cleaner_and_then_a_kill() {
         assert_eq!(request(&next, &ann, b"new").await.nonce, new.nonce);
     }
 }
+
+#[tokio::test]
+async fn a_purchase_that_a_peer_has_delivered_does_not_come_back_after_a_cleaner() {
+    for (is_restored, is_at_peer) in [(false, false), (true, false), (true, true)] {
+        let (ann, home) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let cache = home.path().join("gateways");
+        let first = with_an_unfinished_purchase(&cache, &ann);
+        let peer = beside(&cache, 2);
+        let mut retry = request(&peer, &ann, b"hi").await;
+        assert!(retry.is_retry);
+        drop(retry.finish_for_now(false));
+        first.store.restore_folder().unwrap();
+
+        std::fs::rename(&cache, home.path().join("removed")).unwrap();
+        if is_restored {
+            first.store.restore_folder().unwrap();
+        }
+        let again = request(if is_at_peer { &peer } else { &first }, &ann, b"hi").await;
+        assert!(!again.is_retry, "two requests were given one answer");
+    }
+}

@@ -1,0 +1,15 @@
+# B277: cleaning the cache brought back a purchase that a peer had delivered
+
+**Found by** an independent check of clients' records.
+
+**How it showed.** A client gave up at one gateway, and got its answer from a peer. The cache was cleaned later, and a new request with that body got the old answer, in 6 cases of 6.
+
+**Cause.** Only a missing file tells a gateway that a peer has taken its purchase, and it looked only when a like request came. After a cleaning every file is missing, so it put that one back too.
+
+**Fix.** A gateway looks at its unfinished purchases' files every second. One that has gone while the mark is there is a peer's, and is neither put back nor served from memory.
+
+**Rejected,** by reasoning. To ask the log of purchases: peers need not share it, and a row that a full disk has kept out would lose a purchase.
+
+**Cost.** One `stat` a second for each unfinished purchase. A purchase that a peer takes in the last second before a cleaning can still come back, and its answer is then given once more, for nothing.
+
+**Test.** `a_purchase_that_a_peer_has_delivered_does_not_come_back_after_a_cleaner`.
