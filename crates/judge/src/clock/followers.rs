@@ -70,9 +70,11 @@ impl Followers {
         &self,
         now: Instant,
         log_time: LogTime,
+        missed_ms: u64,
     ) -> [(Option<Boot>, PresenceReport); REPLICAS] {
         let aged = |probe: &Probe| {
-            let report = probe.presence.aged(now - probe.at, log_time.since(probe.log_time));
+            let report =
+                probe.presence.aged(now - probe.at, log_time.since(probe.log_time) > missed_ms);
             (probe.boot.filter(|_| report.is_fresh), report)
         };
         self.0.each_ref().map(|probe| probe.as_ref().map(aged).unwrap_or_default())

@@ -179,7 +179,8 @@ impl PathProbe {
             last_seen.handle_report(self.boot, &own, log_time);
         }
         let log_time = self.machine.now();
-        let followers = self.followers.lock().presence(Instant::now().into_std(), log_time);
+        let now = Instant::now().into_std();
+        let followers = self.followers.lock().presence(now, log_time, self.presence.missed_ms);
         let (boots, reports): (Vec<_>, Vec<_>) =
             followers.into_iter().chain([(Some(self.boot), own)]).unzip();
         last_seen.mark_lost(&Vec::from_iter(boots.into_iter().flatten()));
@@ -198,7 +199,8 @@ impl PathProbe {
         }
         let mut last_seen = self.presence.last_seen.lock();
         let as_leader = self.log_time_as_leader();
-        if let Some((log_time, offer)) = as_leader.zip(LastSeen::from_bytes(&message.sightings)) {
+        let offer = LastSeen::from_bytes(&message.sightings, self.presence.missed_ms);
+        if let Some((log_time, offer)) = as_leader.zip(offer) {
             last_seen.merge(offer, log_time);
             self.has_news.notify_one();
         }
@@ -275,7 +277,7 @@ impl PathProbe {
                 _ => sleep(PERIOD).await,
             }
         };
-        if let (log_time, _, Some(copy)) = read_echo(&echo) {
+        if let (log_time, _, Some(copy)) = read_echo(&echo, self.presence.missed_ms) {
             self.presence.last_seen.lock().merge(copy, log_time);
         }
     }
@@ -297,7 +299,7 @@ impl PathProbe {
                 sleep(PERIOD / 2).await;
                 continue;
             };
-            let (log_time, briefing, last_seen) = read_echo(&echo);
+            let (log_time, briefing, last_seen) = read_echo(&echo, self.presence.missed_ms);
             *self.echoed.lock() = log_time;
             *self.leaders_outages.lock() = briefing.map(|it| it.outages);
             if briefing.is_some_and(|it| it.seeks_heir) {
@@ -339,7 +341,11 @@ impl PathProbe {
     }
 }
 
-fn read_echo(echo: &[u8]) -> (LogTime, Option<Briefing>, Option<LastSeen>) {
+fn read_echo(echo: &[u8], missed_ms: u64) -> (LogTime, Option<Briefing>, Option<LastSeen>) {
     let (log_time, briefing) = BorshDeserialize::deserialize(&mut &*echo).unwrap_or_default();
-    (log_time, briefing, echo.get(PADDING.len()..).and_then(LastSeen::from_bytes))
+    (
+        log_time,
+        briefing,
+        echo.get(PADDING.len()..).and_then(|it| LastSeen::from_bytes(it, missed_ms)),
+    )
 }

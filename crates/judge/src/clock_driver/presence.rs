@@ -6,11 +6,13 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tollgate_protocol::{GameParams, LogTime, PartyKey, encode};
 
-use crate::clock::presence::{LastSeen, MissedParties, PresenceReport, PresenceTracker};
+use crate::clock::presence::{LastSeen, MissedParties, PresenceReport, PresenceTracker, missed_ms};
 
 pub(crate) struct Presence {
     pub tracker: Mutex<PresenceTracker>,
     pub last_seen: Mutex<LastSeen>,
+    /// See [`missed_ms`].
+    pub(super) missed_ms: u64,
     /// Told when a party has newly been missed.
     pub(super) has_news: Notify,
     /// It has a lock of its own, so that a probe never waits for a sweep.
@@ -21,7 +23,8 @@ impl Presence {
     pub fn new(params: &GameParams) -> Self {
         Self {
             tracker: PresenceTracker::new(params, Instant::now().into_std()).into(),
-            last_seen: Mutex::default(),
+            last_seen: LastSeen::new(missed_ms(params)).into(),
+            missed_ms: missed_ms(params),
             has_news: Notify::new(),
             latest: (Instant::now(), PresenceReport::default()).into(),
         }
@@ -29,7 +32,7 @@ impl Presence {
 
     pub fn report(&self) -> PresenceReport {
         let (made_at, report) = &*self.latest.lock();
-        report.aged(made_at.elapsed(), 0)
+        report.aged(made_at.elapsed(), false)
     }
 
     pub(super) fn sweep(
@@ -64,7 +67,8 @@ impl Presence {
     pub fn restore(&self, mut saved: &[u8]) {
         if let Ok(missed) = MissedParties::deserialize(&mut saved) {
             self.tracker.lock().missed = missed;
-            *self.last_seen.lock() = LastSeen::from_bytes(saved).unwrap_or_default();
+            let last_seen = LastSeen::from_bytes(saved, self.missed_ms);
+            *self.last_seen.lock() = last_seen.unwrap_or(LastSeen::new(self.missed_ms));
         }
     }
 }

@@ -17,7 +17,7 @@ use std::cmp::Reverse;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::LogTime;
 
-use super::report::{GUESTS, MISSED_MS, PartyId, PresenceReport};
+use super::report::{GUESTS, PartyId, PresenceReport};
 use crate::position::Boot;
 
 /// More than the five replicas have connection slots. It bounds what a lying replica can add.
@@ -29,8 +29,12 @@ const MOST_SIGHTINGS: usize = 64;
 const COPIES_DIFFER_MS: u64 = 1000;
 
 /// The leader's record, or a follower's copy of it.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct LastSeen(Vec<Sighting>);
+#[derive(Clone, Debug)]
+pub struct LastSeen {
+    sightings: Vec<Sighting>,
+    /// See [`missed_ms`](super::missed_ms).
+    missed_ms: u64,
+}
 
 /// Parties that were last seen by one run of a replica.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -46,12 +50,16 @@ struct Sighting {
 }
 
 impl LastSeen {
+    pub fn new(missed_ms: u64) -> Self {
+        Self { sightings: vec![], missed_ms }
+    }
+
     /// The run `boot` of a replica has just made `report`.
     pub fn handle_report(&mut self, boot: Boot, report: &PresenceReport, log_time: LogTime) {
         let present = sorted(&report.present);
         let silent = sorted(&Vec::from_iter(report.silent()));
-        self.0.retain(|it| it.boot != boot);
-        for other in &mut self.0 {
+        self.sightings.retain(|it| it.boot != boot);
+        for other in &mut self.sightings {
             strike(&mut other.parties, &present);
         }
         let sighting = |were_silent, at, parties| Sighting {
@@ -62,8 +70,8 @@ impl LastSeen {
             parties,
             departed: vec![],
         };
-        self.0.push(sighting(false, log_time, present));
-        self.0.push(sighting(true, log_time.min(report.missed_at), silent));
+        self.sightings.push(sighting(false, log_time, present));
+        self.sightings.push(sighting(true, log_time.min(report.missed_at), silent));
         self.trim(log_time);
     }
 
@@ -75,7 +83,7 @@ impl LastSeen {
         strike(&mut departed, &sorted(&Vec::from_iter(after.silent())));
         departed.retain(|&party| self.lists(party));
         // A party with several connections may be listed under another replica in another copy.
-        for sighting in &mut self.0 {
+        for sighting in &mut self.sightings {
             strike(&mut sighting.parties, &departed);
             sighting.departed.extend(&departed);
         }
@@ -83,14 +91,14 @@ impl LastSeen {
 
     /// Adds whatever is new in a copy of an earlier leader's record.
     pub fn merge(&mut self, offered: Self, log_time: LogTime) {
-        for mut offer in offered.0.into_iter().take(MOST_SIGHTINGS) {
+        for mut offer in offered.sightings.into_iter().take(MOST_SIGHTINGS) {
             // One that was dated ahead would never be forgotten.
             offer.at = offer.at.min(log_time);
             let is_same =
                 |it: &&mut Sighting| (it.boot, it.were_silent) == (offer.boot, offer.were_silent);
-            match self.0.iter_mut().find(is_same) {
+            match self.sightings.iter_mut().find(is_same) {
                 Some(known) => known.merge(offer),
-                None => self.0.push(offer),
+                None => self.sightings.push(offer),
             }
         }
         self.trim(log_time);
@@ -98,7 +106,7 @@ impl LastSeen {
 
     /// Marks every run as lost but those in `reporting`.
     pub fn mark_lost(&mut self, reporting: &[Boot]) {
-        self.0.iter_mut().for_each(|it| it.is_lost = !reporting.contains(&it.boot));
+        self.sightings.iter_mut().for_each(|it| it.is_lost = !reporting.contains(&it.boot));
     }
 
     /// Strikes off the stranded parties that have just said in the log that they have stopped. `retired_at`
@@ -109,15 +117,15 @@ impl LastSeen {
         log_time: LogTime,
         retired_at: impl Fn(PartyId) -> Option<LogTime>,
     ) {
-        for sighting in self.0.iter_mut().filter(|it| it.is_lost) {
+        for sighting in self.sightings.iter_mut().filter(|it| it.is_lost) {
             // A key that stopped long ago may have come back as a process that takes no number.
-            let is_running = |at| log_time.since(at) > MISSED_MS;
+            let is_running = |at| log_time.since(at) > self.missed_ms;
             sighting.parties.retain(|&party| retired_at(party).is_none_or(is_running));
         }
     }
 
     pub fn lists(&self, party: PartyId) -> bool {
-        self.0.iter().any(|it| it.parties.binary_search(&party).is_ok())
+        self.sightings.iter().any(|it| it.parties.binary_search(&party).is_ok())
     }
 
     /// The runs that have lately been lost.
@@ -132,35 +140,38 @@ impl LastSeen {
     /// What is kept through a restart. The other parties' own replicas remember them.
     pub fn after_a_crash(&self, log_time: LogTime) -> Self {
         let lists_anybody = |it: &&Sighting| !it.parties.is_empty() || !it.departed.is_empty();
-        Self(self.at_lost_replicas(log_time).filter(lists_anybody).cloned().collect())
+        let sightings = self.at_lost_replicas(log_time).filter(lists_anybody).cloned().collect();
+        Self { sightings, ..*self }
     }
 
     /// No bytes at all if there is nothing to tell.
     pub fn to_bytes(&self) -> Vec<u8> {
-        if self.0.is_empty() { vec![] } else { tollgate_protocol::encode(self) }
+        if self.sightings.is_empty() { vec![] } else { tollgate_protocol::encode(&self.sightings) }
     }
 
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let mut record: Self = borsh::from_slice(bytes).ok()?;
+    pub fn from_bytes(bytes: &[u8], missed_ms: u64) -> Option<Self> {
+        let mut record = Self { sightings: borsh::from_slice(bytes).ok()?, missed_ms };
         record.trim(LogTime(0));
         Some(record)
     }
 
     fn at_lost_replicas(&self, log_time: LogTime) -> impl Iterator<Item = &Sighting> {
-        self.0.iter().filter(move |it| it.is_lost && log_time.since(it.at) <= MISSED_MS)
+        self.sightings
+            .iter()
+            .filter(move |it| it.is_lost && log_time.since(it.at) <= self.missed_ms)
     }
 
     /// The longest are kept, so that a replica which keeps restarting pushes out none that matters.
     fn trim(&mut self, log_time: LogTime) {
-        self.0.retain(|it| log_time.since(it.at) <= MISSED_MS);
-        self.0.sort_by_key(|it| Reverse(it.parties.len()));
-        self.0.truncate(MOST_SIGHTINGS);
+        self.sightings.retain(|it| log_time.since(it.at) <= self.missed_ms);
+        self.sightings.sort_by_key(|it| Reverse(it.parties.len()));
+        self.sightings.truncate(MOST_SIGHTINGS);
         let mut room = MOST_PARTIES;
-        for sighting in &mut self.0 {
+        for sighting in &mut self.sightings {
             sighting.parties.truncate(room);
             room -= sighting.parties.len();
         }
-        for sighting in &mut self.0 {
+        for sighting in &mut self.sightings {
             sighting.departed.truncate(room);
             room -= sighting.departed.len();
         }
@@ -196,6 +207,7 @@ fn strike(parties: &mut Vec<PartyId>, sorted: &[PartyId]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::clock::presence::MISSED_MS;
 
     const NOW: LogTime = LogTime(10_000);
 
@@ -211,7 +223,7 @@ mod tests {
 
     #[test]
     fn an_old_offer_brings_back_nobody_who_has_left_or_moved() {
-        let mut record = LastSeen::default();
+        let mut record = LastSeen::new(MISSED_MS);
         record.handle_report(Boot(1), &hearing([1]), NOW);
         record.handle_report(Boot(2), &hearing([2, 3]), NOW);
         let offer = record.clone();
@@ -223,13 +235,13 @@ mod tests {
 
     /// A follower's copy, in which the first replica has these parties.
     fn copy(parties: &[PartyId], at: LogTime) -> LastSeen {
-        let mut copy = LastSeen::default();
+        let mut copy = LastSeen::new(MISSED_MS);
         copy.handle_report(Boot(1), &hearing(parties.iter().copied()), at);
         copy
     }
 
     fn merged<'a>(offers: impl IntoIterator<Item = &'a LastSeen>) -> Vec<PartyId> {
-        let (mut record, log_time) = (LastSeen::default(), NOW.after(2000));
+        let (mut record, log_time) = (LastSeen::new(MISSED_MS), NOW.after(2000));
         offers.into_iter().for_each(|offer| record.merge(offer.clone(), log_time));
         stranded(&mut record, log_time)
     }
@@ -240,7 +252,8 @@ mod tests {
         copies[0].note_departures(&hearing([1]), &hearing([]));
         copies[1].note_departures(&hearing([2]), &hearing([]));
         copies[1].mark_lost(&[]);
-        copies[1] = LastSeen::from_bytes(&copies[1].after_a_crash(NOW).to_bytes()).unwrap();
+        copies[1] =
+            LastSeen::from_bytes(&copies[1].after_a_crash(NOW).to_bytes(), MISSED_MS).unwrap();
         for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
             assert_eq!(merged(order.map(|it| &copies[it])), [3]);
         }
@@ -249,7 +262,7 @@ mod tests {
     #[test]
     fn a_departure_counts_under_whichever_of_a_partys_replicas_another_copy_lists_it() {
         let mut copies = [[1, 2], [2, 1]].map(|boots| {
-            let mut copy = LastSeen::default();
+            let mut copy = LastSeen::new(MISSED_MS);
             boots.into_iter().for_each(|boot| copy.handle_report(Boot(boot), &hearing([1]), NOW));
             copy
         });
@@ -275,7 +288,7 @@ mod tests {
 
     #[test]
     fn the_end_of_an_old_connection_strikes_off_nobody_who_fell_silent_at_a_lost_replica() {
-        let mut record = LastSeen::default();
+        let mut record = LastSeen::new(MISSED_MS);
         let silent =
             PresenceReport { absent: [1].into(), missed_at: NOW, ..PresenceReport::default() };
         record.handle_report(Boot(1), &silent, NOW);
@@ -285,7 +298,7 @@ mod tests {
 
     #[test]
     fn a_replica_that_keeps_restarting_pushes_out_nobody() {
-        let mut record = LastSeen::default();
+        let mut record = LastSeen::new(MISSED_MS);
         record.handle_report(Boot(0), &hearing([1]), NOW);
         (1..1000).for_each(|boot| record.handle_report(Boot(boot), &hearing([]), NOW));
         assert_eq!(stranded(&mut record, NOW), [1]);
@@ -293,9 +306,9 @@ mod tests {
 
     #[test]
     fn what_a_lying_replica_adds_is_bounded_and_is_forgotten_whatever_its_date() {
-        let mut record = LastSeen::default();
+        let mut record = LastSeen::new(MISSED_MS);
         for boot in 0..100 {
-            let mut offer = LastSeen::default();
+            let mut offer = LastSeen::new(MISSED_MS);
             let report = hearing(boot << 16..(boot + 1) << 16);
             offer.handle_report(Boot(boot), &report, LogTime(u64::MAX));
             record.merge(offer, NOW);

@@ -4,17 +4,27 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_protocol::LogTime;
+use tollgate_protocol::{GameParams, LogTime};
 
 /// The first eight bytes of a bonded party's key.
 pub type PartyId = u64;
 
 /// The one id under which a report lists all guests.
 pub const GUESTS: PartyId = 0;
-/// For how much log time a party that has fallen silent counts as absent.
+/// The least that [`missed_ms`] can be.
 pub const MISSED_MS: u64 = 3000;
+/// A silence is dated by a replica that may be two ticks behind, and one more may go out before the leader hears of
+/// it. Two are then in flight, which no pause can stop.
+const TICKS_TO_PAUSE: u64 = 5;
 /// An older report shows nobody to be present.
 const FRESH: Duration = Duration::from_secs(1);
+
+/// For how much log time a party that has fallen silent counts as absent. However long the ticks are, it is still
+/// missed when the clock has come to rest. A lost replica is noticed only once its report is stale.
+pub fn missed_ms(params: &GameParams) -> u64 {
+    let ticks_ms = params.max_tick_ms.saturating_mul(TICKS_TO_PAUSE);
+    MISSED_MS.max(ticks_ms.saturating_add(2 * FRESH.as_millis() as u64))
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct PresenceReport {
@@ -38,14 +48,15 @@ impl PresenceReport {
         self.absent.iter().copied().filter(move |party| !gone.contains(party))
     }
 
-    /// What it still shows after `age`, in which `log_ms` of log time have passed.
-    pub fn aged(&self, age: Duration, log_ms: u64) -> Self {
+    /// What it still shows after `age`, in which so much log time may have passed that its absences
+    /// `are_forgotten`.
+    pub fn aged(&self, age: Duration, are_forgotten: bool) -> Self {
         let keep_if =
             |keeps, list: &Arc<[PartyId]>| if keeps { list.clone() } else { Arc::default() };
         Self {
             present: keep_if(age <= FRESH, &self.present),
-            absent: keep_if(log_ms <= MISSED_MS, &self.absent),
-            gone: keep_if(log_ms <= MISSED_MS, &self.gone),
+            absent: keep_if(!are_forgotten, &self.absent),
+            gone: keep_if(!are_forgotten, &self.gone),
             calling: keep_if(age <= FRESH, &self.calling),
             missed_at: self.missed_at,
             is_fresh: self.is_fresh && age <= FRESH,

@@ -22,6 +22,7 @@ fn params() -> GameParams {
 
 /// Two replicas, and a clock that runs unless it is paused. Party 0 is not bonded.
 struct Market {
+    params: GameParams,
     replicas: [(PresenceTracker, PresenceReport); 2],
     /// The run of each, unless the leader no longer hears it.
     boots: [Option<Boot>; 2],
@@ -41,12 +42,17 @@ struct Market {
 impl Market {
     /// Each of `parties` has been at the first replica for a while, without padding.
     fn of(parties: impl IntoIterator<Item = u8>) -> Self {
+        Self::under(params(), parties)
+    }
+
+    fn under(params: GameParams, parties: impl IntoIterator<Item = u8>) -> Self {
         let now = Instant::now();
         let mut market = Self {
-            replicas: [(); 2].map(|()| (PresenceTracker::new(&params(), now), <_>::default())),
+            params,
+            replicas: [(); 2].map(|()| (PresenceTracker::new(&params, now), <_>::default())),
             boots: [Some(Boot(0)), Some(Boot(1))],
-            last_seen: LastSeen::default(),
-            budget: OutageBudget::new(&params(), now),
+            last_seen: LastSeen::new(missed_ms(&params)),
+            budget: OutageBudget::new(&params, now),
             now,
             log_time: LogTime(0),
             stopped: None,
@@ -111,7 +117,7 @@ impl Market {
     fn restart(&mut self) {
         self.heard.clear();
         self.silent.clear();
-        self.budget = OutageBudget::new(&params(), self.now);
+        self.budget = OutageBudget::new(&self.params, self.now);
         (0..2).for_each(|replica| self.restart_replica(replica));
         self.last_seen = self.last_seen.after_a_crash(self.log_time);
     }
@@ -119,7 +125,7 @@ impl Market {
     /// A follower that has had the leader's last echo leads, after two seconds in which nobody does.
     fn elect(&mut self) {
         let record = self.budget.record();
-        self.budget = OutageBudget::new(&params(), self.now);
+        self.budget = OutageBudget::new(&self.params, self.now);
         self.budget.inherit(self.now, record);
         self.now += 2 * SECOND;
         self.budget.pauses(self.now, Headcount::default());
@@ -128,7 +134,7 @@ impl Market {
     fn restart_replica(&mut self, id: usize) {
         let (tracker, report) = &mut self.replicas[id];
         let saved = tracker.after_a_crash(report, self.log_time);
-        *tracker = PresenceTracker::new(&params(), self.now);
+        *tracker = PresenceTracker::new(&self.params, self.now);
         tracker.missed = saved;
         self.boots[id] = Some(Boot(2 + id as u64));
     }
@@ -628,4 +634,18 @@ fn a_replica_that_was_suspended_with_its_clock_does_not_wait_for_those_who_gave_
     market.cut(3);
     market.hang_up(&[Sign::Deaf, Sign::Goodbye]);
     assert_eq!(market.paused_in(MINUTE), 0);
+}
+
+#[test]
+fn the_ticks_that_are_in_flight_when_an_outage_begins_do_not_end_it_however_long_they_are() {
+    for max_tick_ms in [40, 2000, 8000] {
+        for is_replica_lost in [false, true] {
+            let mut market = Market::under(GameParams { max_tick_ms, ..params() }, 1..=3);
+            market.cut(3);
+            market.boots[0].take_if(|_| is_replica_lost);
+            market.paused_in(2 * SECOND);
+            market.log_time = market.log_time.after(2 * max_tick_ms);
+            assert_eq!(market.paused_in(MINUTE), 60, "with ticks of {max_tick_ms} ms");
+        }
+    }
 }

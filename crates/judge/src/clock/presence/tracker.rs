@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tollgate_protocol::{GameParams, LogTime, PartyKey};
 use tollgate_wire::Sign;
 
-use super::report::{GUESTS, MISSED_MS, PartyId, PresenceReport};
+use super::report::{GUESTS, PartyId, PresenceReport, missed_ms};
 
 /// How often the connections are looked over. Silence is counted in sweeps and not in time, so that a
 /// replica which was paused or starved does not blame its parties.
@@ -36,6 +36,7 @@ const SWEEPS_TO_GROW_DEAF: u32 = 20;
 pub struct PresenceTracker {
     pub missed: MissedParties,
     silence: Duration,
+    missed_ms: u64,
     connections: Vec<Watched>,
     /// How many of them have no ticket.
     anonymous: usize,
@@ -125,6 +126,7 @@ impl PresenceTracker {
         Self {
             missed: MissedParties::default(),
             silence: Duration::from_millis(params.rest_ms()).max(SHORTEST_SILENCE),
+            missed_ms: missed_ms(params),
             connections: vec![],
             anonymous: 0,
             swept_at: now,
@@ -226,7 +228,7 @@ impl PresenceTracker {
         present.dedup();
         let MissedParties { since, gone, processes } = missed;
         since.retain(|party, &mut at| {
-            log_time.since(at) <= MISSED_MS
+            log_time.since(at) <= self.missed_ms
                 && present.binary_search(party).is_err()
                 && processes.get(party).is_none_or(|&process| !has_stopped(*party, process))
         });
