@@ -137,7 +137,8 @@ impl<'a> Local<'a> {
 
     /// The same, for its id alone.
     pub fn buy(&self, server: &str) -> String {
-        self.chat(server)["id"].as_str().unwrap().to_owned()
+        let reply = self.chat(server);
+        reply["id"].as_str().unwrap_or_else(|| panic!("{server}: {reply}")).to_owned()
     }
 
     /// What a replica says of an answer once it is final or overturned.

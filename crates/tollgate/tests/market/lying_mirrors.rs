@@ -82,6 +82,19 @@ async fn start_liar(cluster: Cluster, lie: Lie) -> SocketAddr {
     address
 }
 
+/// No purchase goes through the mirror. On a starved host one may rightly be told to retry, and its lie may
+/// have fallen by then.
+fn buy(local: &Local, server: &str) -> String {
+    eventually("an answer is bought", || {
+        let reply = local.chat(server);
+        match reply["error"]["code"].as_str() {
+            Some("overloaded" | "unserved") => None,
+            Some("overturned") if server == "cheater-0" => None,
+            _ => Some(reply["id"].as_str().unwrap_or_else(|| panic!("{reply}")).to_owned()),
+        }
+    })
+}
+
 #[test]
 fn a_mirror_that_lies_is_left_and_neither_hides_a_wrong_answer_nor_frames_a_right_one() {
     let (dir, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
@@ -95,7 +108,7 @@ fn a_mirror_that_lies_is_left_and_neither_hides_a_wrong_answer_nor_frames_a_righ
         eventually("it uses the mirror", || (watcher("mirror_in_use") == 1.0).then_some(()));
         let departures = watcher("mirror_departures_total");
 
-        let (right, wrong) = (local.buy("server-0"), local.buy("cheater-0"));
+        let (right, wrong) = (buy(&local, "server-0"), buy(&local, "cheater-0"));
         assert_eq!(local.settled(&wrong)["status"], "overturned", "when it {name}");
         let has_left = || watcher("mirror_departures_total") > departures;
         eventually("it has left the mirror", || has_left().then_some(()));

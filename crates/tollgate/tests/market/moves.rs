@@ -114,7 +114,12 @@ impl Shopper {
                 let reply = chat(roster, "server-0");
                 self.right.lock().unwrap().push(reply);
             }
-            let reply = chat(roster, "cheater-0");
+            // Its last lie's game is under way, and a server that has owed a move for a second sells nothing.
+            let reply = eventually("the cheater has made its moves", || {
+                let reply = chat(roster, "cheater-0");
+                let refusal = reply["error"]["message"].as_str().unwrap_or_default();
+                (!refusal.contains("is defending disputed answers")).then_some(reply)
+            });
             self.wrong.lock().unwrap().push(reply);
         }
     }
