@@ -102,9 +102,10 @@ def record(name, seed, directory):
     sys.setswitchinterval(0.001)
     market, thread = Market(directory, note), threading.Thread(target=guarded, daemon=True)
     thread.start()
-    thread.join(600)
+    longest = 840 if name == "long-game" else 600  # Its false challenger's last deadline alone is 565 s off.
+    thread.join(longest)
     if thread.is_alive():
-        note("stuck", what="the run had not ended after 600 s", at=now())
+        note("stuck", what=f"the run had not ended after {longest} s", at=now())
     market.kill([node for node in market.nodes.values() if node.process])
     for log in sorted((directory / "logs").iterdir()):
         note("log", node=log.stem, panics=[line for line in log.read_text(errors="replace").splitlines() if "panicked" in line][:5])

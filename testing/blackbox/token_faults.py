@@ -295,4 +295,5 @@ def long_game(s: Any) -> None:
     with m.down([server, *s.roles()[:2]], "wipe"):
         s.pest.besiege(server)
     s.recover()
-    s.settling += 240  # What the false challenger has for its last move.
+    # What the false challenger has for its last move: its work once, and again for each of three crashes.
+    s.settling += 4 * 120
