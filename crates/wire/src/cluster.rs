@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Genesis, REPLICAS, encode};
 use tonic::transport::Certificate;
 
+use crate::tls::unreadable_pem;
 use crate::{Addresses, FileError, Relocation, ReplicaId, file, first_key_file};
 
 /// What comes before the digest of the genesis, in the authority's name.
@@ -106,6 +107,7 @@ impl Cluster {
         if BTreeSet::from(self.genesis.replicas).len() != REPLICAS {
             return Err("each replica needs a key of its own".to_owned());
         }
+        self.roots().map_err(|_| unreadable_pem("authority"))?;
         let mut addresses = self.replicas.iter().flat_map(|at| [&at.parties, &at.peers, &at.http]);
         if let Some(address) = addresses.find(|address| host(address).is_none()) {
             return Err(format!("`{address}` is not an address; write it as host:port"));

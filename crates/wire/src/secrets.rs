@@ -66,6 +66,12 @@ impl file::Versioned for ReplicaSecrets {
 impl ReplicaSecrets {
     /// Reads a replica's key file, unless others can read it too.
     pub fn read(path: &Path) -> Result<Self, FileError> {
+        let secrets = Self::read_any_version(path)?;
+        secrets.check().map_err(|problem| FileError::new(path, problem))?;
+        Ok(secrets)
+    }
+
+    fn read_any_version(path: &Path) -> Result<Self, FileError> {
         if first_key_file::is_of_file(path) {
             let old: first_key_file::Secrets = file::read_secret(path)?;
             let secret = old.own_secret();

@@ -48,6 +48,13 @@ fn certificate(pem: &str) -> io::Result<CertificateDer<'static>> {
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(io::Error::other)
 }
 
+/// What is wrong with a file whose `field` should hold a certificate or a key.
+pub(crate) fn unreadable_pem(field: &str) -> String {
+    format!(
+        "`{field}` is not valid PEM; remove any indent from its lines, or get a new copy of this file"
+    )
+}
+
 impl Cluster {
     /// For a party, to know `replica` from an impostor.
     pub fn party_tls(&self, replica: ReplicaId) -> ClientTlsConfig {
@@ -86,6 +93,11 @@ fn speaking(mut config: ClientConfig, protocols: &[&[u8]]) -> TlsConnector {
 }
 
 impl ReplicaSecrets {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        certificate(&self.certificate).map_err(|_| unreadable_pem("certificate"))?;
+        self.private_key().map(drop).map_err(|_| unreadable_pem("tls_key"))
+    }
+
     fn private_key(&self) -> io::Result<PrivateKeyDer<'static>> {
         PrivateKeyDer::from_pem_slice(self.tls_key.as_bytes()).map_err(io::Error::other)
     }

@@ -157,6 +157,29 @@ fn a_cluster_file_is_refused_if_its_genesis_was_edited_but_not_if_its_addresses_
     assert_eq!(read_with("127.0.0.1:1", "tunnel:2").unwrap().replicas[0].parties, "tunnel:2");
 }
 
+#[test]
+fn a_file_that_was_pasted_with_an_indent_is_refused_by_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let [cluster_path, key_path] = ["cluster.toml", "replica.key"].map(|it| dir.path().join(it));
+    let Founding { cluster, replicas, .. } = founding();
+    cluster.write(&cluster_path).unwrap();
+    replicas[0].write(&key_path).unwrap();
+    let assert_refused =
+        |path: &std::path::Path, label: &str, read: &dyn Fn() -> Option<FileError>| {
+            let text = fs::read_to_string(path).unwrap();
+            let begin = format!("-----BEGIN {label}");
+            fs::write(path, text.replace(&begin, &format!("  {begin}"))).unwrap();
+            let error = read().expect(label).to_string();
+            assert!(error.contains(path.to_str().unwrap()) && error.contains("indent"), "{error}");
+            fs::write(path, text).unwrap();
+            assert!(read().is_none());
+        };
+    assert_refused(&cluster_path, "CERTIFICATE", &|| Cluster::read(&cluster_path).err());
+    for label in ["CERTIFICATE", "PRIVATE KEY"] {
+        assert_refused(&key_path, label, &|| ReplicaSecrets::read(&key_path).err());
+    }
+}
+
 /// A key that is in the way stops the first where a kill might.
 #[test]
 fn a_founding_that_was_cut_short_stops_no_other_and_no_other_key_is_removed() {
