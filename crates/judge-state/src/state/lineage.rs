@@ -92,8 +92,17 @@ impl Lineage {
         match self.fate(entry, last) {
             Fate::Kept => true,
             Fate::Undone => false,
-            Fate::Unknown => entry <= last && entry.epoch() == last.epoch(),
+            Fate::Unknown => {
+                let has_it = |later: Position| entry <= later && entry.epoch() == later.epoch();
+                has_it(last) || self.start().is_some_and(has_it)
+            }
         }
+    }
+
+    /// The entry at which the lineage begins, unless it has forgotten that. It is the last one before an
+    /// upgrade, if there was one, and was committed in its own epoch.
+    fn start(&self) -> Option<Position> {
+        self.term_ends.front().copied().filter(|_| self.term_ends.len() < KEPT_TERMS)
     }
 }
 
@@ -132,6 +141,17 @@ mod tests {
             (at(3, 1, 41), Fate::Unknown),
         ] {
             assert_eq!(lineage.fate(entry, ends[3]), fate, "{entry}");
+        }
+    }
+
+    #[test]
+    fn a_log_goes_on_from_what_its_epoch_had_committed_before_an_upgrade() {
+        let ends @ [_upgrade, _, last] = [at(1, 4, 20), at(1, 5, 30), at(2, 1, 40)];
+        let lineage = lineage_of(&ends);
+        assert!(lineage.continues(at(1, 2, 10), last));
+        // An earlier epoch may have ended before the first, and the others are not in this log.
+        for entry in [at(0, 2, 10), at(1, 2, 21), at(1, 4, 21), at(1, 5, 31)] {
+            assert!(!lineage.continues(entry, last), "{entry}");
         }
     }
 
