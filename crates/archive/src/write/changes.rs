@@ -1,5 +1,6 @@
 //! What some entries have brought about, on its way to the writing thread.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tollgate_protocol::{
@@ -26,6 +27,8 @@ pub struct Changes {
     pub copies: Vec<AnswerView>,
     /// Each with its time, unless it is copied from a snapshot.
     pub facts: Vec<(Option<LogTime>, Fact)>,
+    /// Those of the answers and the copies that are public, and whose tokens the judge no longer keeps.
+    pub dropped_texts: BTreeSet<AnswerNo>,
     /// The move that each of these answers now waits for, if any.
     pub next_moves: Vec<(AnswerNo, Option<NextMove>)>,
     /// Whether the totals have changed, or the wall clock has moved against log time.

@@ -16,7 +16,9 @@ use crate::records::{Ending, GameId};
 /// Adds all that `state` has on `answer` to `changes`.
 pub fn copy(state: &dyn State, answer: AnswerNo, changes: &mut Changes) {
     let Some(mut view) = state::answer(state, answer, 0) else { return };
-    changes.facts.extend(state::start(state, &view).map(|fact| (None, fact)));
+    let start = state::start(state, &view);
+    changes.dropped_texts.extend((view.is_public && start.is_none()).then_some(answer));
+    changes.facts.extend(start.map(|fact| (None, fact)));
     let mut note = |fact| changes.facts.push((None, Fact::Game(answer, fact)));
     let read = |no| state.assertion(answer, AssertionNo(no)).map(Arc::new);
     let assertions = Vec::from_iter((0..).map_while(read));

@@ -256,6 +256,8 @@ impl Recorder {
             let view = state::answer(state, answer, u64::MAX)
                 .filter(|view| !awaits_copy || view.status == Status::Pending);
             let start = view.as_ref().and_then(|view| state::start(state, view));
+            let is_public = view.as_ref().is_some_and(|view| view.is_public);
+            changes.dropped_texts.extend((is_public && start.is_none()).then_some(answer));
             self.facts.extend(start.map(|fact| (None, fact)));
             changes.answers.extend(view.zip(Some(settled_at)));
         }

@@ -39,6 +39,7 @@ impl<'a> Tables<'a> {
             self.write_models(models)?;
         }
         accounts.iter().try_for_each(|account| self.write_account(account))?;
+        self.count_dropped_texts(changes)?;
         answers.iter().try_for_each(|(view, settled_at)| self.write_answer(view, *settled_at))?;
         copies.iter().try_for_each(|view| self.write_copy(view))?;
         facts
@@ -82,6 +83,21 @@ impl<'a> Tables<'a> {
             let settle = "UPDATE starts SET is_wanted = false WHERE answer = ? AND is_wanted";
             missed += u64::from(self.run(settle, [answer])? > 0 && tokens.is_none());
         }
+        self.count_missed_texts(missed)
+    }
+
+    /// It must come before their answers are written. One that was public already has been counted, or is wanted.
+    fn count_dropped_texts(&self, changes: &Changes) -> Result<()> {
+        let known = "SELECT 1 FROM answers WHERE number = ?1 AND is_public
+                     UNION ALL SELECT 1 FROM tokens WHERE answer = ?1";
+        let mut missed = 0;
+        for answer in &changes.dropped_texts {
+            missed += u64::from(!self.db.prepare_cached(known)?.exists([integer(answer.0)])?);
+        }
+        self.count_missed_texts(missed)
+    }
+
+    fn count_missed_texts(&self, missed: u64) -> Result<()> {
         if missed > 0 {
             let total = missed + maybe_single(self.db, "missed_texts")?.unwrap_or(0_u64);
             self.run("REPLACE INTO singles VALUES ('missed_texts', ?)", [encode(&total)])?;

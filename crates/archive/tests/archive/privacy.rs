@@ -72,3 +72,18 @@ fn a_public_text_that_the_judge_has_dropped_is_counted_once_and_for_good() {
         assert_eq!(mirror.archive().missed_texts().unwrap(), 1);
     }
 }
+
+#[test]
+fn a_public_text_that_the_judge_dropped_in_a_gap_is_counted_once_unless_the_archive_has_it() {
+    let published_at = Script::with_a_publication().entries.len();
+    let script = Script::with_an_expired_publication();
+    for (stopped_at, missed) in [(0, 1), (published_at - 1, 1), (published_at, 0)] {
+        let mut mirror = Mirror::new(&script);
+        mirror.run_to(stopped_at);
+        mirror.archive();
+        for _ in 0..2 {
+            mirror = mirror.restart(script.entries.len());
+            assert_eq!(mirror.archive().missed_texts().unwrap(), missed, "from {stopped_at}");
+        }
+    }
+}

@@ -94,6 +94,13 @@ impl Script {
         script
     }
 
+    /// The same, and then the retention ends.
+    pub fn with_an_expired_publication() -> Self {
+        let mut script = Self::with_a_publication();
+        script.wait(1_000_000);
+        script
+    }
+
     /// Five answers, whose audits lapse, pass, fail, are not drawn, and are still owed.
     pub fn with_audits() -> Self {
         let mut room = Harness::new();
