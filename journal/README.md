@@ -584,6 +584,10 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | No |
 | [B280](bug-B280-a-standbys-verdict-taken-for-a-loss.md) | The simulator took a standby's verdict for its server's loss | No |
 | [B281](bug-B281-floods-slow-log-time.md) | Floods slow log time | [Yes](../README.md#known-issues) |
+| [B282](bug-B282-indented-cluster-file.md) | An indented cluster file was accepted | No |
+| [B283](bug-B283-backup-refused-after-an-upgrade-and-a-vouch.md) | A backup was refused after an upgrade and a vouch | No |
+| [B284](bug-B284-texts-missed-in-a-gap.md) | Texts that a mirror missed in a gap were not counted | No |
+| [B285](bug-B285-flaky-purchases-in-tests.md) | Tests that failed once each on a starved host | No |
 
 ## Decisions without a file of their own
 

@@ -30,7 +30,7 @@ Independent tests and the journal's own admissions left these suspicions.
 | After a restore, a gateway no longer has the signed tokens that had overturned an answer | Not tried. The answer is pending again, and a watcher can still overturn a wrong claim |
 | A mirror that returns 8,192 heads after a restore | That takes over two hours, and [has been run](bug-L8-mirror-disk-and-restore.md) only with 16 kept heads |
 | Power cuts in mid-upgrade; a restart with 140 million answers; an independent attack on the pipeline, the lease and the batched signatures | Not tried |
-| `two_laggards_and_two_empty_disks`, `a_mirror_that_lies_is_left` and `all_five_replicas_move` each [failed once](fourteenth-check.md) | The first ran out of time while it filled the log, before its fault. The other two failed on a purchase. No cause is known |
+| `two_laggards_and_two_empty_disks`, `a_mirror_that_lies_is_left` and `all_five_replicas_move` each [failed once](fourteenth-check.md) | The first ran out of time while it filled the log, before its fault. The other two failed on a purchase. [Their likely cause](bug-B285-flaky-purchases-in-tests.md) is fixed |
 
 ## A test that raced
 
