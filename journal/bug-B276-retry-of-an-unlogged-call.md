@@ -1,4 +1,4 @@
-# B276: on a full disk, an SDK's retry got an earlier call's answer
+# B276: on a full disk, an SDK's retry got an earlier call's answer (partly open)
 
 **Found by** an independent check of clients' records.
 

@@ -1,4 +1,4 @@
-# B277: cleaning the cache brought back a purchase that a peer had delivered
+# B277: cleaning the cache brought back a purchase that a peer had delivered (partly open)
 
 **Found by** an independent check of clients' records.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One `stat` a second for each unfinished purchase. A purchase that a peer takes in the last second before a cleaning can still come back, and its answer is then given once more, for nothing.
 
-**Test.** `a_purchase_that_a_peer_has_delivered_does_not_come_back_after_a_cleaner`.
+**Test.** `a_purchase_that_a_peer_has_delivered_does_not_come_back_after_a_cleaner`. `a_purchase_that_a_peer_takes_just_before_a_cleaner_comes_does_not_come_back` is expected to fail.

@@ -514,3 +514,14 @@ async fn a_purchase_that_a_peer_has_delivered_does_not_come_back_after_a_cleaner
         assert!(!again.is_retry, "two requests were given one answer");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "two requests were given one answer")]
+async fn a_purchase_that_a_peer_takes_just_before_a_cleaner_comes_does_not_come_back() {
+    let (ann, home) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let cache = home.path().join("gateways");
+    let first = with_an_unfinished_purchase(&cache, &ann);
+    drop(request(&beside(&cache, 2), &ann, b"hi").await.finish_for_now(false));
+    std::fs::rename(&cache, home.path().join("removed")).unwrap();
+    assert!(!request(&first, &ann, b"hi").await.is_retry, "two requests were given one answer");
+}
