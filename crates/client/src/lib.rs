@@ -176,6 +176,13 @@ impl Client {
         self.0.router.now()
     }
 
+    /// What to add to a wait in log time, so that it lasts as long in real time. Two ticks that are in flight as it
+    /// begins may land at once. Every wait has slack for short ticks, so this is usually zero.
+    pub fn leap_ms(&self) -> u64 {
+        const SHORT_TICK_MS: u64 = 200;
+        self.genesis().settings.max_tick_ms.saturating_sub(SHORT_TICK_MS).saturating_mul(2)
+    }
+
     /// Follows [`now`](Self::now). While the result is kept, the time is told ten times a second,
     /// in feeds too. That costs the judge, so keep it only while something waits for a time.
     pub fn clock(&self) -> watch::Receiver<LogTime> {

@@ -361,7 +361,8 @@ impl Sale {
             && made >= running.room.covered
             && since.elapsed() >= CROWDED_PATIENCE
             && running.rank.as_ref().is_some_and(Rank::make_room);
-        let is_stuck = stopped_at.is_some_and(|at| now.since(at) >= LONGEST_STALL_MS);
+        let longest_stall_ms = LONGEST_STALL_MS + self.shared.config.client.leap_ms();
+        let is_stuck = stopped_at.is_some_and(|at| now.since(at) >= longest_stall_ms);
         if is_overdrawn(running) || (is_stuck && !is_making_room) {
             match decline {
                 Decline::Unfunded { .. } | Decline::Capped { .. } => {

@@ -701,7 +701,7 @@ impl<'a, R: Route> Buying<'a, R> {
                     self.furthest = self.furthest.max(received.output.len());
                     return Ok(Attempt::declined(
                         decline,
-                        client.now().since(ordered_at.log),
+                        client.now().since(ordered_at.log).saturating_sub(client.leap_ms()),
                         &received.output,
                     ));
                 }
@@ -864,7 +864,7 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// How long a server has for the first `output` tokens.
     fn lifetime_ms(&self, output: u32) -> u64 {
-        LIFETIME_MS + CROWDING * self.floor_ms(output)
+        LIFETIME_MS + self.buyer.client.leap_ms() + CROWDING * self.floor_ms(output)
     }
 
     /// How long the first `output` tokens take at the floor speed.
@@ -882,7 +882,8 @@ impl<'a, R: Route> Buying<'a, R> {
     ) -> Result<Option<Delivery>, Failure> {
         let client = &self.buyer.client;
         let excerpt_ms = self.floor_ms(self.task.max_tokens.min(CHUNK_TOKENS));
-        let deadline = Deadline::now(client.now()).after(PATIENCE_MS + excerpt_ms).min(due);
+        let patience_ms = PATIENCE_MS + excerpt_ms + client.leap_ms();
+        let deadline = Deadline::now(client.now()).after(patience_ms).min(due);
         let waiting = silence::wait_for(
             deliveries.next(),
             deadline,
