@@ -8,6 +8,8 @@
 
 **Fix.** Such records are kept, and written again every ten seconds. Meanwhile the gateway sets the date of its mark in the cache 16 minutes ahead, which needs no room and outlasts a kill. It does the same while a write is stuck. A peer or a successor that sees such a date repeats no call, and treats the retry as any other request.
 
+My first version doubted every call for 15 minutes, and did not write the records at a stop. An independent test freed a full disk and restarted the gateway, and 10 of 10 later retries paid twice. A stop now writes them, and a call from over 20 s after the warning was last renewed is repeated as usual.
+
 | Option | Result |
 |---|---|
 | Only write the records again | Reasoned. It leaves the time until then |
@@ -16,4 +18,4 @@
 
 **Cost.** An SDK's retry lists the peers' marks. While a warning stands, one whose whole response was lost pays again. A disk that has become read-only takes no warning, and one that hangs gets it only after up to 15 seconds.
 
-**Test.** `the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answer`.
+**Tests.** `the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answer`, `a_gateway_that_stops_logs_the_calls_that_it_could_not` and `a_warning_casts_no_doubt_on_calls_that_began_well_after_the_loss`.

@@ -201,6 +201,7 @@ impl Gateway {
     /// Waits until no request has a purchase. That of a closed stream outlasts its connection, until its run has been ended.
     pub async fn until_settled(self: Arc<Self>) {
         self.dispatches.closed().await;
+        self.idempotency.log_last_calls().await;
     }
 
     /// The API, under `/v1`.

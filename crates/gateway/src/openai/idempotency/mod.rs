@@ -61,6 +61,8 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Nothing wakes a task when a lock is freed.
 const HAND_OVER_POLL: Duration = Duration::from_millis(10);
+/// How long a stop waits for a slow disk.
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The source of all nonces.
 pub struct Idempotency {
@@ -109,6 +111,16 @@ impl Idempotency {
     /// Moves no more files to its folder, since the next gateway may have read that.
     pub fn wind_down(&self) {
         self.store.wind_down();
+    }
+
+    /// Gives the calls that could not be logged a last try.
+    pub async fn log_last_calls(&self) {
+        let store = self.store.clone();
+        let logging = async {
+            self.store.write_calls().await;
+            _ = tokio::task::spawn_blocking(move || store.catch_up_calls()).await;
+        };
+        _ = timeout(LAST_WRITE_TIMEOUT, logging).await;
     }
 
     /// How many purchases wait for a retry.
@@ -162,9 +174,16 @@ impl Arrival<'_> {
 
     /// This or one of the next two must be called once, before the methods below them.
     pub async fn note_body(&mut self, body: &[u8]) -> Result<(), Hung> {
-        let is_retry = self.is_counted() && self.retry_count > Some(0);
-        // If its own call may be missing, the only one that is known could be another.
-        let may_continue = !is_retry || self.idempotency.store.read_calls().await?;
+        let store = &self.idempotency.store;
+        let mut may_continue = true;
+        if let (true, Some(count @ 1..)) = (self.is_counted(), self.retry_count)
+            && let Some(doubtful_from_s) = store.read_calls().await?
+        {
+            // Its own call may be missing, and the only one that is known would then be another.
+            let fingerprint = fingerprint(self.user, self.key_name, body);
+            let age_s = store.with_table(|table| table.age_of_call(fingerprint, count));
+            may_continue = age_s.is_some_and(|age_s| age_s < doubtful_from_s);
+        }
         self.begin_try(body, may_continue);
         Ok(())
     }

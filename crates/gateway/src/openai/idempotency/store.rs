@@ -372,17 +372,18 @@ impl Store {
         self.watchdog.run(refile).await
     }
 
-    /// Tells the table of the calls that other gateways have logged, and says whether those are all that they have had.
-    pub async fn read_calls(self: &Arc<Self>) -> Result<bool, Hung> {
+    /// Tells the table of the calls that other gateways have logged. If they have had others, it gives the
+    /// age from which calls are [doubtful](Warning::doubtful_from_s).
+    pub async fn read_calls(self: &Arc<Self>) -> Result<Option<u64>, Hung> {
         if self.disk.get().is_none() {
-            return Ok(true);
+            return Ok(None);
         }
         let store = self.clone();
         let read = move || {
             // This comes first, since a warning is taken back only after the calls are written.
-            let lacks_some = store.disk.get().is_some_and(|it| it.warning.is_raised(&it.folder));
+            let doubt = store.disk.get().and_then(|it| it.warning.doubtful_from_s(&it.folder));
             store.learn_calls();
-            !lacks_some
+            doubt
         };
         self.watchdog.run(read).await
     }

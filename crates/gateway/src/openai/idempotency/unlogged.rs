@@ -12,6 +12,8 @@ use super::table::CALLS_KEPT_FOR_S;
 
 /// A date that is no further ahead may be due to a clock.
 const SKEW: Duration = Duration::from_secs(60);
+/// A gateway that is behind renews its warning sooner. Once it has ended, its clients' SDKs retry sooner too.
+const RETRIED_WITHIN: Duration = Duration::from_secs(20);
 
 /// The date of the mark of one gateway's folder.
 pub struct Warning {
@@ -31,11 +33,13 @@ impl Warning {
         _ = File::open(locks::mark_of(folder)).and_then(|mark| mark.set_modified(date));
     }
 
-    /// Whether a peer of `folder`, or the last gateway in it, may have had a call that is in no log.
-    pub fn is_raised(&self, folder: &Path) -> bool {
+    /// If a peer of `folder`, or the last gateway in it, may have had a call that is in no log: the age in seconds from
+    /// which a known call could be mistaken for that one.
+    pub fn doubtful_from_s(&self, folder: &Path) -> Option<u64> {
         let peers = locks::peer_folders(folder).unwrap_or_default();
-        let mut dates = peers.iter().map(|it| date_of(it)).chain([self.inherited]);
-        dates.any(|date| date > SystemTime::now() + SKEW)
+        let latest = peers.iter().map(|it| date_of(it)).fold(self.inherited, SystemTime::max);
+        let age = furthest().duration_since(latest).unwrap_or_default();
+        (age.as_secs() < CALLS_KEPT_FOR_S).then(|| age.saturating_sub(RETRIED_WITHIN).as_secs())
     }
 }
 

@@ -92,6 +92,12 @@ impl Calls {
         is_alone.then_some(id)
     }
 
+    /// Since the last try of the call that such a retry would continue.
+    pub fn age_s(&self, fingerprint: Fingerprint, retry_count: u32, now_s: u64) -> Option<u64> {
+        let (_, expires_at_s) = self.records[&self.only_candidate(fingerprint, retry_count)?];
+        Some((now_s + CALLS_KEPT_FOR_S).saturating_sub(expires_at_s))
+    }
+
     pub fn nonce(&self, call: CallId) -> Option<Nonce> {
         self.records.get(&call)?.0.nonce
     }

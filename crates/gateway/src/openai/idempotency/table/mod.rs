@@ -317,6 +317,11 @@ impl<F: Clone + Default> Table<F> {
         self.purchases.all_unfinished()
     }
 
+    /// The seconds since the last try of the call that a retry with this count would continue, if there is one.
+    pub fn age_of_call(&self, fingerprint: Fingerprint, retry_count: u32) -> Option<u64> {
+        self.calls.age_s(fingerprint, retry_count, self.now_s)
+    }
+
     /// The purchases that requests hold.
     pub fn held(&self) -> Vec<(PurchaseKey, F)> {
         self.purchases.held()

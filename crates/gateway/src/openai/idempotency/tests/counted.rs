@@ -122,11 +122,40 @@ async fn the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answ
             "after a restart" => beside(cache.path(), 11),
             "once it is logged" => {
                 first.store.catch_up_calls();
-                assert!(peer.store.read_calls().await.unwrap(), "the warning stays");
+                assert_eq!(peer.store.read_calls().await.unwrap(), None, "the warning stays");
                 peer
             }
             _ => peer,
         };
         assert_ne!(sdk_try(&retried_at, &ann, 1).await.nonce, earlier, "{case}");
     }
+}
+
+#[tokio::test]
+async fn a_gateway_that_stops_logs_the_calls_that_it_could_not() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let [last, peer] = [1, 2].map(|seed| beside(cache.path(), seed));
+    let calls = cache.path().join("calls");
+    std::fs::write(&calls, "no folder").unwrap();
+    let lost = deliver(sdk_try(&last, &ann, 0).await).await;
+    std::fs::remove_file(calls).unwrap();
+    // On a slow disk the write outlasts the wait.
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while peer.store.read_calls().await.unwrap().is_some() {
+        assert!(Instant::now() < deadline, "the warning stays");
+        last.log_last_calls().await;
+    }
+    assert_eq!(sdk_try(&peer, &ann, 1).await.nonce, lost);
+}
+
+#[tokio::test]
+async fn a_warning_casts_no_doubt_on_calls_that_began_well_after_the_loss() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let folder = cache.path().join("127.0.0.1:1");
+    let mark = disk::open(&locks::mark_of(&folder)).unwrap();
+    mark.set_modified(std::time::SystemTime::now() + Duration::from_secs(10 * 60)).unwrap();
+    let next = beside(cache.path(), 1);
+    assert!(next.store.read_calls().await.unwrap().is_some());
+    let lost = deliver(sdk_try(&next, &ann, 0).await).await;
+    assert_eq!(sdk_try(&next, &ann, 1).await.nonce, lost);
 }
