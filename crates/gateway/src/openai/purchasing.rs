@@ -91,7 +91,7 @@ pub async fn purchase_each(
 }
 
 /// Has each keyed choice that was overturned and refunded bought anew, or the others could never be delivered.
-/// If none stands, nothing is paid for, and the request ends as one with a single choice does.
+/// If none stands or is on order, nothing is paid for, and the request ends as one with a single choice does.
 async fn replace_fallen(
     records: &RecordsOf<'_>,
     arrivals: &mut [Arrival<'_>],
@@ -99,7 +99,16 @@ async fn replace_fallen(
     let chains = arrivals.iter().map(|it| Vec::from_iter(it.keyed_nonces().take(MOST_REPLACED)));
     let latest = Vec::from_iter(chains.map(|chain| first_not_fallen(records, chain)));
     let latest = try_join_all(latest).await?;
-    if latest.iter().flatten().any(|&(_, stands)| stands) {
+    let mut may_be_paid = latest.iter().flatten().any(|&(_, stands)| stands);
+    let has_fallen = arrivals
+        .iter()
+        .zip(&latest)
+        .any(|(arrival, latest)| arrival.keyed_nonces().next() != latest.map(|it| it.0));
+    // An order stands though its request has failed.
+    for &(nonce, _) in latest.iter().flatten().filter(|_| has_fallen) {
+        may_be_paid = may_be_paid || records.owner(nonce).await?.is_some();
+    }
+    if may_be_paid {
         for (arrival, latest) in arrivals.iter_mut().zip(latest) {
             latest.into_iter().for_each(|(nonce, _)| arrival.replace_keyed_nonce(nonce));
         }

@@ -1,0 +1,13 @@
+# B278: a keyed retry got a 410 while another choice was on order
+
+**Found by** an independent test of the fix for [B295](bug-B295-one-overturned-choice-stranded-the-rest.md), which left this case.
+
+**How it showed.** One of two choices was overturned, and the other's server was slow. The retry got a 410, and the slow choice was then claimed, paid for and never delivered.
+
+**Cause.** A fallen choice was replaced only if another had a claim. But an order stands after its request has failed.
+
+**Fix.** It is also replaced if the log of purchases has an order for another.
+
+**Cost.** Reads of that log, once a choice has fallen. A gateway with other books does not know of the order, and still gives the 410 until the claim.
+
+**Test.** `a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_order`.
