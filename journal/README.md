@@ -572,6 +572,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B243](bug-B243-what-a-void-cost.md) | A void cost a buyer its audit, and a volunteer its bond | No |
 | [B260](bug-B260-a-long-tick-forgot-an-outage.md) | A long tick made the judge forget an outage | No |
 | [B261](bug-B261-a-long-tick-failed-purchases.md) | A long tick failed sound purchases | No |
+| [B262](bug-B262-a-void-answer-held-up-reads.md) | A void answer held up reads while a replica was down | No |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
 | [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |

@@ -3,7 +3,7 @@
 use std::io;
 
 use tollgate_judge_state::payloads::{read_transcript, unpack};
-use tollgate_protocol::{AnswerNo, AnswerRef, KeptClaim, Query, Reply, Status, Transcript};
+use tollgate_protocol::{AnswerNo, AnswerRef, By, KeptClaim, Query, Reply, Status, Transcript};
 use tollgate_rules::{Rules, Store};
 
 use super::disk::PayloadDisk;
@@ -43,11 +43,13 @@ pub async fn lost_and_pending(
 }
 
 fn pending_claims(rules: &Rules<impl Store>, answers: Vec<AnswerNo>) -> Vec<KeptClaim> {
-    let is_pending = |&no: &AnswerNo| {
-        let query = Query::Answer { answer: AnswerRef::No(no), games_from: Query::NO_GAMES };
-        matches!(rules.query(&query), Reply::Answer(Some(view)) if view.status == Status::Pending)
-    };
+    let is_pending = |&no: &AnswerNo| has_status(rules, no, Status::Pending);
     answers.into_iter().filter(is_pending).filter_map(|no| rules.kept_claim(no)).collect()
+}
+
+fn has_status(rules: &Rules<impl Store>, answer: AnswerNo, status: Status) -> bool {
+    let query = Query::Answer { answer: AnswerRef::No(answer), games_from: Query::NO_GAMES };
+    matches!(rules.query(&query), Reply::Answer(Some(view)) if view.status == status)
 }
 
 /// The transcripts of `claims`, with what this replica lacks fetched from its peers, and the answers that every
@@ -66,7 +68,18 @@ async fn search(
     });
     let own: Vec<(KeptClaim, Option<Transcript>)> = reading.await?;
     let lacking = own.iter().filter(|(_, found)| found.is_none()).map(|(claim, _)| claim);
-    let wanted = Vec::from_iter(lacking.map(|it| (it.payload_id.0, Some(it.summary.answer.0))));
+    let mut lacking = Vec::from_iter(lacking.copied());
+    if !lacking.is_empty() {
+        // Every replica has said that it lacks a void answer's payload, so a silent one is not waited for.
+        let dropping_void = disk.machine.with_rules(|rules| {
+            lacking
+                .retain(|it| !has_status(rules, it.summary.answer, Status::Overturned(By::Loss)));
+            lacking
+        });
+        lacking = dropping_void.await?;
+    }
+    let wanted = lacking.iter().map(|it| (it.payload_id.0, Some(it.summary.answer.0)));
+    let wanted = Vec::from_iter(wanted);
     wanted.iter().filter_map(|&(_, answer)| answer).for_each(|it| disk.bindings.suspect(it));
     let (fetched, is_final) = fetcher.fetch_answers(wanted).await;
     if !is_final {

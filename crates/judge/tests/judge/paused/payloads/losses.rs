@@ -51,3 +51,21 @@ async fn a_client_gets_the_rest_of_a_page_as_soon_as_its_lost_answer_is_void() {
     assert_eq!(Vec::from_iter(found.iter().map(|it| it.answer)), [kept]);
     assert_eq!(bench.status_of(lost).await, Status::Overturned(By::Loss));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_void_answer_holds_up_no_read_while_a_replica_is_down() {
+    let bench = Bench::new().await;
+    let lost = bench.sell_and_lose().await;
+    let (kept, _) = bench.sell_many(2..3).await.remove(0);
+    bench.client.transcripts_of(vec![lost]).await;
+    sleep(MOMENT).await;
+    let [up @ .., down] = bench.roles();
+    bench.unplug(down.id);
+    for node in up {
+        let query = Query::Transcripts(Scope::Only(vec![lost, kept]));
+        let Ok(Reply::Transcripts(page)) = node.replica.query(query).await else {
+            panic!("replica {} fails the read", node.id)
+        };
+        assert_eq!(Vec::from_iter(page.items.iter().map(|it| it.answer)), [kept]);
+    }
+}
