@@ -567,6 +567,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B276](bug-B276-retry-of-an-unlogged-call.md) | On a full disk, an SDK's retry got an earlier call's answer | [Yes](../README.md#known-issues) |
 | [B277](bug-B277-cleaned-cache-revived-a-purchase.md) | Cleaning the cache brought back a purchase that a peer had delivered | [Yes](../README.md#known-issues) |
 | [B278](bug-B278-410-beside-a-choice-on-order.md) | A keyed retry got a 410 while another choice was on order | No |
+| [B279](bug-B279-key-reused-with-an-audit.md) | A key that was reused with an audit paid for choices that it never got | No |
 | [B237](bug-B237-closed-stream-paid-whole-twice.md) | A closed stream whose server was cut off was paid whole twice | No |
 | [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | No |
 | [B243](bug-B243-what-a-void-cost.md) | A void cost a buyer its audit, and a volunteer its bond | No |

@@ -189,7 +189,13 @@ async fn buy_all(
         drop(funding::fund_choices(gateway, payer, prepared, &unbought).await?);
     }
     let mut responses = Responses::default();
-    responses.add(Vec::from_iter(claimed.into_iter().map(|it| buy(it, of_claimed.again())))).await;
+    for group in in_turn(gateway, payer, prepared, claimed).await? {
+        if !responses.has_failed() {
+            responses
+                .add(Vec::from_iter(group.into_iter().map(|it| buy(it, of_claimed.again()))))
+                .await;
+        }
+    }
     if !responses.has_failed() {
         let payers = funding::fund_choices(gateway, payer, prepared, &unbought).await?;
         let purchases = rest.into_iter().zip(payers).map(|(choice, payer)| buy(choice, payer));
@@ -197,6 +203,27 @@ async fn buy_all(
         responses.add(purchases).await;
     }
     Ok(responses)
+}
+
+/// Puts first the `claimed` choices that lack the audit which their request wants. They will most likely fail it, and
+/// the others must not have been bought again by then.
+async fn in_turn<'a>(
+    gateway: &Gateway,
+    payer: &Payer,
+    prepared: &Prepared,
+    claimed: Vec<Choice<'a>>,
+) -> Result<[Vec<Choice<'a>>; 2], ApiError> {
+    let mut groups = [Vec::new(), Vec::new()];
+    if !prepared.request().audit {
+        return Ok([claimed, Vec::new()]);
+    }
+    let records = RecordsOf(gateway, payer.user().key());
+    let nonces = Vec::from_iter(claimed.iter().map(|it| it.dispatch.ticket.nonce));
+    let lack_audits = try_join_all(nonces.into_iter().map(|it| records.lacks_audit(it))).await?;
+    for (choice, lacks_audit) in claimed.into_iter().zip(lack_audits) {
+        groups[usize::from(!lacks_audit)].push(choice);
+    }
+    Ok(groups)
 }
 
 /// Finds the purchase that a request belongs to, which may be a new one.

@@ -1,6 +1,6 @@
 //! What the log of purchases and the judge know of one user's purchases.
 
-use tollgate_protocol::{AnswerId, AnswerRef, Identity, PartyKey, Salt, Status};
+use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, PartyKey, Salt, Status};
 
 use super::Gateway;
 use super::error::ApiError;
@@ -49,9 +49,19 @@ impl RecordsOf<'_> {
 
     /// The status of the answer that `nonce` has bought, if the judge has one.
     pub async fn status(&self, nonce: Nonce) -> Result<Option<Status>, ApiError> {
+        Ok(self.answer(nonce).await?.map(|it| it.status))
+    }
+
+    /// Whether `nonce` has bought an answer that stands, and has ordered no audit of it.
+    pub async fn lacks_audit(&self, nonce: Nonce) -> Result<bool, ApiError> {
+        Ok(self.answer(nonce).await?.is_some_and(|it| {
+            !matches!(it.status, Status::Overturned(_)) && !it.audit.is_some_and(|it| it.is_ordered)
+        }))
+    }
+
+    async fn answer(&self, nonce: Nonce) -> Result<Option<AnswerView>, ApiError> {
         let Some(id) = self.spent_on(nonce).await? else { return Ok(None) };
-        let view = self.patiently(self.0.client.agreed_answer(AnswerRef::Id(id))).await?;
-        Ok(view.map(|it| it.status))
+        self.patiently(self.0.client.agreed_answer(AnswerRef::Id(id))).await
     }
 
     async fn patiently<T>(&self, asking: impl Future<Output = T>) -> Result<T, ApiError> {

@@ -238,3 +238,34 @@ async fn a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_
     .await;
     assert_eq!(square.client.overview().await.counts.claimed, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_reused_with_an_audit_buys_no_fallen_choice_again() {
+    let square = Square::open().await;
+    let (keep, mut lies) = mpsc::unbounded_channel();
+    let server = square.rogue("server", move |deal| {
+        let keep = keep.clone();
+        async move {
+            let receipt = deal.claim(&deal.truth).await.unwrap();
+            let (lie, salt) = (deal.excerpt(0, &deal.falsehood()), deal.order.body.task.salt);
+            _ = keep.send(Equivocation::find(receipt.body.answer, &lie, &deal.truth, salt));
+            vec![deal.says(&deal.truth), Delivery::Receipt(receipt)]
+        }
+    });
+    server.await;
+    let user = square.party(PLENTY).await;
+    let api = start(&square, &user).await.router();
+    assert_eq!(post(api, "free", Some("key"), json!({"n": 2})).await.0, 200);
+    let evidence = lies.recv().await.unwrap().unwrap();
+    let party = square.client.party(user.clone());
+    party.transact(Transaction::Contradict(evidence.into())).await.unwrap();
+
+    square.plain_server("other").await;
+    let _auditor = square.auditor().await;
+    let api = start(&square, &user).await.router();
+    eventually("the key is refused", async || {
+        post(api.clone(), "free", Some("key"), json!({"n": 2, "audit": true})).await.0 != 503
+    })
+    .await;
+    assert_eq!(square.client.overview().await.counts.claimed, 2, "a choice is paid for in vain");
+}
