@@ -574,6 +574,8 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B260](bug-B260-a-long-tick-forgot-an-outage.md) | A long tick made the judge forget an outage | No |
 | [B261](bug-B261-a-long-tick-failed-purchases.md) | A long tick failed sound purchases | No |
 | [B262](bug-B262-a-void-answer-held-up-reads.md) | A void answer held up reads while a replica was down | No |
+| [B264](bug-B264-a-restarting-voter-ends-slow-installs.md) | A voter that keeps restarting ends the others' slow installs | [Yes](../README.md#known-issues) |
+| [B265](bug-B265-a-pause-ended-every-transfer.md) | A candidate's short pause ended every transfer | No |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
 | [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |

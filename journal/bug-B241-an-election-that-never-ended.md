@@ -8,7 +8,7 @@
 
 **Fix** (`raft::catch_ups`).
 
-- A voter refuses pre-votes from the moment that it takes a vote which it will hold back. That rests on no timer of its disk. The candidate pings in the vote's own call, and the voter lets go after 2 s of silence.
+- A voter refuses pre-votes from the moment that it takes a vote which it will hold back. That rests on no timer of its disk. The candidate pings in the vote's own call, and the voter lets rivals campaign after 2 s of silence. At first that [ended the transfer too](bug-B265-a-pause-ended-every-transfer.md).
 - A failed snapshot is tried again within the campaign, so the voter stays held. It is given up after 10 s with no gain, twice as long each time. The candidate then stands back for 2 s, since another may reach that voter.
 - While a transfer has gained within 20 s, its candidate refuses rivals' pre-votes, and counts no pre-vote of a replica that needs a snapshot itself. So one that keeps restarting ends nobody else's transfer.
 - A candidate's snapshot no longer starts its lease as a leader, which could run out before it had won.

@@ -39,7 +39,7 @@ const CHECKED_AT_ONCE: usize = 32;
 /// How long a backup waits for its entry to be committed and applied, and for the checkpoint there.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(600);
 
-/// A voter that is being sent a candidate's log waits this long for its next ping.
+/// A voter that is being sent a candidate's log refuses pre-votes for this long after each of its pings.
 const CANDIDATE_SILENCE: Duration = Duration::from_secs(2);
 
 type Answers = BoxStream<'static, io::Result<Answer>>;
@@ -345,14 +345,23 @@ impl Replica {
             applied: self.machine.applied().index,
         };
         let rejoin = self.rejoin.clone();
+        let catch_ups = self.catch_ups.clone();
         let ballot = async move {
-            let _held = held;
-            let silence =
-                async { while let Ok(Some(_)) = timeout(CANDIDATE_SILENCE, pings.next()).await {} };
+            // Silence lets rivals campaign. But none may be able to, so the transfer goes on until one does.
+            let hang_up = async move {
+                let mut _held = held;
+                loop {
+                    _held = match timeout(CANDIDATE_SILENCE, pings.next()).await {
+                        Ok(Some(_)) => Some(catch_ups.hold_ballot()),
+                        Ok(None) => break,
+                        Err(_) => None,
+                    };
+                }
+            };
             tokio::select! {
                 biased;
                 arrived = rejoin.wait_for_log(term, last) => arrived.map(|()| ballot),
-                () = silence => Err(io::Error::other("the candidate has fallen silent")),
+                () = hang_up => Err(io::Error::other("the candidate has hung up")),
             }
         };
         Ok(stream::iter([Ok(Answer::Behind(behind))]).chain(ballot.into_stream()).boxed())

@@ -110,3 +110,32 @@ async fn two_voters_whose_installs_hang_do_not_hold_up_the_other_two() {
     bench.restart_on_same_links(also_late, false).await;
     bench.sells_within(60 * SECOND).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_candidate_that_falls_silent_now_and_then_keeps_its_transfers() {
+    let (bench, [holder, ..]) = Bench::after_power_cut(1, 0).await;
+    let began = tokio::time::Instant::now();
+    let is_silent = move || began.elapsed().as_millis() % 7300 >= 5000;
+    bench.lose(move |it| {
+        slow_snapshots(15 * SECOND)(it)
+            || (it.from == holder as ReplicaId && is_silent() && began.elapsed() < 60 * SECOND)
+    });
+    bench.sells_within(40 * SECOND).await.unwrap();
+}
+
+/// Known issue B264. On disks that flush in 200 ms, an install takes 45 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a new term has ended their installs")]
+async fn a_replica_that_restarts_ends_no_other_voters_slow_install() {
+    let (mut bench, [.., slow, also_slow, restarting]) = Bench::after_power_cut(2, 0).await;
+    bench.lose(slow_snapshots(5 * SECOND));
+    let term = bench.wait_for_campaign().await;
+    [slow, also_slow].iter().for_each(|&id| bench.nodes[id].cpu.stall(Pool::Rules));
+    bench.nodes[restarting].replica.stop();
+    bench.unplug(restarting as ReplicaId);
+    sleep(30 * SECOND).await;
+    assert_eq!(bench.term(), term);
+    bench.restart_on_same_links(restarting, false).await;
+    sleep(10 * SECOND).await;
+    assert!(bench.term() == term, "a new term has ended their installs");
+}
