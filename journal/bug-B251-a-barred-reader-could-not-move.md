@@ -8,6 +8,6 @@
 
 **Fix** (`recovery::removed_readers`). It puts off only what needs the admission: reading, challenging or defending an answer that the key could not read after its removal, taking a seat, and a seat's reports. The rest of the same batch goes through. A public market bars nobody, since a removal changes nothing there.
 
-**Cost.** While something of its own is put off, the key's moves wait up to 0.1 s more. Its seat can be drawn until it misses its report or the removal is repeated, and it may read an answer whose audit it owes, as it could after the removal. A list of answers waits whole if any of them must.
+**Cost.** While something of its own is put off, the key's moves wait up to 0.1 s more. Its seat can be drawn until it misses its report or the removal is repeated, which is [B263](bug-B263-a-barred-seat-reads-new-audits.md). A list of answers waits whole if any of them must.
 
 **Tests.** judge `a_reader_whose_removal_the_state_lacks_still_plays_the_game_that_it_has`. `a_reader_whose_removal_the_state_lacks_neither_reads_nor_challenges` ran in a public market, and now runs in a private one. No test cuts the command short on real processes.

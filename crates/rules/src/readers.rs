@@ -111,10 +111,13 @@ impl State {
             || self.is_published(answer.no)?)
     }
 
-    fn has_game_or_audit(&self, dispute: &Dispute, party: AccountNo) -> Result<bool, Refusal> {
+    fn has_game(&self, dispute: &Dispute, party: AccountNo) -> Result<bool, Refusal> {
         let games = [dispute.defender(party, false)?, dispute.last_challenge(party)?];
-        Ok(games.iter().flatten().any(|player| dispute.tree.is_in_play(player))
-            || self.audit_owed_by(&dispute.answer, party).is_some())
+        Ok(games.iter().flatten().any(|player| dispute.tree.is_in_play(player)))
+    }
+
+    fn has_game_or_audit(&self, dispute: &Dispute, party: AccountNo) -> Result<bool, Refusal> {
+        Ok(self.has_game(dispute, party)? || self.audit_owed_by(&dispute.answer, party).is_some())
     }
 }
 
@@ -129,7 +132,8 @@ impl<S: Store> Rules<S> {
         }
         let Scope::Only(named) = scope else { return Err(Refusal::NotAdmitted) };
         // A page's `next` counts places in the list, so a withheld answer keeps its place.
-        let screen = |&no| if self.is_withheld(reader, no) { NO_ANSWER } else { no };
+        let is_withheld = |no| self.is_withheld(reader, no, State::has_game_or_audit);
+        let screen = |&no| if is_withheld(no) { NO_ANSWER } else { no };
         let screened = Vec::from_iter(named.iter().take(MOST_SCREENED).map(screen));
         if !screened.is_empty() && screened.iter().all(|&no| no == NO_ANSWER) {
             return Err(Refusal::NotAdmitted);
@@ -155,13 +159,19 @@ impl<S: Store> Rules<S> {
             .then(|| self.read(&(), || state.nth_publication(nth)))??
     }
 
-    /// Whether answer `no` would be withheld from `key` if that were no admitted reader.
+    /// Whether answer `no` would be withheld from `key` if that were no admitted reader. An audit does not count,
+    /// since a removal would have ended the draws.
     pub fn needs_admission(&self, key: PartyKey, no: AnswerNo) -> bool {
-        self.is_withheld(Some(key), no)
+        self.is_withheld(Some(key), no, State::has_game)
     }
 
     /// Whether a `reader` that does not read all answers may not read this one.
-    fn is_withheld(&self, reader: Option<PartyKey>, no: AnswerNo) -> bool {
+    fn is_withheld(
+        &self,
+        reader: Option<PartyKey>,
+        no: AnswerNo,
+        has_duty: fn(&State, &Dispute, AccountNo) -> Result<bool, Refusal>,
+    ) -> bool {
         let state = &self.state;
         let may_read = || match reader {
             Some(key) => state.reads_unadmitted(key, &state.answer(no)?),
@@ -169,7 +179,7 @@ impl<S: Store> Rules<S> {
         };
         let is_playing = || {
             let party = state.ledger.find(reader?).filter(|_| self.dispute_cache.is_live(no))?;
-            let read = |it: &Dispute| self.read(it, || state.has_game_or_audit(it, party));
+            let read = |it: &Dispute| self.read(it, || has_duty(state, it, party));
             self.dispute_cache.read(&self.store, no, read)?
         };
         no.0 < state.head.counts.claimed
