@@ -1,4 +1,4 @@
-# B290: a vouch let a removed reader read again
+# B290: a vouch let a removed reader read again (partly open)
 
 **Found by** an independent test of the core, on real processes.
 
@@ -11,3 +11,10 @@
 **Cost.** With removals on record, a vouch waits up to 3 s for missing replicas, and each but the last waits 10 s for a leader.
 
 **Test.** tollgate `a_vouch_for_old_images_lets_no_removed_reader_back_in` failed without it.
+
+## What an independent test of the fix found
+
+If the lost hosts came back between two vouches, the last was refused as needless, and repeated nothing. A refused vouch now repeats the removals too, if the judge has a leader. So one that is refused with no leader waits 10 s. tollgate `a_last_vouch_that_is_no_longer_needed_still_repeats_removals` shows it.
+
+**Still open.** If the operator then runs nothing more, the removal stays undone, and replicas that have started since do not bar the key. Each vouch says to run `wait`. Only the operator's key can sign the removal, and the judge takes none until it has a leader. Not tried: leaving it signed with the replicas, for the first leader to log.
+`a_removal_outlasts_vouches_though_the_operator_runs_nothing_once_the_judge_serves` is expected to fail.

@@ -177,16 +177,17 @@ pub async fn repeat_in_new_epoch(office: &Office) {
 }
 
 /// The same after a vouch. The judge has no leader until the last replica that waits has had one.
-pub async fn repeat_after_vouch(office: &Office) {
+pub async fn repeat_after_vouch(office: &Office, is_accepted: bool) {
     if Removals::read(&office.dir).is_ok_and(|it| it == Removals::default()) {
         return;
     }
     let survey = status::survey_within(&office.cluster, FIRST_ELECTION);
     match survey.leader() {
         Ok(_) => repeat_in_new_epoch(office).await,
+        Err(_) if !is_accepted => {}
         Err(_) => eprintln!(
             "The judge has no leader yet, so your removals are not yet made again. The next `vouch` \
-             does that, and so does `tollgate operator wait`."
+             does that. If the judge serves without one, run `tollgate operator wait`."
         ),
     }
 }

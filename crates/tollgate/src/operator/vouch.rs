@@ -45,8 +45,10 @@ pub async fn execute(
         removals::announce_to_those_present(&office.dir, &operator, replica).await?;
         operator.vouch(replica, accept_loss).await
     };
-    let report = patiently_as_peer(vouching).await??;
-    removals::repeat_after_vouch(office).await;
+    let vouched = patiently_as_peer(vouching).await?;
+    // An earlier vouch may have begun the epoch, and this replica have rejoined by itself since.
+    removals::repeat_after_vouch(office, vouched.is_ok()).await;
+    let report = vouched?;
     output.print(&Report { replica, last_index: report.last.index })
 }
 

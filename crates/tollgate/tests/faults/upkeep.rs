@@ -321,8 +321,9 @@ async fn a_removal_between_two_restores_outranks_the_admission_in_the_newer_back
     assert!(!Client::connect(&judges.cluster()).access(key).await.reads_all());
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_vouch_for_old_images_lets_no_removed_reader_back_in() {
+/// Three replicas come back on images from before a removal, and the first two are vouched for. Then come the
+/// `last_steps`.
+async fn assert_a_removal_outlasts_vouches(last_steps: impl AsyncFnOnce(&mut Judges)) {
     let mut judges = Judges::start().await;
     let key = Identity::from_secret([1; 32]).key();
     judges.operate(&["admit", &key.to_string()]).unwrap();
@@ -335,11 +336,41 @@ async fn a_vouch_for_old_images_lets_no_removed_reader_back_in() {
     for replica in old {
         judges.stuck(replica).await;
     }
-    for replica in old {
-        judges.operate(&["vouch", &replica.to_string(), "--accept-loss"]).unwrap();
+    for replica in ["0", "1"] {
+        judges.operate(&["vouch", replica, "--accept-loss"]).unwrap();
     }
+    last_steps(&mut judges).await;
     let access = patiently("a read", Client::connect(&judges.cluster()).access(key)).await;
     assert!(!access.reads_all(), "a removed reader reads again");
+}
+
+async fn replace_the_lost_replicas(judges: &mut Judges) {
+    [3, 4].into_iter().for_each(|replica| judges.boot(replica, Disk::Empty));
+    judges.serving(&ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_vouch_for_old_images_lets_no_removed_reader_back_in() {
+    assert_a_removal_outlasts_vouches(async |judges| {
+        judges.operate(&["vouch", "2", "--accept-loss"]).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_last_vouch_that_is_no_longer_needed_still_repeats_removals() {
+    assert_a_removal_outlasts_vouches(async |judges| {
+        replace_the_lost_replicas(judges).await;
+        judges.operate(&["vouch", "2", "--accept-loss"]).unwrap_err();
+    })
+    .await;
+}
+
+/// Known issue B290. Only the operator's key can repeat a removal.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a removed reader reads again")]
+async fn a_removal_outlasts_vouches_though_the_operator_runs_nothing_once_the_judge_serves() {
+    assert_a_removal_outlasts_vouches(replace_the_lost_replicas).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
