@@ -9,3 +9,5 @@
 **Fix.** It waits for an account and for enough credits, and its readiness says so. If it is not yet bonded, it names its standby once it has staked.
 
 **Test.** tollgate `a_server_with_a_standby_waits_for_its_account_and_its_credits` failed without it.
+
+An independent test of the fix found that a rich server whose `--stake` was under the least now waited for ever. It exits again: `a_server_that_may_not_stake_enough_does_not_wait_for_credits`.

@@ -108,7 +108,8 @@ impl Sales {
                 sales.stand_by(format!("{error:#}"));
                 let lacks_credits = matches!(
                     error.downcast_ref(),
-                    Some(OpenError::Refused(_, Refusal::NotBonded { .. }))
+                    Some(OpenError::Refused(_, Refusal::NotBonded { min_stake }))
+                        if sales.provider.stake >= *min_stake
                 );
                 if !lacks_credits && obligations.open().await.is_none() {
                     return Err(error.context("cannot sell"));

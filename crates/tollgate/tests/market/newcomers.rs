@@ -286,3 +286,13 @@ fn a_server_with_a_standby_waits_for_its_account_and_its_credits() {
     });
     assert_eq!(account.standby, standby.parse().ok());
 }
+
+#[test]
+fn a_server_that_may_not_stake_enough_does_not_wait_for_credits() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
+    join(dir, "me.key");
+    let settings = seller(ports.take().unwrap()).replace("5_000_000", "1000");
+    let refusal = Service::start(dir, &mut ports, "server", &settings).refusal();
+    assert!(refusal.contains("stake at least"), "{refusal}");
+}
