@@ -547,14 +547,15 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B230](bug-B230-a-cheater-whose-claim-is-refused.md) | The test of the SDKs failed about one run in a hundred | No |
 | [B233 to B235](bug-B233-to-B235-holds-and-deleted-keys.md) | Credits were held twice, and a deleted key went on ordering | No |
 | [B236](bug-B236-a-sale-that-nothing-woke.md) | A sale stood still for good at the end of its advance | No |
+| [B263](bug-B263-a-barred-seat-reads-new-audits.md) | A barred reader's seat reads prompts that were sold after its removal (partly open) | [Yes](../README.md#known-issues) |
 | [B297](bug-B297-the-old-judge-inherited-bind.md) | An upgrade's old judge inherited the variable that opens it to parties | No |
-| [B296](bug-B296-an-upgraded-mirror-mixed-two-histories.md) | An upgraded mirror mixed two histories | No |
+| [B296](bug-B296-an-upgraded-mirror-mixed-two-histories.md) | An upgraded mirror mixed two histories | [Yes](../README.md#known-issues) |
 | [B295](bug-B295-one-overturned-choice-stranded-the-rest.md) | One overturned choice stranded the others, which were paid for | No |
 | [B294](bug-B294-a-server-exited-at-a-restore.md) | A server exited at a restore that undid its account | No |
 | [B293](bug-B293-voided-collateral-shown-as-lost.md) | The explorer showed a voided answer's collateral as lost | No |
 | [B292](bug-B292-a-backup-replaced-the-only-copy-of-tokens.md) | A backup that lacked tokens replaced their only copy | No |
 | [B291](bug-B291-a-seats-allowance-in-no-gauge.md) | A seat's spent allowance was in no gauge | No |
-| [B290](bug-B290-a-vouch-admitted-a-removed-reader.md) | A vouch let a removed reader read again | No |
+| [B290](bug-B290-a-vouch-admitted-a-removed-reader.md) | A vouch let a removed reader read again | [Yes](../README.md#known-issues) |
 | [B238](bug-B238-stated-limit-sold-for-nothing.md) | A stated limit that filled the context was sold for nothing | No |
 | [B239](bug-B239-second-gateway-copied-the-books.md) | A second gateway copied the books of a running one | No |
 | [B240](bug-B240-bound-with-a-fraction-rounded-outwards.md) | A large bound with a fraction or an exponent was rounded outwards | No |

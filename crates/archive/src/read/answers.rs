@@ -131,10 +131,10 @@ impl Archive {
     }
 
     /// Its row is not checked, so that damage to it keeps no mirror from starting.
-    pub(crate) fn last_answer(&self) -> Result<Option<(AnswerNo, AnswerId)>> {
-        let select = "SELECT number, id FROM answers ORDER BY number DESC";
+    pub(crate) fn last_answer_below(&self, below: u64) -> Result<Option<(AnswerNo, AnswerId)>> {
+        let select = "SELECT number, id FROM answers WHERE number < ? ORDER BY number DESC";
         let read = |row: &Row| Ok((AnswerNo(number(row, 0)?), AnswerId(row.get(1)?)));
-        Ok(self.db.query_row(select, [], read).optional()?)
+        Ok(self.db.query_row(select, [integer(below)], read).optional()?)
     }
 
     pub(crate) fn first_pending(&self) -> Result<Option<u64>> {

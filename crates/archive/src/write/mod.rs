@@ -42,6 +42,8 @@ pub struct Recorder {
     head: Head,
     /// Whether the state is as of [`Head::last_entry`]. After a restart it is older for a while.
     is_current: bool,
+    /// The bound of the last comparison of its answers with such a state's.
+    compared_below: Option<u64>,
     /// Whether the last flush may have left changed accounts for the next.
     has_accounts_left: bool,
     models: Vec<Manifest>,
@@ -65,6 +67,7 @@ impl Recorder {
             flushed_at: (head.now, Instant::now()),
             head,
             is_current: false,
+            compared_below: None,
             has_accounts_left: false,
             models: Vec::new(),
             touched: BTreeMap::new(),
@@ -92,7 +95,7 @@ impl Recorder {
     /// Says that `state` is as of entry `index`, because it has been opened or taken from a snapshot.
     /// If the archive ends before that, it has a [`Gap`], and later flushes copy what the state has.
     pub fn resume(&mut self, index: u64, state: &mut dyn State) -> Result<()> {
-        self.is_current = false;
+        (self.is_current, self.compared_below) = (false, None);
         self.catch_up(index, state)?;
         if index > self.head.last_entry {
             // What is touched but not yet written is read from the new state, like the rest.
@@ -135,23 +138,30 @@ impl Recorder {
         if is_due { self.flush(state).map(drop) } else { Ok(()) }
     }
 
-    /// Notes whether `state` has got as far as the archive, and fails if it has got there by another log.
+    /// Notes whether `state` has got as far as the archive, and fails if it is on its way by another log.
     /// A mirror that was upgraded with no backup has nothing else by which to tell.
     fn catch_up(&mut self, index: u64, state: &dyn State) -> Result<()> {
         let has_caught_up = index >= self.head.last_entry;
-        if has_caught_up && !self.is_current && !self.is_continued_by(state)? {
-            let finding = Error::OtherHistory.to_string();
-            self.deviation(Deviation { finding, has_stopped: true })?.wait()?;
-            return Err(Error::OtherHistory);
+        if !self.is_current {
+            let below =
+                if has_caught_up { u64::MAX } else { state::overview(state).counts.claimed };
+            let is_due = self.compared_below.replace(below) != Some(below);
+            if is_due && !self.has_last_answer_below(below, state)? {
+                let finding = Error::OtherHistory.to_string();
+                self.compared_below = None;
+                self.deviation(Deviation { finding, has_stopped: true })?.wait()?;
+                return Err(Error::OtherHistory);
+            }
         }
         self.is_current = has_caught_up;
         Ok(())
     }
 
-    fn is_continued_by(&self, state: &dyn State) -> Result<bool> {
+    /// Whether `state` has the last of the archive's answers whose numbers are `below` this.
+    fn has_last_answer_below(&self, below: u64, state: &dyn State) -> Result<bool> {
         self.writer.latest().wait()?;
         let archive = Archive::open(&self.directory)?;
-        let Some((no, id)) = archive.last_answer()? else { return Ok(true) };
+        let Some((no, id)) = archive.last_answer_below(below)? else { return Ok(true) };
         let is_there = no.0 < state::overview(state).counts.claimed
             && state::answer(state, no, u64::MAX).is_none_or(|it| it.receipt.id == id);
         if !is_there {

@@ -249,3 +249,25 @@ fn a_snapshot_of_a_log_that_lacks_its_last_answer_stops_it_and_changes_no_answer
         assert_eq!(archive.answer(AnswerRef::No(OPEN)).unwrap(), before);
     }
 }
+
+/// Resumes an archive on a snapshot of a shorter log, which has `count` other answers.
+fn assert_a_shorter_log_stops_it(count: usize) {
+    let (script, other) = (Script::new(), Script::with_other_answers(count));
+    let (mut mirror, mut restored) = (Mirror::new(&script), Mirror::new(&other));
+    mirror.finish();
+    restored.finish();
+    let resumed = mirror.recorder.resume(mirror.applied as u64 - 1, &mut restored.rules);
+    assert!(resumed.is_err(), "it goes on with answers that are undone");
+}
+
+#[test]
+fn a_snapshot_of_a_shorter_log_with_other_answers_stops_it() {
+    assert_a_shorter_log_stops_it(2);
+}
+
+/// Known issue B296. Such a state is like the one that a restart begins with.
+#[test]
+#[should_panic(expected = "it goes on with answers that are undone")]
+fn a_snapshot_of_a_shorter_log_with_no_new_answer_stops_it() {
+    assert_a_shorter_log_stops_it(0);
+}
