@@ -45,3 +45,5 @@ A purchase now takes about 2 ms more than before any fix, and the gateway is nea
 | A replica's peak memory, MiB | 384, 382, 379 | 395, 396, 389 |
 
 The gateway now misses its goal of 5 ms added. [N10](bug-N10-balance-spent-elsewhere.md)'s reading is the likely cause, but no fix was timed by itself.
+
+The same comparison with `be76ed41` is in [the manual](../docs/performance.md). The gateway added 5.5 to 6.2 ms there, where the last release added 2.3 to 3.3. The storm's first tokens had a p99 of 28 to 29 ms, for 22 to 26.
