@@ -12,11 +12,17 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Genesis, REPLICAS, encode};
 use tonic::transport::Certificate;
 
-use crate::tls::unreadable_pem;
 use crate::{Addresses, FileError, Relocation, ReplicaId, file, first_key_file};
 
 /// What comes before the digest of the genesis, in the authority's name.
 const GENESIS_LABEL: &str = "genesis ";
+
+/// What is wrong with a file whose `field` should hold a certificate or a key.
+pub(crate) fn unreadable_pem(field: &str) -> String {
+    format!(
+        "`{field}` is not valid PEM; remove any indent from its lines, or get a new copy of this file"
+    )
+}
 
 /// The public description of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

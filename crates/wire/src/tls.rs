@@ -16,7 +16,7 @@ use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerCon
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tonic::transport::ClientTlsConfig;
 
-use crate::cluster::tls_name;
+use crate::cluster::{tls_name, unreadable_pem};
 use crate::{Cluster, PADDED_HTTP2, ReplicaId, ReplicaSecrets};
 
 pub(crate) const HTTP2: &[u8] = b"h2";
@@ -46,13 +46,6 @@ fn prefer_cheap_key_exchange() {
 
 fn certificate(pem: &str) -> io::Result<CertificateDer<'static>> {
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(io::Error::other)
-}
-
-/// What is wrong with a file whose `field` should hold a certificate or a key.
-pub(crate) fn unreadable_pem(field: &str) -> String {
-    format!(
-        "`{field}` is not valid PEM; remove any indent from its lines, or get a new copy of this file"
-    )
 }
 
 impl Cluster {

@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use serde_json::Value;
 use tollgate_model_import::Json;
 
-use super::bounds::{is_misread, round_inwards};
+use super::bounds::{is_long_integer, is_misread, round_inwards};
 use crate::openai::error::ApiError;
 
 /// Once it is parsed, an object takes over 400 bytes, however few it has in the body.
@@ -111,14 +111,6 @@ fn with_marks(json: &[u8], is_wanted: fn(&str) -> bool) -> Option<Vec<u8>> {
         }
     }
     (marked.len() > json.len()).then_some(marked)
-}
-
-pub(super) fn is_long_integer(word: &str) -> bool {
-    let digits = word.strip_prefix('-').unwrap_or(word);
-    digits.starts_with(|first| ('1'..='9').contains(&first))
-        && digits.bytes().all(|it| it.is_ascii_digit())
-        && word.parse::<i64>().is_err()
-        && word.parse::<u64>().is_err()
 }
 
 /// JavaScript that cuts a string within an emoji writes half a surrogate pair. Each becomes U+FFFD.

@@ -8,13 +8,19 @@ use std::cmp::Ordering;
 use serde_json::Value;
 use tollgate_model_import::Json;
 
-use super::body::is_long_integer;
-
 /// No output has more digits. Beyond this, to move a bound could only shut out a constant that equals it.
 const LARGEST_OUTPUT: f64 = 1e20;
 /// The keywords whose members are schemas, under names that a client chooses.
 const NAMING: [&str; 6] =
     ["properties", "patternProperties", "dependentSchemas", "dependencies", "$defs", "definitions"];
+
+pub fn is_long_integer(word: &str) -> bool {
+    let digits = word.strip_prefix('-').unwrap_or(word);
+    digits.starts_with(|first| ('1'..='9').contains(&first))
+        && digits.bytes().all(|it| it.is_ascii_digit())
+        && word.parse::<i64>().is_err()
+        && word.parse::<u64>().is_err()
+}
 
 /// Whether `word` is a number that is read as a whole float which differs from it.
 pub fn is_misread(word: &str) -> bool {
