@@ -567,16 +567,17 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B275](bug-B275-cleaned-cache-paid-twice.md) | A retry paid twice after the cache was cleaned under a running gateway | No |
 | [B276](bug-B276-retry-of-an-unlogged-call.md) | On a full disk, an SDK's retry got an earlier call's answer | [Yes](../README.md#known-issues) |
 | [B277](bug-B277-cleaned-cache-revived-a-purchase.md) | Cleaning the cache brought back a purchase that a peer had delivered | [Yes](../README.md#known-issues) |
-| [B278](bug-B278-410-beside-a-choice-on-order.md) | A keyed retry got a 410 while another choice was on order | No |
+| [B278](bug-B278-410-beside-a-choice-on-order.md) | A keyed retry got a 410 while another choice was on order | [Yes](../README.md#known-issues) |
 | [B279](bug-B279-key-reused-with-an-audit.md) | A key that was reused with an audit paid for choices that it never got | No |
 | [B237](bug-B237-closed-stream-paid-whole-twice.md) | A closed stream whose server was cut off was paid whole twice | No |
-| [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | No |
+| [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | [Yes](../README.md#known-issues) |
 | [B243](bug-B243-what-a-void-cost.md) | A void cost a buyer its audit, and a volunteer its bond | No |
 | [B260](bug-B260-a-long-tick-forgot-an-outage.md) | A long tick made the judge forget an outage | No |
 | [B261](bug-B261-a-long-tick-failed-purchases.md) | A long tick failed sound purchases | No |
 | [B262](bug-B262-a-void-answer-held-up-reads.md) | A void answer held up reads while a replica was down | No |
 | [B264](bug-B264-a-restarting-voter-ends-slow-installs.md) | A voter that keeps restarting ends the others' slow installs | [Yes](../README.md#known-issues) |
 | [B265](bug-B265-a-pause-ended-every-transfer.md) | A candidate's short pause ended every transfer | No |
+| [B266](bug-B266-a-replica-stops-purging-its-log.md) | A replica stops purging its log | [Yes](../README.md#known-issues) |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
 | [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |

@@ -1,4 +1,4 @@
-# B242: a watcher reported past lies whose tokens were lost
+# B242: a watcher reported past lies whose tokens were lost (partly open)
 
 **Found by** an independent test of the fix of [N21](bug-N21-salvage-keeps-claims-without-tokens.md), on real processes.
 
@@ -16,7 +16,8 @@ A replica that lacks tokens asks every peer, and each notes what it could not fi
 
 **Cost.** The rest of such a page waits for the void, about a tenth of a second and a commit.
 
-**Limits.** Nothing is voided while a replica that may have the tokens is silent. As before, reads of that page then fail until the replica returns or is replaced, or the answer is pruned. A watcher's other checks wait behind that read, and it holds its report for as long as it would for any backlog.
+**Limits.** Nothing is voided while a replica that may have the tokens is silent. As before, reads of that page then fail until the replica returns or is replaced, or the answer is pruned. A watcher's other checks wait behind that read, and it holds its report for as long as it would for any backlog. After that, later lies can become final.
+Only read: a backup and a refill wait for the silent replica even over a void answer ([B262](bug-B262-a-void-answer-held-up-reads.md)).
 An answer that nobody reads is voided only if a scrub comes to it in time.
 Only read: a replica whose tokens become readable again while a void is uncommitted refuses that entry, and so may hold up a bare quorum.
 

@@ -1,4 +1,4 @@
-# B278: a keyed retry got a 410 while another choice was on order
+# B278: a keyed retry got a 410 while another choice was on order (partly open)
 
 **Found by** an independent test of the fix for [B295](bug-B295-one-overturned-choice-stranded-the-rest.md), which left this case.
 
