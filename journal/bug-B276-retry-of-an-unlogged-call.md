@@ -18,4 +18,4 @@ My first version doubted every call for 15 minutes, and did not write the record
 
 **Cost.** An SDK's retry lists the peers' marks. While a warning stands, one whose whole response was lost pays again. A disk that has become read-only takes no warning, and one that hangs gets it only after up to 15 seconds.
 
-**Tests.** `the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answer`, `a_gateway_that_stops_logs_the_calls_that_it_could_not` and `a_warning_casts_no_doubt_on_calls_that_began_well_after_the_loss`.
+**Tests.** `the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answer`, `a_gateway_that_stops_logs_the_calls_that_it_could_not` and `a_warning_casts_no_doubt_on_calls_that_began_well_after_the_loss`. `the_retry_of_a_call_that_left_no_warning_gets_no_earlier_calls_answer` and `a_lost_response_is_repeated_while_a_peer_cannot_log_its_calls` are expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Reads of that log, once a choice has fallen. A gateway with other books does not know of the order, and still gives the 410 until the claim.
 
-**Test.** `a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_order`.
+**Test.** `a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_order`. `a_gateway_with_other_books_replaces_an_overturned_choice_while_the_other_is_on_order` is expected to fail.

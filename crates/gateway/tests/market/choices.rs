@@ -210,8 +210,7 @@ async fn an_sdks_retry_buys_an_overturned_choice_anew_and_takes_up_the_others() 
     assert_a_retry_replaces_a_fallen_choice("").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_order() {
+async fn assert_a_retry_replaces_a_fallen_choice_beside_an_order(has_other_books: bool) {
     let square = Square::open().await;
     let (keep, mut deals) = mpsc::unbounded_channel();
     let server = square.rogue("server", move |deal| {
@@ -221,22 +220,42 @@ async fn a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_
     server.await;
     let user = square.party(PLENTY).await;
     let api = start(&square, &user).await.router();
-    let send = async || post(api.clone(), "free", Some("key"), json!({"n": 2})).await.0;
-    assert_eq!(send().await, 503);
+    let send = async |api| post(api, "free", Some("key"), json!({"n": 2})).await.0;
+    assert_eq!(send(api.clone()).await, 503);
     let deal = deals.recv().await.unwrap();
     let answer = deal.claim(&deal.truth).await.unwrap().body.answer;
     let (lie, salt) = (deal.excerpt(0, &deal.falsehood()), deal.order.body.task.salt);
     let evidence = Equivocation::find(answer, &lie, &deal.truth, salt).unwrap();
-    square.client.party(user).transact(Transaction::Contradict(evidence.into())).await.unwrap();
+    let party = square.client.party(user.clone());
+    party.transact(Transaction::Contradict(evidence.into())).await.unwrap();
 
     square.plain_server("other").await;
+    let api = if has_other_books {
+        let (next, data) = (start(&square, &user).await, square.dir.path().join("other"));
+        next.log_purchases_in(Folders { data, ..Folders::default() }).await;
+        next.router()
+    } else {
+        api
+    };
     eventually("a retry gets its choices", async || {
-        let status = send().await;
+        let status = send(api.clone()).await;
         assert_ne!(status, 410, "the other order may be paid for in vain");
         status == 200
     })
     .await;
     assert_eq!(square.client.overview().await.counts.claimed, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_order() {
+    assert_a_retry_replaces_a_fallen_choice_beside_an_order(false).await;
+}
+
+/// Known issue B278.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the other order may be paid for in vain")]
+async fn a_gateway_with_other_books_replaces_an_overturned_choice_while_the_other_is_on_order() {
+    assert_a_retry_replaces_a_fallen_choice_beside_an_order(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -159,3 +159,32 @@ async fn a_warning_casts_no_doubt_on_calls_that_began_well_after_the_loss() {
     let lost = deliver(sdk_try(&next, &ann, 0).await).await;
     assert_eq!(sdk_try(&next, &ann, 1).await.nonce, lost);
 }
+
+/// Known issue B276. The first gateway can write neither the call nor its warning, as on a read-only disk.
+#[tokio::test]
+#[should_panic(expected = "two calls have one answer")]
+async fn the_retry_of_a_call_that_left_no_warning_gets_no_earlier_calls_answer() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let shared = cache.path().join("gateways");
+    let [first, peer] = [1, 2].map(|seed| beside(&shared, seed));
+    let earlier = deliver(sdk_try(&peer, &ann, 0).await).await;
+    let aside = cache.path().join("aside");
+    std::fs::rename(&shared, &aside).unwrap();
+    std::fs::write(&shared, "no folder").unwrap();
+    first.arrive(&ann, KEY_NAME, &header(RETRY_COUNT, "0")).note_refusal(b"hi").await;
+    first.store.write_calls().await;
+    std::fs::remove_file(&shared).unwrap();
+    std::fs::rename(&aside, &shared).unwrap();
+    assert_ne!(sdk_try(&peer, &ann, 1).await.nonce, earlier, "two calls have one answer");
+}
+
+/// Known issue B276.
+#[tokio::test]
+#[should_panic(expected = "the retry pays again")]
+async fn a_lost_response_is_repeated_while_a_peer_cannot_log_its_calls() {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let [first, peer] = [1, 2].map(|seed| beside(cache.path(), seed));
+    std::fs::write(cache.path().join("calls"), "no folder").unwrap();
+    let lost = deliver(sdk_try(&first, &ann, 0).await).await;
+    assert_eq!(sdk_try(&peer, &ann, 1).await.nonce, lost, "the retry pays again");
+}
