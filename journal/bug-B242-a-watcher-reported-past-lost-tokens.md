@@ -21,4 +21,4 @@ Only read: a backup and a refill wait for the silent replica even over a void an
 An answer that nobody reads is voided only if a scrub comes to it in time.
 Only read: a replica whose tokens become readable again while a void is uncommitted refuses that entry, and so may hold up a bare quorum.
 
-**Tests.** judge `no_read_leaves_out_an_answer_that_is_pending_and_the_first_to_miss_it_has_it_voided` and `a_client_gets_the_rest_of_a_page_as_soon_as_its_lost_answer_is_void`.
+**Tests.** judge `no_read_leaves_out_an_answer_that_is_pending_and_the_first_to_miss_it_has_it_voided` and `a_client_gets_the_rest_of_a_page_as_soon_as_its_lost_answer_is_void`. `a_lost_answer_keeps_no_later_one_from_its_reader_while_a_replica_is_down` is expected to fail.

@@ -57,7 +57,7 @@ pub struct TestMarket {
     cluster: ClusterId,
     operator: Party,
     user: Identity,
-    manifest: Manifest,
+    pub manifest: Manifest,
     task: Task,
     /// The intervals of a game in which every pick is of the first segment, the lone step last.
     pub path: Vec<Interval>,

@@ -69,3 +69,27 @@ async fn a_void_answer_holds_up_no_read_while_a_replica_is_down() {
         assert_eq!(Vec::from_iter(page.items.iter().map(|it| it.answer)), [kept]);
     }
 }
+
+/// Known issue B242. A watcher's checks wait behind this read, and the later answer's window is open meanwhile.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a later answer became final behind the lost one")]
+async fn a_lost_answer_keeps_no_later_one_from_its_reader_while_a_replica_is_down() {
+    let settings = GameParams { challenge_window_ms: 40_000, ..GameParams::default() };
+    let bench = Bench::with(Genesis { settings, ..genesis() }).await;
+    let lost = bench.sell_and_lose().await;
+    bench.unplug(bench.roles()[4].id);
+    let (kept, _) = bench.sell_many(2..3).await.remove(0);
+    assert_eq!(bench.client.transcripts_of(vec![kept]).await.len(), 1);
+    let until_final = async {
+        while bench.status_of(kept).await != Status::Final {
+            sleep(SECOND).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = until_final => panic!("a later answer became final behind the lost one"),
+        found = bench.client.transcripts_of(vec![lost, kept]) => {
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.answer)), [kept]);
+        }
+    }
+}

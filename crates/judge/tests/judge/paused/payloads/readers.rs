@@ -1,9 +1,12 @@
 //! Rights to read that have ended.
 
 use tollgate_judge::RemovedReaders;
-use tollgate_protocol::{Admission, ReadRequest};
+use tollgate_merkle::Tree;
+use tollgate_protocol::{Admission, MILLION, ReadRequest};
+use tollgate_vm::{Depths, Image};
 
 use super::*;
+use crate::test_market::counting_model;
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_a_signed_read_is_of_no_use_once_it_has_expired() {
@@ -98,4 +101,48 @@ async fn a_reader_whose_removal_the_state_lacks_still_plays_the_game_that_it_has
     let page = read(vec![played]).await;
     assert!(matches!(page, Ok(Reply::Transcripts(page)) if page.items.len() == 1));
     assert!(read(vec![played, other]).await.is_err());
+}
+
+/// Known issue B263.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it reads what was sold after its removal")]
+async fn a_barred_readers_seat_never_reads_an_answer_that_was_sold_during_the_bar() {
+    let terms = Economics { audit_share_ppm: MILLION, seat_ration: 1, ..Economics::default() };
+    let founded = Genesis { terms, ..genesis() };
+    let mut bench = Bench::opened_by(TestMarket::open_in_private, RETENTION_BYTES, founded).await;
+    let operator = bench.client.party(identity(0));
+
+    // A model whose cache is one leaf has no seats.
+    let (mut manifest, program) = counting_model();
+    let depths = Depths { cache: 1, ..manifest.image.depths };
+    manifest.image = Image::new(depths, program.root(), Tree::new(&[], 0, 0).root());
+    manifest.name = "audited".into();
+    let model = manifest.root();
+    operator.register(manifest.clone()).await.unwrap();
+    bench.test_market.manifest = manifest;
+
+    let reader = bench.test_market.party(&bench.client, 7).await;
+    let decide = async |version, is_admitted| {
+        let admission = Admission { version, is_admitted };
+        operator.transact(Transaction::Admit { to: reader.key(), admission }).await.unwrap();
+    };
+    decide(10, true).await;
+    reader.seat(model, true).await.unwrap();
+    let record = Mutex::default();
+    let peers = crate::memory::operator(&bench.switch, &genesis(), identity(0), &record).peers;
+    let removed = identity(0).sign(genesis().cluster, RemovedReaders(vec![(reader.key(), 11)]));
+    for id in 0..5 {
+        peers.bar_readers(id, &removed).await.unwrap();
+    }
+
+    let filing = bench.test_market.claim(bench.server.key(), 0);
+    let answer = bench.server.claim(&filing).await.unwrap().body.answer;
+    sleep(5 * SECOND).await;
+    let replica = bench.nodes[0].replica.as_party(reader.key());
+    let read = || replica.query(Query::Transcripts(Scope::Only(vec![answer])));
+    assert!(read().await.is_err());
+
+    decide(11, false).await;
+    let is_read = matches!(read().await, Ok(Reply::Transcripts(page)) if !page.items.is_empty());
+    assert!(!is_read, "it reads what was sold after its removal");
 }
