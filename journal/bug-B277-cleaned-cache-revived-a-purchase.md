@@ -13,3 +13,10 @@
 **Cost.** One `stat` a second for each unfinished purchase. A purchase that a peer takes in the last second before a cleaning can still come back, and its answer is then given once more, for nothing.
 
 **Test.** `a_purchase_that_a_peer_has_delivered_does_not_come_back_after_a_cleaner`. `a_purchase_that_a_peer_takes_just_before_a_cleaner_comes_does_not_come_back` is expected to fail.
+
+## What an independent test of the fix found
+
+A cleaner that took 1 to 4 s made 5, 33 and 200 of 200 retries pay twice at a lone gateway. The files that it removed before the mark passed for ones that a peer had taken. A gateway with no peer now notes none.
+Beside a peer that stays open, since the two cases leave the same files. The fix stays, because it prevents a wrong answer, and such a cleaner made retries pay twice before [B275's fix](bug-B275-cleaned-cache-paid-twice.md) too. Not tried: having the peer leave a sign.
+
+`a_lone_gateways_purchase_outlasts_a_cleaner_that_reaches_the_mark_later` shows the first. `beside_a_peer_a_purchase_outlasts_a_cleaner_that_reaches_the_mark_later` is expected to fail.

@@ -231,6 +231,10 @@ impl Store {
     pub fn restore_folder(&self) -> io::Result<()> {
         let Some(Disk { folder, .. }) = self.disk.get() else { return Ok(()) };
         if !locks::is_cleaned(folder) {
+            // With no peer, a file that has gone shows only a cleaner which has yet to reach the mark.
+            if locks::peer_folders(folder)?.is_empty() {
+                return Ok(());
+            }
             for (key, handle) in self.with_table(|table| table.all_unfinished()) {
                 handle.file.note_if_taken(&files::path(folder, &key));
             }

@@ -475,6 +475,29 @@ async fn an_unfinished_purchase_outlasts_a_cleaner_that_spares_folders() {
     }
 }
 
+async fn assert_a_purchase_outlasts_a_slow_cleaner(has_peer: bool) {
+    let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+    let gateway = with_an_unfinished_purchase(cache.path(), &ann);
+    let _peer = has_peer.then(|| beside(cache.path(), 2));
+    std::fs::remove_file(files::path(&cache.path().join("127.0.0.1:1"), &key(&ann, 7))).unwrap();
+    gateway.store.restore_folder().unwrap();
+    clean(cache.path(), true);
+    gateway.store.restore_folder().unwrap();
+    assert_eq!(request(&gateway, &ann, b"hi").await.nonce, [7; 16], "its retry pays again");
+}
+
+#[tokio::test]
+async fn a_lone_gateways_purchase_outlasts_a_cleaner_that_reaches_the_mark_later() {
+    assert_a_purchase_outlasts_a_slow_cleaner(false).await;
+}
+
+/// Known issue B277. A file that a peer has taken is missing in the same way.
+#[tokio::test]
+#[should_panic(expected = "its retry pays again")]
+async fn beside_a_peer_a_purchase_outlasts_a_cleaner_that_reaches_the_mark_later() {
+    assert_a_purchase_outlasts_a_slow_cleaner(true).await;
+}
+
 #[tokio::test]
 async fn purchases_under_way_outlast_a_cleaner_and_then_a_kill() {
     for spares_folders in [false, true] {
