@@ -41,6 +41,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
 const ANCHOR_BYTES: u64 = 64 << 20;
 /// However short the log is kept, they do so no more often than this.
 const ANCHOR_PAUSE: Duration = Duration::from_millis(500);
+/// How long Raft has to note a checkpoint before it is asked again.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The indexes of the snapshots that are being sent.
 ///
@@ -207,10 +209,16 @@ pub async fn compact(
         let checkpoint = Some(log_id(*checkpoints.borrow_and_update()));
         // Raft purges only what it knows a snapshot to cover, and any checkpoint can serve as one.
         let mut known = raft.watch_snapshot_progress();
-        if raft.trigger().snapshot().await.is_err()
-            || known.wait_until_ge(&checkpoint).await.is_err()
-        {
-            return;
+        // Raft drops the request if it is building a snapshot, which may be of the checkpoint before.
+        loop {
+            if raft.trigger().snapshot().await.is_err() {
+                return;
+            }
+            match timeout(SNAPSHOT_PATIENCE, known.wait_until_ge(&checkpoint)).await {
+                Ok(Ok(_)) => break,
+                Ok(Err(_)) => return,
+                Err(_) => {}
+            }
         }
         if let Some(purge @ Purge { last, .. }) = due_purge(&*disk, retention_bytes) {
             let needed = transfers.oldest().unwrap_or(last).min(anchor);
