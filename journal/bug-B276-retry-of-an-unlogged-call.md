@@ -19,3 +19,12 @@ My first version doubted every call for 15 minutes, and did not write the record
 **Cost.** An SDK's retry lists the peers' marks. While a warning stands, one whose whole response was lost pays again. A disk that has become read-only takes no warning, and one that hangs gets it only after up to 15 seconds.
 
 **Tests.** `the_retry_of_a_call_that_could_not_be_logged_gets_no_earlier_calls_answer`, `a_gateway_that_stops_logs_the_calls_that_it_could_not` and `a_warning_casts_no_doubt_on_calls_that_began_well_after_the_loss`. `the_retry_of_a_call_that_left_no_warning_gets_no_earlier_calls_answer` and `a_lost_response_is_repeated_while_a_peer_cannot_log_its_calls` are expected to fail.
+
+## What an independent test of the second version found (open)
+
+A gateway served a call on a full disk, its response was lost, and it was killed. The retry at a peer got another call's answer in two cases, each 10 times of 10. The first version gave none, and the release before both doubted no call at all.
+
+- The peer had been paused for 40 s. It compares a call's age in the table's seconds, which stand still in a pause, with the warning's age by the wall clock. Keeping each call's wall time was not tried.
+- A like call came 30 s after the kill, and before the retry. That is the price of doubting no later call.
+
+The second version stays, since the first made every retry of a lost response pay twice for 15 minutes. Neither case has a test. Two keyless retries in a record of clients' requests also paid twice, 13 and 20 s after such a kill.

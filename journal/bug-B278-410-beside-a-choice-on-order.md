@@ -11,3 +11,10 @@
 **Cost.** Reads of that log, once a choice has fallen. A gateway with other books does not know of the order, and still gives the 410 until the claim.
 
 **Test.** `a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_order`. `a_gateway_with_other_books_replaces_an_overturned_choice_while_the_other_is_on_order` is expected to fail.
+
+## What an independent test found afterwards (open)
+
+- A keyed, streamed and audited request with several choices gets a 410 at every retry after one lie, and its other choices stay paid for. `630d404a` does so too. [B295's fix](bug-B295-one-overturned-choice-stranded-the-rest.md) leaves audited choices to their own chain, which a stream never follows. To replace them as well could pay twice, since the same key without `stream` does follow it.
+- A choice that falls during a keyed retry gives a 410, in 6 requests of 8. The next retry succeeds, but an SDK makes none.
+
+Neither has a test.

@@ -409,8 +409,8 @@ async fn last_event(gateway: &Arc<Gateway>) -> String {
     String::from_utf8_lossy(&last.unwrap()).into()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_closed_stream_whose_server_is_cut_off_is_not_claimed_whole_beside_the_next() {
+/// Closes a stream after three tokens, behind a cut, and sends it again.
+async fn assert_a_closed_stream_behind_a_cut_costs(tokens: usize) {
     let square = Square::open().await;
     let user = square.party(PLENTY).await;
     let mut runs = None;
@@ -425,7 +425,20 @@ async fn a_closed_stream_whose_server_is_cut_off_is_not_claimed_whole_beside_the
     run.send(3);
     run.finish(&run.job.order.task);
     run.job.progress.closed().await;
-    assert_eq!(square.funds(&user).await.balance, PLENTY - run.price(run.made) - run.price(1));
+    let paid = PLENTY - square.funds(&user).await.balance - run.price(run.made);
+    assert_eq!(paid, run.price(tokens), "the closed stream has another price");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_stream_whose_server_is_cut_off_is_not_claimed_whole_beside_the_next() {
+    assert_a_closed_stream_behind_a_cut_costs(1).await;
+}
+
+/// Known issue B298.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the closed stream has another price")]
+async fn a_closed_stream_whose_server_is_cut_off_is_paid_for_as_far_as_it_was_made() {
+    assert_a_closed_stream_behind_a_cut_costs(3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
