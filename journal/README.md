@@ -192,6 +192,7 @@ and [rejoining](rejoining.md).
 | The [seventeenth](seventeenth-check.md) check | Every token is read back while disks are lost, refilled, damaged and restored |
 | The [eighteenth](eighteenth-check.md) check, and [its fault workloads](final-fault-runs.md) | A leader whose segments hang, and buyers who retry in waves |
 | The [nineteenth](nineteenth-check.md) check | The failed scenarios again, four new ones, and fresh simulated runs |
+| The [twentieth](twentieth-check.md) check | Every scenario on one seed, the scripts of known bugs, and the leads that are left |
 | [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 
 ## Bugs

@@ -10,4 +10,4 @@
 
 **What is left.** Once the removal is repeated, it reads the audits that were drawn meanwhile and are still owed. Not tried: repeating the removal with a bar on its seat, which has those audits drawn again.
 
-**Tests.** rules `an_audit_does_not_stand_in_for_an_admission_but_a_game_does`. judge `a_barred_readers_seat_never_reads_an_answer_that_was_sold_during_the_bar` is expected to fail.
+**Tests.** rules `an_audit_does_not_stand_in_for_an_admission_but_a_game_does`, which failed without the fix. judge `a_barred_readers_seat_never_reads_an_answer_that_was_sold_during_the_bar` is expected to fail.

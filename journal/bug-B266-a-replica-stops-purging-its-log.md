@@ -8,6 +8,6 @@ A rerun showed it in 1 run of 2, and not in one run with all five up. There the 
 **Cause.** Only read, and not confirmed. `compact` in `consensus/raft/compaction.rs` asks Raft for a snapshot, and then waits with no limit until Raft knows of one that covers the last checkpoint. Raft drops such a request while it is building another. One may be under way, since a turn that only the anchor began asks for a snapshot and need not wait for it. If that one has read the previous checkpoint, the wait never ends. Nothing else asks for snapshots.
 A common checkpoint invites this, since its writer announces the candidate just before the checkpoint. None of it needs a replica to be down.
 
-**Fix.** None was tried. Asking again until Raft knows of the checkpoint should do. By the same reading, a restart of that replica ends it.
+**Fix, not confirmed.** `compact` now asks again each second, until Raft knows of the checkpoint. Five runs with that purged, but so did five without it beside them, on busy cores. So the bug stays listed. By the same reading, a restart of that replica ends it.
 
 **Test.** None. On the paused clock, with all five up, delays of 0 to 15 turns of the scheduler before each job for the disk did not show it. The race seems to need two threads, and a test on real time would fail only now and then.

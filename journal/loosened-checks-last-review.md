@@ -18,6 +18,6 @@ A reader who wrote none of them compared each with its version at that release.
 | `a_watcher_lets_a_lie_whose_server_is_gone_time_out` | In what it is for | It still forbids any defence of the lie, and requires the timeout. It had also forbidden the watcher to challenge that lie, which is right of it, and a matter of timing |
 | `quote.rs` | No, with the product | The 30.01 hours hold only once [3.5 for three crashes](loosened-checks-disputes.md#what-a-standby-adds-in-the-test-of-quote) are taken off. That sum is a constant, so any more fails. Only undoing the fix of W13 would restore it |
 | The simulator's third lost disk | No, with the product | It waits until a replica is whole, and not only until it serves. [No judge that serves while it refills](loosened-checks-history.md) could pass the old schedule. That is [P15](bug-P15-vote-before-catching-up.md) |
-| Black box, `long-game` | Yes | An independent tester found that it ended before its false challenger's last deadline, which [three crashes](bug-W13-two-keys.md#three-crashes) had moved from 307 to 575 s. Its wait for that move is doubled as the rule was, and is still a constant. That leaves 86 s of slack, where there were 114. Its watchdog has the same 240 s more |
+| Black box, `long-game` | Yes | An independent test found that it ended before its false challenger's last deadline, which [three crashes](bug-W13-two-keys.md#three-crashes) had moved from 307 to 575 s. Its wait for that move is doubled as the rule was, and is still a constant. That leaves 86 s of slack, where there were 114. Its watchdog has the same 240 s more |
 
 **Tests of the two that were restored.** sim `a_move_may_be_accepted_again_only_once_its_challenger_has_asked_for_a_second_game`, and the spoiler "a prompt with tools is public", which the old check missed. `surface` held on seed 501091 with the new one.

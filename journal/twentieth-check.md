@@ -1,0 +1,37 @@
+# The twentieth check
+
+These ran on a release build of `2b908d84`, on one machine of 32 cores at loads of 120 to 150. Each had cores of its own, but builds overlapped some. Every run is listed.
+
+| Check | Result |
+|---|---|
+| [The outside check](../testing/blackbox/README.md), seed 501091, eight scenarios at a time on 16 cores | 72 held, `brink` and `blackouts` broke, and `long-game` had not ended when this was written |
+| The scripts that first showed this release's bugs, four of them as copies that their fixes called for | 71 of 72 passed |
+| Requests from public bug reports, real clients, and markets | 102 of 102 passed |
+| Three independent records of clients' requests under faults, with about 85 checks each | Each broke one check: [B276](bug-B276-retry-of-an-unlogged-call.md) once, and [B278](bug-B278-410-beside-a-choice-on-order.md) twice |
+| The simulator, from seed 1800000000 | 5500 runs, with no violation |
+| `tollgate demo`, with an empty cache | The lie was overturned |
+
+On `fff57c6f`, 61 scenarios had held on that seed, 13 were not run, and `long-game` broke. [Its wait was too short](loosened-checks-last-review.md) for a deadline that allows for three crashes.
+
+## What broke
+
+**`brink`** is [B298](bug-B298-a-closed-stream-paid-as-one-token.md), a side effect of a fix.
+
+**`blackouts`.** One purchase of 666 ended as given up. Its prompt had 100,030 tokens, and its only try took 47 s to begin its stream. That client closes its stream by habit, and by then the scenario's time for retries was over. The answer was claimed. Why it waited so long was not traced.
+
+**The batch of 256 calls** served none, while builds shared its cores. That is [B190](bug-B190-lane-that-slows-down.md). On eight quieter cores the script passed, with 214 served and the rest refused as the server was full. `fff57c6f` served 225 beside it.
+
+## The tests
+
+One run of all test programs, four at a time beside builds, used up the machine's 32,768 threads. Twelve tests failed then, and the smoke workload passed its time limit. All thirteen passed on twelve cores with nothing changed. The check of layers failed too, for two circles of imports, which are gone.
+
+## Leads
+
+- A mirror's replay after a restart takes about five times the processor since [B296's second fix](bug-B296-an-upgraded-mirror-mixed-two-histories.md): 0.7 s for 1,200 answers. It was not tried at scale.
+- Since [B238's fix](bug-B238-stated-limit-sold-for-nothing.md), six calls whose stated limits fill the context take 12 to 51 s on a short balance, where they took about 5. Some end in a 503.
+- A replica that is started with the new release on an empty directory made `upgrade` say that there was nothing to upgrade, once.
+- With the old disks left in place, `restore` and `wait` succeed, and roll nothing back.
+- An interrupted backup left its draft behind, once.
+- A keyed retry at a gateway with full books was delivered, and never listed there, once.
+- Wiped replicas whose flushes took 0.4 s answered no HTTP after 70 s, once.
+- By reading: a seat that gives up its backlog also reports past calls for volunteers, and a hung `--data` blocks a restarting server's defence.
