@@ -4,11 +4,11 @@ These ran on a release build of `2b908d84`, on one machine of 32 cores at loads 
 
 | Check | Result |
 |---|---|
-| [The outside check](../testing/blackbox/README.md), seed 501091, eight scenarios at a time on 16 cores | 72 held, `brink` and `blackouts` broke, and `long-game` had not ended when this was written |
+| [The outside check](../testing/blackbox/README.md), seed 501091, eight scenarios at a time on 16 cores | 73 of 75 held. `brink` and `blackouts` broke |
 | The scripts that first showed this release's bugs, four of them as copies that their fixes called for | 71 of 72 passed |
 | Requests from public bug reports, real clients, and markets | 102 of 102 passed |
 | Three independent records of clients' requests under faults, with about 85 checks each | Each broke one check: [B276](bug-B276-retry-of-an-unlogged-call.md) once, and [B278](bug-B278-410-beside-a-choice-on-order.md) twice |
-| The simulator, from seed 1800000000 | 5500 runs, with no violation |
+| The simulator, from seed 1800000000 | 6,000 runs, of which one broke `Pace` |
 | `tollgate demo`, with an empty cache | The lie was overturned |
 
 On `fff57c6f`, 61 scenarios had held on that seed, 13 were not run, and `long-game` broke. [Its wait was too short](loosened-checks-last-review.md) for a deadline that allows for three crashes.
@@ -17,13 +17,20 @@ On `fff57c6f`, 61 scenarios had held on that seed, 13 were not run, and `long-ga
 
 **`brink`** is [B298](bug-B298-a-closed-stream-paid-as-one-token.md), a side effect of a fix.
 
-**`blackouts`.** One purchase of 666 ended as given up. Its prompt had 100,030 tokens, and its only try took 47 s to begin its stream. That client closes its stream by habit, and by then the scenario's time for retries was over. The answer was claimed. Why it waited so long was not traced.
+**`blackouts`.** One purchase of 666 ended as given up. Its prompt had 100,030 tokens, and its only try took 47 s to begin its stream. That client closes its stream by habit, and by then the scenario's time for retries was over. The answer was claimed. Why it waited so long was not traced. Alone on eight cores, the scenario held.
 
 **The batch of 256 calls** served none, while builds shared its cores. That is [B190](bug-B190-lane-that-slows-down.md). On eight quieter cores the script passed, with 214 served and the rest refused as the server was full. `fff57c6f` served 225 beside it.
+
+**Seed 1800005721** froze log time for 5.02 s, where 5 are allowed. Three replicas had been killed, two of them wiped, and the freeze ended at 20.3 s, two seconds after an election. It does so at `d9b27fb3` too. At `fff57c6f`, and after [B266's change](bug-B266-a-replica-stops-purging-its-log.md), the seed gives other runs, which hold. It was not traced, so [B241's fix](bug-B241-an-election-that-never-ended.md) is not ruled out.
 
 ## The tests
 
 One run of all test programs, four at a time beside builds, used up the machine's 32,768 threads. Twelve tests failed then, and the smoke workload passed its time limit. All thirteen passed on twelve cores with nothing changed. The check of layers failed too, for two circles of imports, which are gone.
+
+Two more failed in a whole run of CI, each because it waited for the wrong sign.
+
+- `a_vouch_for_old_images_lets_no_removed_reader_back_in` vouched as soon as each replica's advice named `vouch`. The advice that no vouch can help, which a replica gives until it has reached its peers, names it too. My first guess was that the images were of different moments. With that mended, 3 runs of 24 still failed. It now waits for the advice to vouch, and 36 of 36 passed under more load.
+- `two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_shut_out` waited for "has been replaced" in the old process's log. The line with which it asks whether it has been replaced has those words too, and comes before any peer has turned it away. It now waits for the peer's refusal. So a replaced process that has just woken can say that it is ready, until that refusal comes.
 
 ## Leads
 
