@@ -13,6 +13,14 @@ These ran on a release build of `2b908d84`, on one machine of 32 cores at loads 
 
 On `fff57c6f`, 61 scenarios had held on that seed, 13 were not run, and `long-game` broke. [Its wait was too short](loosened-checks-last-review.md) for a deadline that allows for three crashes.
 
+Thirteen fault workloads ran with `--history` on eight cores, beside CI, after [B266's change](bug-B266-a-replica-stops-purging-its-log.md).
+
+| Result | Workloads |
+|---|---|
+| Held | `every-fault`, `accomplices`, `last-moment`, `two-faced`, `lost-server`, `orphaned`, `hostile-defence`, `every-fault-in-play`, `failover`, `long-siege`, `siege` |
+| Failed on six clock readings, which is [T1](bug-T1-clock-readings.md) | `amnesia` |
+| Failed by [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | `audited-faults` |
+
 ## What broke
 
 **`brink`** is [B298](bug-B298-a-closed-stream-paid-as-one-token.md), a side effect of a fix.
@@ -29,7 +37,7 @@ One run of all test programs, four at a time beside builds, used up the machine'
 
 Two more failed in a whole run of CI, each because it waited for the wrong sign.
 
-- `a_vouch_for_old_images_lets_no_removed_reader_back_in` vouched as soon as each replica's advice named `vouch`. The advice that no vouch can help, which a replica gives until it has reached its peers, names it too. My first guess was that the images were of different moments. With that mended, 3 runs of 24 still failed. It now waits for the advice to vouch, and 36 of 36 passed under more load.
+- `a_vouch_for_old_images_lets_no_removed_reader_back_in` vouched as soon as each replica's advice named `vouch`. The advice that no vouch can help, which a replica gives until it has reached its peers, names it too. My first guess was that the images were of different moments. With images of one moment, 3 runs of 24 still failed, so that change was undone. It now waits for the advice to vouch, and 36 of 36 passed under more load before the images were put back as they were.
 - `two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_shut_out` waited for "has been replaced" in the old process's log. The line with which it asks whether it has been replaced has those words too, and comes before any peer has turned it away. It now waits for the peer's refusal. So a replaced process that has just woken can say that it is ready, until that refusal comes.
 
 ## Leads

@@ -1,4 +1,4 @@
-//! The workloads that have never passed at their full size. Each needs a large machine to itself:
+//! The workloads that fail. Each needs a machine to itself:
 //!
 //! ```sh
 //! cargo test --release -p tollgate-lab --test open_workloads -- --ignored --test-threads 1
@@ -32,4 +32,12 @@ fn real_market_keeps_every_promise() {
 #[should_panic(expected = "freeze: log time took")]
 fn regions_keeps_every_promise() {
     assert_holds("regions");
+}
+
+/// Known issue B299.
+#[test]
+#[ignore = "it depends on when its faults strike, and so on eight quiet cores"]
+#[should_panic(expected = "finality: answer")]
+fn audited_faults_keeps_every_promise() {
+    assert_holds("audited-faults");
 }

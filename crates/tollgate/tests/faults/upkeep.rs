@@ -328,17 +328,13 @@ async fn assert_a_removal_outlasts_vouches(last_steps: impl AsyncFnOnce(&mut Jud
     let key = Identity::from_secret([1; 32]).key();
     judges.operate(&["admit", &key.to_string()]).unwrap();
     let old = [0, 1, 2];
-    // The images are of one moment, and of whole disks. Otherwise one may show that another is outdated.
-    judges.operate(&["wait"]).unwrap();
-    judges.kill(&ALL);
-    old.into_iter().for_each(|replica| judges.copy_disk(replica));
-    ALL.into_iter().for_each(|replica| judges.boot(replica, Disk::Intact));
-    judges.serving(&ALL).await;
+    judges.back_up(&old).await;
     judges.operate(&["admit", &key.to_string(), "--remove"]).unwrap();
 
     judges.kill(&ALL);
     old.into_iter().for_each(|replica| judges.boot(replica, Disk::Old));
     for replica in old {
+        judges.stuck(replica).await;
         // Until the three have reached one another, each says that no vouch can help.
         until("a replica to advise a vouch", async || {
             judges.status(replica)?["waiting_because"]
