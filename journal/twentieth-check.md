@@ -37,7 +37,7 @@ One run of all test programs, four at a time beside builds, used up the machine'
 
 Two more failed in a whole run of CI, each because it waited for the wrong sign.
 
-- `a_vouch_for_old_images_lets_no_removed_reader_back_in` vouched as soon as each replica's advice named `vouch`. The advice that no vouch can help, which a replica gives until it has reached its peers, names it too. My first guess was that the images were of different moments. With images of one moment, 3 runs of 24 still failed, so that change was undone. It now waits for the advice to vouch, and 36 of 36 passed under more load before the images were put back as they were.
+- `a_vouch_for_old_images_lets_no_removed_reader_back_in` vouched as soon as each replica's advice named `vouch`. The advice that no vouch can help, which a replica gives until it has reached its peers, names it too. My first guess was that the images were of different moments. With images of one moment, 3 runs of 24 still failed, so that change was undone. Waiting for the advice to vouch was not enough either: 36 of 36 passed, and then 3 of 72 failed. In the two that were examined, all three replicas still advised the vouch, and a second try succeeded. So a peer had missed one roll call, which has 500 ms. That it was only late was not shown. The test now repeats a vouch that is refused for that reason.
 - `two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_shut_out` waited for "has been replaced" in the old process's log. The line with which it asks whether it has been replaced has those words too, and comes before any peer has turned it away. It now waits for the peer's refusal. So a replaced process that has just woken can say that it is ready, until that refusal comes.
 
 ## Leads

@@ -321,6 +321,15 @@ async fn a_removal_between_two_restores_outranks_the_admission_in_the_newer_back
     assert!(!Client::connect(&judges.cluster()).access(key).await.reads_all());
 }
 
+/// A vouch is refused if a peer misses its roll call.
+async fn vouch(judges: &Judges, replica: &str) {
+    until("a vouch", async || match judges.operate(&["vouch", replica, "--accept-loss"]) {
+        Err(refusal) if refusal.contains("fewer than three replicas answer") => None,
+        vouched => Some(vouched.unwrap()),
+    })
+    .await;
+}
+
 /// Three replicas come back on images from before a removal, and the first two are vouched for. Then come the
 /// `last_steps`.
 async fn assert_a_removal_outlasts_vouches(last_steps: impl AsyncFnOnce(&mut Judges)) {
@@ -345,7 +354,7 @@ async fn assert_a_removal_outlasts_vouches(last_steps: impl AsyncFnOnce(&mut Jud
         .await;
     }
     for replica in ["0", "1"] {
-        judges.operate(&["vouch", replica, "--accept-loss"]).unwrap();
+        vouch(&judges, replica).await;
     }
     last_steps(&mut judges).await;
     let access = patiently("a read", Client::connect(&judges.cluster()).access(key)).await;
@@ -360,7 +369,7 @@ async fn replace_the_lost_replicas(judges: &mut Judges) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_vouch_for_old_images_lets_no_removed_reader_back_in() {
     assert_a_removal_outlasts_vouches(async |judges| {
-        judges.operate(&["vouch", "2", "--accept-loss"]).unwrap();
+        vouch(judges, "2").await;
     })
     .await;
 }
