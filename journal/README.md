@@ -548,6 +548,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B230](bug-B230-a-cheater-whose-claim-is-refused.md) | The test of the SDKs failed about one run in a hundred | No |
 | [B233 to B235](bug-B233-to-B235-holds-and-deleted-keys.md) | Credits were held twice, and a deleted key went on ordering | No |
 | [B236](bug-B236-a-sale-that-nothing-woke.md) | A sale stood still for good at the end of its advance | No |
+| [B301](bug-B301-a-lie-became-final-in-a-simulated-run.md) | A lie became final in a simulated run (open) | [Yes](../README.md#known-issues) |
 | [B300](bug-B300-a-replaced-replica-wakes-ready.md) | A replaced replica can say that it is ready just after it wakes (open) | [Yes](../README.md#known-issues) |
 | [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | A restarted watcher held its report back, and lost its seat within its allowance (open) | [Yes](../README.md#known-issues) |
 | [B298](bug-B298-a-closed-stream-paid-as-one-token.md) | A closed stream whose server is cut off is paid for as one token (open) | [Yes](../README.md#known-issues) |
