@@ -21,9 +21,9 @@ Thirteen fault workloads ran with `--history` on eight cores, beside CI, after [
 | Failed on six clock readings, which is [T1](bug-T1-clock-readings.md) | `amnesia` |
 | Failed by [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | `audited-faults` |
 
-That build also made 27,000 fresh simulated runs, from seeds 1810000000, 1820000000 and 1830000000. Three broke a promise: [B301](bug-B301-a-lie-became-final-in-a-simulated-run.md), and `Pace` on 1830000448 (5.02 s) and 1830012573 (5.3 s). The last does so at `fff57c6f` too. Neither freeze was traced.
+That build also made 30,000 fresh simulated runs, from seeds 1810000000, 1820000000, 1830000000 and 1840000000. Three broke a promise: [B301](bug-B301-a-lie-became-final-in-a-simulated-run.md), and `Pace` on 1830000448 (5.02 s) and 1830012573 (5.3 s). The last does so at `fff57c6f` too. Neither freeze was traced.
 
-On the fresh seeds 820592 and 204800, `chaos`, `gateways`, `early-ends`, `books-briefly`, `amnesia` and `surface` held. On the second, so did `brink`, `blackouts`, `replicas`, `late-watcher`, `late-standby`, `refunding-auditor`, `lose-two` and `minority`.
+On the fresh seeds 820592 and 204800, `chaos`, `gateways`, `early-ends`, `books-briefly`, `amnesia` and `surface` held. On the second, so did `brink`, `blackouts`, `replicas`, `late-watcher`, `late-standby`, `refunding-auditor`, `lose-two`, `minority`, `flipped-bits` and `one-way`.
 
 ## What broke
 
