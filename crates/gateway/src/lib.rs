@@ -9,6 +9,8 @@ pub mod api_keys;
 pub mod buyer;
 pub mod directory;
 mod disk;
+#[allow(dead_code, unused_imports, reason = "the imports that use it follow")]
+mod earlier_files;
 mod file_log;
 pub mod openai;
 mod purchase_log;
