@@ -401,7 +401,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B25](bug-B25-outbox-claim-deleted.md) | A restarted server deleted a finished run's claim | No |
 | [B26](bug-B26-sighup-ends-roles.md) | SIGHUP ended a server, a watcher or a replica | No |
 | [B27](bug-B27-a-volunteers-allowance.md) | A volunteer lost its bond inside the allowance that it reported | No |
-| [B28](bug-B28-a-restarted-watcher-lost-its-seat.md) | A watcher that was restarted on empty and old disks lost its seat | [Yes](../README.md#known-issues) |
+| [B28](bug-B28-a-restarted-watcher-lost-its-seat.md) | A watcher that was restarted on empty and old disks lost its seat | No |
 | [B29](bug-B29-a-restart-staked-again.md) | A restart staked again what had been unstaked | No |
 | [B29](bug-B29-stake-left-by-verify.md) | `verify --challenge` left credits staked, and did not say so | No |
 | [B30](bug-B30-checked-answers-counted-as-missed.md) | A restarted watcher counted answers that it had checked as missed | No |
@@ -548,9 +548,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B230](bug-B230-a-cheater-whose-claim-is-refused.md) | The test of the SDKs failed about one run in a hundred | No |
 | [B233 to B235](bug-B233-to-B235-holds-and-deleted-keys.md) | Credits were held twice, and a deleted key went on ordering | No |
 | [B236](bug-B236-a-sale-that-nothing-woke.md) | A sale stood still for good at the end of its advance | No |
-| [B301](bug-B301-a-lie-became-final-in-a-simulated-run.md) | A lie became final in a simulated run (open) | [Yes](../README.md#known-issues) |
+| [B301](bug-B301-a-lie-became-final-in-a-simulated-run.md) | A lie became final in a simulated run | No |
 | [B300](bug-B300-a-replaced-replica-wakes-ready.md) | A replaced replica can say that it is ready just after it wakes (open) | [Yes](../README.md#known-issues) |
-| [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | A restarted watcher held its report back, and lost its seat within its allowance (open) | [Yes](../README.md#known-issues) |
+| [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | A restarted watcher held its report back, and lost its seat within its allowance | No |
 | [B298](bug-B298-a-closed-stream-paid-as-one-token.md) | A closed stream whose server is cut off is paid for as one token (open) | [Yes](../README.md#known-issues) |
 | [B263](bug-B263-a-barred-seat-reads-new-audits.md) | A barred reader's seat reads prompts that were sold after its removal (partly open) | [Yes](../README.md#known-issues) |
 | [B297](bug-B297-the-old-judge-inherited-bind.md) | An upgrade's old judge inherited the variable that opens it to parties | No |

@@ -1,4 +1,6 @@
-# B28: a watcher that was restarted on empty and old disks lost its seat (open)
+# B28: a watcher that was restarted on empty and old disks lost its seat
+
+Fixed, in the scenario. The product is unchanged.
 
 **Found by** the black-box check, once, on a busy host: `testing/blackbox/run.py --scenario crowd --seed 501091`.
 
@@ -19,4 +21,7 @@ The response window is 3 s, and the watcher's allowance fell by 124 ms. So the d
 That is the likely cause. It is not shown, since the first record is gone.
 
 **Tests.** The simulator stages those four rounds, with that scenario's clocks. With pauses of 3 s and empty disks the watcher keeps its seat: `a_watcher_keeps_its_seat_through_pauses_of_a_window_and_restarts_on_empty_disks`.
-With pauses of 6 s it loses it, so that cause is enough. `a_watcher_keeps_its_seat_through_pauses_of_two_windows` is expected to fail.
+With pauses of 6 s it loses it, so that cause is enough. That is [the allowance at work](bug-W25-away-past-the-allowance.md): `a_watcher_whose_pauses_add_up_to_more_than_its_allowance_loses_its_seat`.
+
+**Fix.** The scenarios promise that no honest party is away for longer than its allowance, but the length of this pause depended on the host. It now ends after a response window and an eighth of the allowance, and the rest of the 60 lies are bought with the watcher awake.
+In `crowd` that is 3.6 s, which is longer than any pause above. So a host of that speed runs what it ran before. No seed, limit or check changed. The simulator shows that four pauses of 3.6 s keep the seat.

@@ -1,4 +1,6 @@
-# B299: a restarted watcher held its report back, and lost its seat within its allowance (open)
+# B299: a restarted watcher held its report back, and lost its seat within its allowance
+
+Fixed. It was a fault of the load driver's watchers.
 
 **Found by** the workload `audited-faults`, in [the twentieth check](twentieth-check.md).
 
@@ -6,8 +8,9 @@
 
 It failed in 3 runs of 3 with this release's last fixes, and in 2 of 2 at `fff57c6f`. It [held at `832ed8cf`](final-fault-runs.md), when finality did not wait for every seat. `630d404a` was not run.
 
-**Cause.** Partly traced. Between the restart and the cut, both watchers played, passed audits and sent other acts, but their reports stayed at the answers from before the kill. A seat that is behind after an absence holds its report for up to three quarters of its allowance, so the cut had less left than it lasted. What kept their position there for six seconds was not found. It may be the driver's watchers alone, and it may be the cause of [B28](bug-B28-a-restarted-watcher-lost-its-seat.md).
+**Cause.** The workload has only auditors challenge. A watcher's own check still finds each lie, and the player runtime notes it as unchallenged, which holds the seat's report. The driver then dropped the accusation, so the note stayed.
+Every seat's report stuck at the first lie, and that spent the allowance which the cut needed. The restart was a wrong guess: watchers that were never killed stuck too. The shipped watcher challenges what it finds.
 
-**Fix.** None was tried.
+**Fix.** The driver waives the challenge of a lie that its plan gives to nobody. To pass the accusation on with no challengers worked too, but a watcher that runs as its own process would have challenged it, and so changed the workload.
 
-**Test.** lab `audited_faults_keeps_every_promise` runs that workload, and is ignored and expected to fail.
+**Test.** lab `audited_faults_keeps_every_promise` runs the unchanged workload. It needs eight quiet cores, so it is run by name.

@@ -69,6 +69,7 @@ class Stage:
         self.readers = Readers(self.c)
         self.steady = self.c.buy_steadily(rate, **shape)
         self.settling = window + 2 * allowance + 12 * response + 60  # The longest that the last games may take.
+        self.longest_pause = response + allowance / 8  # Four such pauses leave a watcher half of its allowance.
         sleep(2)
 
     def roles(self):
@@ -120,9 +121,12 @@ class Stage:
         self.recover()
 
     def in_game(self):
-        """Returns as the watchers start on a heap of lies."""
-        with self.m.paused(self.watchers):
-            self.c.buy_at_once(60, **{"from": [self.cheaters[0].name], "words": 100, "tokens": 100})
+        """Returns as the watchers start on a heap of lies. If the host buys slowly, they wake before the heap is whole."""
+        with ThreadPoolExecutor(1) as pool:
+            with self.m.paused(self.watchers):
+                heap = pool.submit(self.c.buy_at_once, 60, **{"from": [self.cheaters[0].name], "words": 100, "tokens": 100})
+                wait([heap], self.longest_pause)
+            heap.result()
         sleep(self.r.uniform(0.05, 0.4))
 
     def bond_flooders(self, count):

@@ -11,6 +11,7 @@
 mod cache;
 mod fitness;
 mod inboxes;
+mod inheritance;
 mod move_time;
 mod naming;
 mod scheduler;
@@ -155,6 +156,11 @@ impl PlayerRuntime<Challenger> {
             solver.expect_pending_moves(transcript);
         };
         self.0.shared.inboxes.send(answer, Message::Call(Box::new(call)));
+        self.0.shared.unchallenged.remove(answer);
+    }
+
+    /// Leaves an answer that a [check](Self::check) has found wrong unchallenged. Seats may then report past it.
+    pub fn waive_challenge(&self, answer: AnswerNo) {
         self.0.shared.unchallenged.remove(answer);
     }
 

@@ -18,6 +18,7 @@ use tollgate_protocol::{
 };
 
 use crate::inboxes::{Inbox, Inboxes, Message};
+use crate::inheritance::Inheritance;
 use crate::scheduler::Scheduler;
 use crate::solver::Solver;
 use crate::unchallenged::Unchallenged;
@@ -96,8 +97,7 @@ pub(crate) struct Shard {
     planned_at: LogTime,
     /// Its part of the shared count.
     open_answers: usize,
-    /// Whether the judge has said what was owed at the start.
-    has_looked: bool,
+    inheritance: Inheritance,
     /// Whether a move or a fetch has ended, and so may have made room for more transcripts.
     may_have_room: bool,
 }
@@ -110,7 +110,8 @@ impl Shard {
             Arc::new(Forwarder { party, inbox: inbox.clone(), fallen: fallen.clone() }) as _
         };
         let listeners = (0..shared.parties.len() as u32).map(PartyNo).map(listener).collect();
-        let (queries, planned_at, open_answers, has_looked) = Default::default();
+        let inheritance = Inheritance::new(shared.parties.len());
+        let (queries, planned_at, open_answers) = Default::default();
         let may_have_room = false;
         Self {
             shared,
@@ -121,7 +122,7 @@ impl Shard {
             queries,
             planned_at,
             open_answers,
-            has_looked,
+            inheritance,
             may_have_room,
         }
     }
@@ -224,8 +225,9 @@ impl Shard {
                 {
                     self.shared.solver.plan(Scheduler::fall_behind);
                 }
-                if matches!(scope, Scope::From(_)) && !mem::replace(&mut self.has_looked, true) {
-                    self.inherit(&pending_moves);
+                if matches!(scope, Scope::From(_)) {
+                    let inherited = self.inheritance.handle_owed(party, challenged(&pending_moves));
+                    inherited.into_iter().for_each(|answer| self.shared.solver.inherit(answer));
                 }
                 self.tracker.handle_pending_moves(party, &scope, pending_moves);
             }
@@ -236,19 +238,6 @@ impl Shard {
                     self.notify(Notice::Settled(answer, status));
                 }
             }
-        }
-    }
-
-    /// A crowd's other parties may still have to challenge what one of them has.
-    fn inherit(&self, pending_moves: &[PendingMove]) {
-        let is_game = |pending_move: &&PendingMove| {
-            pending_move.side == Side::Challenger && pending_move.turn != Turn::Audit
-        };
-        if self.shared.parties.len() == 1 {
-            pending_moves
-                .iter()
-                .filter(is_game)
-                .for_each(|pending_move| self.shared.solver.inherit(pending_move.answer));
         }
     }
 
@@ -393,6 +382,12 @@ impl Shard {
             query.await;
         });
     }
+}
+
+/// The answers on which a party that owes `pending_moves` has a game as a challenger.
+fn challenged(pending_moves: &[PendingMove]) -> impl Iterator<Item = AnswerNo> {
+    let is_game = |it: &&PendingMove| it.side == Side::Challenger && it.turn != Turn::Audit;
+    pending_moves.iter().filter(is_game).map(|it| it.answer)
 }
 
 #[cfg(test)]

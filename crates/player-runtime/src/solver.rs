@@ -41,7 +41,7 @@ pub(crate) struct Solver {
 struct State {
     scheduler: Scheduler,
     spare: SpareQueue,
-    /// The answers on which a lone challenger had games at the start, or that an earlier process found wrong.
+    /// The answers on which every challenger had a game at the start, or that an earlier process found wrong.
     inherited: FxHashSet<AnswerNo>,
     /// Workers that have been spawned and have not yet run out of jobs.
     at_work: usize,

@@ -1,4 +1,4 @@
-//! The workloads that fail. Each needs a machine to itself:
+//! The workloads that need a machine to themselves:
 //!
 //! ```sh
 //! cargo test --release -p tollgate-lab --test open_workloads -- --ignored --test-threads 1
@@ -34,10 +34,8 @@ fn regions_keeps_every_promise() {
     assert_holds("regions");
 }
 
-/// Known issue B299.
 #[test]
 #[ignore = "it depends on when its faults strike, and so on eight quiet cores"]
-#[should_panic(expected = "finality: answer")]
 fn audited_faults_keeps_every_promise() {
     assert_holds("audited-faults");
 }

@@ -411,3 +411,9 @@ fn log_time_does_not_wait_for_a_crowd_whose_goodbyes_were_read_while_nobody_led(
         assert_holds_through(&campaign.conduct(|_, _| {}).unwrap(), &[]);
     }
 }
+
+/// The watcher has two keys, and six open games when it restarts. It has no time to find those lies again.
+#[test]
+fn a_restarted_watcher_spends_its_time_on_the_lies_that_it_has_not_challenged() {
+    assert_seed_holds(1_830_011_205);
+}

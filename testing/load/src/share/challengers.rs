@@ -41,7 +41,8 @@ pub async fn start_watchers(stage: &Arc<Stage>) -> PartyGroup {
     let config = config(stage, move |note| is_in_share(note.answer), accuse);
     let has_seats = stage.plan.workload.audit_share_ppm() > 0;
     let config = Config { seats: if has_seats { stage.parties() } else { vec![] }, ..config };
-    watch(stage, player_runtime, on_schedule(&targets, config)).await
+    let config = on_schedule(&targets, player_runtime.clone(), config);
+    watch(stage, player_runtime, config).await
 }
 
 /// `setup`, with the lot by which the share's watchers volunteer for late servers.
@@ -67,7 +68,12 @@ pub fn honest_targets(stage: &Arc<Stage>) -> Arc<Targets> {
 }
 
 /// `config`, but it checks all `targets`, and accuses only those, each when it falls due.
-pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
+/// It waives every other lie that it finds, or its seats' reports would stop there.
+pub fn on_schedule(
+    targets: &Arc<Targets>,
+    player_runtime: PlayerRuntime<Challenger>,
+    config: Config,
+) -> Config {
     let Config { identity, seats, checked, mirror, select, accuse, .. } = config;
     let from = targets.stage.briefing.first_answer;
     let select = {
@@ -84,6 +90,8 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
                 targets.until_due(id).await;
                 accuse(transcript);
             });
+        } else {
+            player_runtime.waive_challenge(transcript.answer);
         }
     };
     Config {

@@ -140,7 +140,7 @@ impl Solo {
     ) -> Config {
         let targets = self.targets.get().expect("a watcher's games are set up first");
         tokio::spawn(targets.clone().sweep(player_runtime.clone()));
-        challengers::on_schedule(targets, config)
+        challengers::on_schedule(targets, player_runtime.clone(), config)
     }
 
     fn stage(&self, client: &Client, engine: &Engine, setup: &Setup) -> Arc<Stage> {
