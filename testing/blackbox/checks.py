@@ -597,7 +597,7 @@ def delivery(r):
             reference = r.reference(claim["id"])
             text = purchase["prompt"] * bool(body.get("echo")) + reference["text"]
             text = text[:-len(body["stop"][0])] if r.stop_length(claim) else text
-            usage = a["usage"] and (a["usage"]["prompt_tokens"], a["usage"]["completion_tokens"])
+            usage = a["usage"] and (a["usage"]["prompt_tokens"] - a["usage"].get("steering_tokens", 0), a["usage"]["completion_tokens"])
             yield unless(a["text"] == text and claim["output"] == reference["tokens"] and usage in (None, (reference["prompt_tokens"], len(reference["tokens"]))),
                          lambda: f"purchase {a['n']} ({purchase['steering']}, {purchase['habit']}) got {a['text'][-80:]!r} and {usage}, and `tollgate run` gives {text[-80:]!r}")
             if a["logprobs"]:

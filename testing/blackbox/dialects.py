@@ -41,5 +41,6 @@ def as_chat(route: str | None, part: Json) -> Json:
         chat["usage"] = {
             "prompt_tokens": whole["usage"]["input_tokens"],
             "completion_tokens": whole["usage"]["output_tokens"],
+            "steering_tokens": whole["usage"]["steering_tokens"],
         }
     return {**chat, "choices": [choice], "is_last": kind in LAST_EVENTS}

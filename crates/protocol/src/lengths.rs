@@ -34,6 +34,11 @@ impl Lengths {
         self.steering.div_ceil(Self::STEERING_A_TOKEN)
     }
 
+    /// The tokens that are billed at the price of a prompt's: its own, and the steering's.
+    pub fn input_tokens(self) -> u32 {
+        self.prompt.saturating_add(self.steering_tokens())
+    }
+
     /// The last output token is sampled but never embedded, so it has no position.
     pub fn positions(self) -> u32 {
         self.prompt + self.output - 1

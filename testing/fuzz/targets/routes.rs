@@ -62,7 +62,7 @@ fuzz_target!(init: tollgate_fuzz::sow("routes", seeds().iter().map(Value::to_str
 fn respond(prepared: &Prepared, answer: &str) {
     let (request, input) = prepared.choice(prepared.choices() - 1);
     let section = Section::first(&request);
-    let reply = || Reply::new(&request, zeros(), input.prompt.len(), section);
+    let reply = || Reply::new(&request, zeros(), input.lengths, section);
     let ending = ending(!answer.len().is_multiple_of(4));
     let whole = reply().whole(answer, ending.clone());
     serde_json::from_str::<serde::de::IgnoredAny>(&whole).unwrap();
@@ -107,7 +107,15 @@ fn ending(is_complete: bool) -> Ending {
         signed: None,
         audit: None,
     };
-    Ending { is_complete, stop_string: None, provider: "a".into(), logprobs: None, bought }
+    Ending {
+        is_complete,
+        stop_string: None,
+        provider: "a".into(),
+        logprobs: None,
+        reasoning_tokens: 0,
+        cost: zeros(),
+        bought,
+    }
 }
 
 fn seeds() -> Vec<Value> {

@@ -218,7 +218,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let Some(id) = spent_on.filter(|&id| id != self.evidence.id) else { return Err(failure) };
         let task = self.patiently(self.buyer.earlier_task(self.purchase, id)).await?;
         let Some(task) = task else { return Err(Failure::Spent { by: id }) };
-        self.purchase.servers.recall(id, task.prompt_len);
+        self.purchase.servers.recall(id, Lengths::of(&task, task.max_tokens));
         self.task = task;
         let unsalted = Evidence { id, excerpts: Excerpts::default(), ..self.evidence.clone() };
         let salted = std::mem::replace(&mut self.evidence, unsalted);

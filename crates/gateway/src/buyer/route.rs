@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tollgate_protocol::{AccountView, AnswerId, PartyKey, Tariff, Token};
+use tollgate_protocol::{AccountView, AnswerId, Lengths, PartyKey, Tariff, Token};
 
 /// How to order from one server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,8 +50,8 @@ pub trait Route: Send + Sync {
         None
     }
 
-    /// Any tokens from now on are of the answer that an earlier try bought under `id`, for a prompt of this length.
-    fn recall(&self, _id: AnswerId, _prompt_len: u32) {}
+    /// Any tokens from now on are of the answer that an earlier try bought under `id`, for a task of these lengths.
+    fn recall(&self, _id: AnswerId, _lengths: Lengths) {}
 
     /// The order to a server that [`next`](Self::next) gave is over, and it `took` this long.
     fn ended(&self, server: PartyKey, service: Service, took: Duration);

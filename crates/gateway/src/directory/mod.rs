@@ -110,8 +110,8 @@ pub struct Lottery {
     tolerance: f64,
     /// How long the first server that sent a token took over it.
     pub first_token_after: Arc<OnceLock<Duration>>,
-    /// The answer's id, and the length of its prompt, if an earlier try bought it under another.
-    pub earlier_answer: Arc<Mutex<Option<(AnswerId, u32)>>>,
+    /// The answer's id, and the lengths of its task, if an earlier try bought it under another.
+    pub earlier_answer: Arc<Mutex<Option<(AnswerId, Lengths)>>>,
     /// See [`Route::other_prompts`].
     pub other_prompts: Option<Arc<dyn OtherPrompts>>,
 }
@@ -441,8 +441,8 @@ impl Route for Lottery {
         self.other_prompts.as_deref()
     }
 
-    fn recall(&self, id: AnswerId, prompt_len: u32) {
-        *self.earlier_answer.lock() = Some((id, prompt_len));
+    fn recall(&self, id: AnswerId, lengths: Lengths) {
+        *self.earlier_answer.lock() = Some((id, lengths));
     }
 
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {

@@ -13,8 +13,8 @@ use axum::http::{HeaderMap, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
-use serde_json::{Value, json};
 
 use super::dispatch::{Dispatch, Reopenings};
 use super::error::ApiError;
@@ -123,17 +123,17 @@ async fn with_others_noted(failure: Response, bought: usize) -> Response {
 /// The first body, with every body's choice and their total usage. Each choice names its own answer.
 fn merge_bodies(bodies: &[Bytes]) -> serde_json::Result<String> {
     let mut choices = Vec::new();
-    let mut usage = Usage::default();
+    let mut usage = Value::Null;
     for body in bodies {
         let mut body: Object = serde_json::from_slice(body)?;
         let [mut choice]: [Object; 1] = serde_json::from_str(body["choices"].get())?;
-        usage.add(&serde_json::from_str(body["usage"].get())?);
+        add_usage(&mut usage, &serde_json::from_str(body["usage"].get())?);
         choice.extend(OF_ANSWER.iter().filter_map(|&it| body.remove_entry(it)));
         choices.push(choice);
     }
     let mut whole: Object = serde_json::from_slice(&bodies[0])?;
     whole.insert("choices".to_owned(), to_raw_value(&choices)?);
-    whole.insert("usage".to_owned(), to_raw_value(&usage.total())?);
+    whole.insert("usage".to_owned(), to_raw_value(&usage)?);
     serde_json::to_string(&whole)
 }
 
@@ -151,7 +151,7 @@ async fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Re
     let id = first.expect("a stream begins with a chunk").remove("id").unwrap_or_default();
     let events =
         stream::select_all(parts).map_ok(move |event| under_id(&event, &id).unwrap_or(event));
-    let start = (events, undelivered, Usage::default(), None::<Value>);
+    let start = (events, undelivered, Value::Null, None::<Value>);
     // Each piece of a part's body is one whole event.
     let merged = stream::unfold(Some(start), |state| async {
         let (mut events, undelivered, mut usage, mut last_chunk) = state?;
@@ -162,14 +162,14 @@ async fn merge_streams(mut parts: Vec<Response>, undelivered: Undelivered) -> Re
                 return Some((Body::from(event), None));
             } else if data.windows(NO_CHOICES.len()).any(|it| it == NO_CHOICES) {
                 let chunk: Value = serde_json::from_slice(data).unwrap_or_default();
-                usage.add(&chunk["usage"]);
+                add_usage(&mut usage, &chunk["usage"]);
                 last_chunk = Some(chunk);
             } else if event != DONE {
                 return Some((Body::from(event), Some((events, undelivered, usage, last_chunk))));
             }
         }
         let usage = last_chunk.map(|mut chunk| {
-            chunk["usage"] = usage.total();
+            chunk["usage"] = usage;
             format!("data: {chunk}\n\n")
         });
         let end = Response::new((usage.unwrap_or_default() + DONE).into());
@@ -202,21 +202,10 @@ fn under_id(event: &[u8], id: &RawValue) -> Option<Bytes> {
 /// Only a chunk of usage has this. No string can, since its quotes would be escaped.
 const NO_CHOICES: &[u8] = br#""choices":[]"#;
 
-/// What was paid for, so each choice's prompt counts.
-#[derive(Default)]
-struct Usage {
-    prompt: u64,
-    output: u64,
-}
-
-impl Usage {
-    fn add(&mut self, usage: &Value) {
-        self.prompt += usage["prompt_tokens"].as_u64().unwrap_or(0);
-        self.output += usage["completion_tokens"].as_u64().unwrap_or(0);
-    }
-
-    fn total(&self) -> Value {
-        let Self { prompt, output } = self;
-        json!({"prompt_tokens": prompt, "completion_tokens": output, "total_tokens": prompt + output})
+/// Adds each count in one choice's `usage` to the `total`. Each choice has paid for its own prompt.
+fn add_usage(total: &mut Value, usage: &Value) {
+    match usage.as_object() {
+        Some(members) => members.iter().for_each(|(name, it)| add_usage(&mut total[name], it)),
+        None => *total = (total.as_u64().unwrap_or(0) + usage.as_u64().unwrap_or(0)).into(),
     }
 }

@@ -58,7 +58,7 @@ pub struct Completion {
     _waiting: Arc<()>,
     hang_up: HangUp,
     first_token_after: Arc<OnceLock<Duration>>,
-    earlier_answer: Arc<Mutex<Option<(AnswerId, u32)>>>,
+    earlier_answer: Arc<Mutex<Option<(AnswerId, Lengths)>>>,
     stop_tokens: Vec<Token>,
     stops: Stops,
     marks: Marks,
@@ -134,7 +134,7 @@ impl Completion {
             ..bare_purchase(&model, &request, input, ticket, payer.user())
         };
         let buyer = payer.buyer(&model, &request, ticket);
-        let reply = Reply::new(&request, buyer.id(&purchase), purchase.prompt.len(), first_section);
+        let reply = Reply::new(&request, buyer.id(&purchase), lengths, first_section);
         let waiting = Arc::new(());
         permit.end_intake();
         Ok(Self {
@@ -221,11 +221,11 @@ impl Completion {
     /// Has the response describe the answer that an earlier try bought under another id, if the purchase has found
     /// one. After a failed audit it may have `ended_on` another.
     fn note_earlier_answer(&mut self, ended_on: Option<AnswerId>) {
-        if let Some((id, prompt_len)) = *self.earlier_answer.lock()
+        if let Some((id, lengths)) = *self.earlier_answer.lock()
             && ended_on.is_none_or(|last| last == id)
         {
             self.reply.heading.id = id;
-            self.reply.heading.prompt_tokens = prompt_len as usize;
+            self.reply.heading.lengths = lengths;
         }
     }
 
@@ -310,7 +310,12 @@ impl Completion {
             _ => logprobs::of_chat(tokenizer, scored),
         });
         let stop_string = self.stops.found().map(str::to_owned);
-        (rest, Ending { is_complete, stop_string, provider, logprobs, bought })
+        let reasoning_tokens = self.reply.first.reasoning_tokens(tokenizer, &bought.output);
+        let cost = payer::cost(&bought);
+        (
+            rest,
+            Ending { is_complete, stop_string, provider, logprobs, reasoning_tokens, cost, bought },
+        )
     }
 }
 
@@ -499,7 +504,9 @@ async fn buy(
     (buying, _permit): (UnderWay, Option<Place>),
 ) -> (AnswerId, Result<Bought, Failure>) {
     let user = purchase.user.key();
-    let prompt_tokens = purchase.prompt.len() as u32;
+    let prompt = Lengths::plain(purchase.prompt.len() as u32, 0);
+    let prompt_tokens =
+        Lengths { steering: purchase.steering.len() as u32, ..prompt }.input_tokens();
     let logged = LoggedPurchase::new(gateway.clone(), payer, &purchase);
     let buyer = buyer.with_order_book(logged.clone());
     let earlier = purchase.servers.earlier_answer.clone();

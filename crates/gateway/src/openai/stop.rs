@@ -93,7 +93,8 @@ fn compile(tokenizer: &Tokenizer, mut text: StopText) -> Option<(Arc<StopRule>, 
     None
 }
 
-fn spelling(tokenizer: &Tokenizer, token: Token) -> (TokenKind, &[u8]) {
+/// What kind of token this is, and its text or else its name.
+pub fn spelling(tokenizer: &Tokenizer, token: Token) -> (TokenKind, &[u8]) {
     let piece = tokenizer.piece(token).unwrap_or_default();
     let Some(name) = piece.is_empty().then(|| tokenizer.literal(token)).flatten() else {
         return (TokenKind::Text, piece);

@@ -178,7 +178,7 @@ fn claim_of(view: &AnswerView) -> Claim {
         id: view.receipt.id,
         number: view.receipt.answer,
         server: view.server,
-        prompt_tokens: view.lengths.prompt,
+        prompt_tokens: view.lengths.input_tokens(),
         completion_tokens: view.lengths.output,
         price: view.receipt.price + audit_price(view.audit),
         cost: answer_cost + audit_cost,

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use tollgate_protocol::{Delivery, Token};
 
 use crate::api::{gateway, post_to};
+use crate::bills::usage_in;
 use crate::square::{PLENTY, Square};
 
 const THOUGHTFUL: &str = "<think>\nhm\n</think>\n\nyes";
@@ -47,7 +48,7 @@ async fn reasoning_is_apart_from_the_answer_in_every_api_whole_and_streamed() {
     ] {
         for (stream, places) in [(false, whole), (true, streamed)] {
             let body = json!({"model": "tiny", input: [{"role": "user", "content": "hi"}],
-                "max_tokens": THOUGHTFUL.len(), "stream": stream});
+                "max_tokens": THOUGHTFUL.len(), "stream": stream, "stream_options": {"include_usage": true}});
             let parts = post_to(gateway.clone(), path, None, body).await.parts;
             let text_at = |place: &str| {
                 let found = parts.iter().filter_map(|part| match part["type"] == place[1..] {
@@ -57,11 +58,17 @@ async fn reasoning_is_apart_from_the_answer_in_every_api_whole_and_streamed() {
                 String::from_iter(found.filter_map(Value::as_str))
             };
             assert_eq!(places.map(text_at), ["hm", "yes"], "{parts:?}");
+            let usage = usage_in(&parts);
+            let details =
+                usage.get("output_tokens_details").unwrap_or(&usage["completion_tokens_details"]);
+            let tokens = details.get("thinking_tokens").unwrap_or(&details["reasoning_tokens"]);
+            assert_eq!(tokens, "<think>\nhm\n</think>".len(), "{usage}");
         }
     }
     let body = json!({"model": "tiny", "prompt": "hi", "max_tokens": THOUGHTFUL.len()});
     let reply = post_to(gateway, "/v1/completions", None, body).await;
     assert_eq!(reply.parts[0]["choices"][0]["text"], THOUGHTFUL);
+    assert_eq!(reply.parts[0]["usage"]["completion_tokens_details"]["reasoning_tokens"], 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -74,6 +81,7 @@ async fn a_prompt_may_open_the_reasoning() {
             "max_tokens": 3});
     let reply = post_to(gateway.clone(), "/v1/chat/completions", None, body).await;
     assert_eq!(reply.parts[0]["choices"][0]["message"]["reasoning"], "yes", "{reply:?}");
+    assert_eq!(reply.parts[0]["usage"]["completion_tokens_details"]["reasoning_tokens"], 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,11 +7,11 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use serde_json::{Value, json};
-use tollgate_protocol::{Delivery, Token};
+use tollgate_protocol::{Delivery, Lengths, Token};
 use tower::ServiceExt;
 
 use crate::api::gateway;
-use crate::square::{PLENTY, Square};
+use crate::square::{PLENTY, Square, TARIFF};
 
 const CHAT: &str = "/v1/chat/completions";
 const END: Token = 256;
@@ -202,7 +202,9 @@ async fn each_choice_is_its_own_purchase_in_the_order_of_the_prompts() {
     assert_eq!(square.client.overview().await.counts.claimed, 4);
     assert_eq!(
         response["usage"],
-        json!({"prompt_tokens": 6, "completion_tokens": 36, "total_tokens": 42})
+        json!({"prompt_tokens": 6, "completion_tokens": 36, "total_tokens": 42, "steering_tokens": 0,
+            "prompt_tokens_details": {"cached_tokens": 0}, "completion_tokens_details": {"reasoning_tokens": 0},
+            "cost": TARIFF.price(Lengths::plain(6, 36))})
     );
     let chunks = events(&api, "/v1/completions", body).await;
     let [chunks @ .., usage, done] = &chunks[..] else { panic!("{chunks:?}") };

@@ -9,6 +9,7 @@ use tollgate_server::Job;
 use crate::accepted::order;
 use crate::api::{Reply, gateway, post_to};
 use crate::batches::start;
+use crate::bills::usage_in;
 use crate::selling::Runs;
 use crate::square::{PLENTY, PROMPT, Square, eventually};
 
@@ -31,6 +32,7 @@ async fn begin_call(
     let key = u64::from_le_bytes(tollgate_wire::random()).to_string();
     request["model"] = "tiny".into();
     request["messages"] = json!([{"role": "user", "content": "hi"}]);
+    request["stream_options"] = json!({"include_usage": true});
     request["ignore_eos"] = true.into();
     request["provider"] = json!({"only": [server]});
     loop {
@@ -50,6 +52,7 @@ fn price_of(reply: Reply) -> u64 {
     let last = reply.parts.iter().find(|it| it["receipt"].is_object());
     let last = last.unwrap_or_else(|| panic!("it has failed: {:?}", reply.parts.last()));
     assert_eq!(last["choices"][0]["finish_reason"], "length");
+    assert_eq!(usage_in(&reply.parts)["cost"], last["receipt"]["price"]);
     last["receipt"]["price"].as_u64().unwrap()
 }
 

@@ -18,7 +18,7 @@ pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> String {
     message["content"] = blocks.iter().enumerate().map(content).collect();
     message["stop_reason"] = stop_reason(blocks, ending).into();
     message["stop_sequence"] = json!(ending.stop_string);
-    message["usage"]["output_tokens"] = ending.output_tokens().into();
+    message["usage"] = heading.usage(ending);
     // Arguments stay as the model wrote them, since parsing would round a long number.
     let inputs =
         blocks.iter().filter_map(Block::arguments).map(|input| format!(r#""input":{input}"#));
@@ -53,8 +53,7 @@ pub fn events(step: &Step) -> Vec<Event> {
     }));
     if let Some(ending) = ending {
         let delta = json!({"stop_reason": stop_reason(blocks, ending), "stop_sequence": ending.stop_string});
-        let usage =
-            json!({"input_tokens": heading.prompt_tokens, "output_tokens": ending.output_tokens()});
+        let usage = heading.usage(ending);
         events.push(
             ending.with_receipt(json!({"type": "message_delta", "delta": delta, "usage": usage})),
         );
@@ -64,7 +63,7 @@ pub fn events(step: &Step) -> Vec<Event> {
 }
 
 fn started(heading: &Heading) -> Value {
-    let usage = json!({"input_tokens": heading.prompt_tokens, "output_tokens": 0});
+    let usage = json!({"input_tokens": heading.lengths.input_tokens(), "output_tokens": 0});
     json!({"id": heading.id, "type": "message", "role": "assistant", "model": heading.model,
         "content": [], "stop_reason": null, "stop_sequence": null, "usage": usage})
 }

@@ -21,7 +21,7 @@ pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
     }
     let mut whole = frame(heading, "chat.completion");
     whole["choices"] = choices(heading, "message", message, finish_reason(blocks, ending));
-    whole["usage"] = usage(heading, ending);
+    whole["usage"] = heading.usage(ending);
     ending.with_receipt(whole)
 }
 
@@ -54,7 +54,7 @@ pub fn events(step: &Step) -> Vec<Event> {
         // A chunk with no choices breaks clients that did not ask for it.
         if heading.include_usage {
             let mut last = empty;
-            last["usage"] = usage(heading, ending);
+            last["usage"] = heading.usage(ending);
             events.push(last.to_string());
         }
         events.push("[DONE]".to_owned());
@@ -135,9 +135,4 @@ fn choices(
         _ => (field, message),
     };
     json!([{"index": heading.choice, field: said, "logprobs": null, "finish_reason": finish_reason}])
-}
-
-fn usage(heading: &Heading, ending: &Ending) -> Value {
-    let (prompt, output) = (heading.prompt_tokens, ending.output_tokens());
-    json!({"prompt_tokens": prompt, "completion_tokens": output, "total_tokens": prompt + output})
 }

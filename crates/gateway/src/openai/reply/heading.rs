@@ -1,7 +1,7 @@
 //! What the responses of all endpoints have in common: who is answering, how it ended, and the receipt.
 
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerId, encode};
+use tollgate_protocol::{AnswerId, Credits, Lengths, encode};
 
 use super::blocks::{Block, Change};
 use crate::buyer::Bought;
@@ -15,7 +15,8 @@ pub struct Heading {
     pub id: AnswerId,
     pub model: String,
     pub created_s: u64,
-    pub prompt_tokens: usize,
+    /// Those of its task. The output's is only a limit.
+    pub lengths: Lengths,
     /// Which choice of the response this completion is.
     pub choice: usize,
     pub include_usage: bool,
@@ -33,6 +34,10 @@ pub struct Ending {
     pub provider: String,
     /// Those of the whole completion, if they were asked for and the server gave them, as JSON.
     pub logprobs: Option<String>,
+    /// How many of the output's tokens were reasoning.
+    pub reasoning_tokens: usize,
+    /// What it has taken from the user's balance, with any audit that was ordered.
+    pub cost: Credits,
     pub bought: Bought,
 }
 
@@ -57,14 +62,40 @@ impl Heading {
     pub fn block_id(&self, prefix: &str, place: usize) -> String {
         format!("{prefix}_{:.24}{place:02}", self.id.to_string())
     }
+
+    /// What was billed, under the endpoint's own names. Every member is a count, so the usages of choices add up.
+    pub fn usage(&self, ending: &Ending) -> Value {
+        let input = self.lengths.input_tokens() as usize;
+        let output = ending.bought.output.len();
+        let reasoning = ending.reasoning_tokens;
+        let mut usage = match self.endpoint {
+            Endpoint::Chat | Endpoint::Text => json!({
+                "prompt_tokens": input,
+                "prompt_tokens_details": {"cached_tokens": 0},
+                "completion_tokens": output,
+                "completion_tokens_details": {"reasoning_tokens": reasoning},
+                "total_tokens": input + output,
+            }),
+            Endpoint::Responses => json!({
+                "input_tokens": input,
+                "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
+                "output_tokens": output,
+                "output_tokens_details": {"reasoning_tokens": reasoning},
+                "total_tokens": input + output,
+            }),
+            Endpoint::Messages => json!({
+                "input_tokens": input,
+                "output_tokens": output,
+                "output_tokens_details": {"thinking_tokens": reasoning},
+            }),
+        };
+        usage["steering_tokens"] = self.lengths.steering_tokens().into();
+        usage["cost"] = ending.cost.0.into();
+        usage
+    }
 }
 
 impl Ending {
-    /// The tokens that were paid for.
-    pub fn output_tokens(&self) -> usize {
-        self.bought.output.len()
-    }
-
     /// `body` with the server's name, the receipt and any audit.
     pub fn with_receipt(&self, mut body: Value) -> Value {
         let Bought { receipt, signed, server, output, salt, audit, .. } = &self.bought;

@@ -15,7 +15,7 @@ mod surplus;
 
 use std::time::SystemTime;
 
-use tollgate_protocol::AnswerId;
+use tollgate_protocol::{AnswerId, Lengths};
 
 use self::blocks::Blocks;
 pub use self::heading::{Ending, Event, Heading};
@@ -27,24 +27,26 @@ use super::request::{Endpoint, Request};
 
 pub struct Reply {
     pub heading: Heading,
+    /// Where the output begins.
+    pub first: Section,
     blocks: Blocks,
     /// How many events have been made.
     events: usize,
 }
 
 impl Reply {
-    pub fn new(request: &Request, id: AnswerId, prompt_tokens: usize, first: Section) -> Self {
+    pub fn new(request: &Request, id: AnswerId, lengths: Lengths, first: Section) -> Self {
         let heading = Heading {
             endpoint: request.endpoint,
             id,
             model: request.model.clone(),
             created_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-            prompt_tokens,
+            lengths,
             choice: request.choice,
             include_usage: request.include_usage,
             repeated: request.repeated.clone(),
         };
-        Self { heading, blocks: Blocks::of(request, first), events: 0 }
+        Self { heading, first, blocks: Blocks::of(request, first), events: 0 }
     }
 
     /// The body of a response that is not streamed.
@@ -67,7 +69,7 @@ impl Reply {
             None => self.blocks.push(text, None),
         };
         let ending = ending.as_ref();
-        let Self { heading, blocks, events: sent } = self;
+        let Self { heading, blocks, events: sent, .. } = self;
         let step = heading::Step { heading, blocks: &blocks.all, changes, sent: *sent, ending };
         let events = match heading.endpoint {
             Endpoint::Chat | Endpoint::Text => chat::events(&step),

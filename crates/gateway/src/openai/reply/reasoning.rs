@@ -4,9 +4,11 @@
 //! White space around either tag is dropped.
 
 use tollgate_constraints::REASONING_TAGS;
-use tollgate_protocol::Reasoning;
+use tollgate_model_import::Tokenizer;
+use tollgate_protocol::{Reasoning, Token, TokenKind};
 
 use crate::openai::request::{Endpoint, Request};
+use crate::openai::stop::spelling;
 
 const OPEN: &str = REASONING_TAGS[0];
 const CLOSE: &str = REASONING_TAGS[1];
@@ -41,6 +43,27 @@ impl Section {
             close: CLOSE.into(),
             has_begun,
         })
+    }
+
+    /// How many tokens of an `output` that begins here are reasoning, with its tags.
+    pub fn reasoning_tokens(self, tokenizer: &Tokenizer, output: &[Token]) -> usize {
+        let mut parser = ReasoningParser::new(self);
+        let mut count = 0;
+        for (index, &token) in output.iter().enumerate() {
+            match parser.section {
+                Self::Start => {}
+                Self::Reasoning => count = index + 1,
+                Self::Answer => break,
+            }
+            let text = match spelling(tokenizer, token) {
+                (TokenKind::Text, bytes) => String::from_utf8_lossy(bytes),
+                (TokenKind::Opening, _) => OPEN.into(),
+                (TokenKind::Closing, _) => CLOSE.into(),
+                (TokenKind::Control, _) => continue,
+            };
+            parser.push(&text, false);
+        }
+        if parser.section == Self::Reasoning { output.len() } else { count }
     }
 }
 

@@ -13,14 +13,7 @@ pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
     if !ending.is_complete {
         response["incomplete_details"] = json!({"reason": "max_output_tokens"});
     }
-    let (input, output) = (heading.prompt_tokens, ending.output_tokens());
-    response["usage"] = json!({
-        "input_tokens": input,
-        "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
-        "output_tokens": output,
-        "output_tokens_details": {"reasoning_tokens": 0},
-        "total_tokens": input + output,
-    });
+    response["usage"] = heading.usage(ending);
     ending.with_receipt(response)
 }
 

@@ -71,7 +71,7 @@ impl Asked {
 
     /// The arguments of each call of `drop` that a client would be given.
     fn strict_calls(&self, first: Section, text: &str) -> Vec<String> {
-        let mut blocks = Reply::new(&self.request, AnswerId([0; 32]), 0, first).blocks;
+        let mut blocks = Reply::new(&self.request, AnswerId([0; 32]), zeros(), first).blocks;
         blocks.push(text, Some(true));
         blocks.all.into_iter().filter(|it| it.tool() == Some("drop")).map(|it| it.body).collect()
     }
@@ -177,7 +177,7 @@ fn json_that_goes_on_after_a_free_call_has_no_further_call() {
 #[test]
 fn beside_json_mode_a_free_call_may_be_spaced_in_any_way() {
     let asked = Asked::new(&bare(), 0, false, json!({"response_format": {"type": "json_object"}}));
-    let mut blocks = Reply::new(&asked.request, AnswerId([0; 32]), 0, Section::Answer).blocks;
+    let mut blocks = Reply::new(&asked.request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;
     blocks.push(&call(&bare(), "drop_in", VALID).replace(' ', ""), Some(true));
     assert_eq!(Vec::from_iter(blocks.all.iter().map(|it| it.tool())), [Some("drop_in")]);
 }
@@ -203,7 +203,8 @@ fn assert_json_and_calls_are_told_apart(more_tools: usize) {
         r#"{"name": "dro"}"#.to_owned(),
     ] {
         assert!(asked.allows(&json), "{json}");
-        let mut blocks = Reply::new(&asked.request, AnswerId([0; 32]), 0, Section::Answer).blocks;
+        let mut blocks =
+            Reply::new(&asked.request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;
         blocks.push(&json, Some(true));
         assert_eq!(
             Vec::from_iter(blocks.all.iter().map(|it| (it.tool(), &it.body))),
@@ -232,7 +233,7 @@ fn reasoning_may_speak_of_a_call() {
 #[test]
 fn thinking_has_a_signature_that_no_client_takes_for_none() {
     let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
-    let mut reply = Reply::new(&request, AnswerId([0; 32]), 0, Section::Reasoning);
+    let mut reply = Reply::new(&request, AnswerId([0; 32]), zeros(), Section::Reasoning);
     let start: Value = reply.events("Plan", None)[1].data.parse().unwrap();
     assert!(!start["content_block"]["signature"].as_str().unwrap().is_empty());
 }
@@ -251,7 +252,15 @@ fn ending(is_complete: bool) -> Ending {
         signed: None,
         audit: None,
     };
-    Ending { is_complete, stop_string: None, provider: "a".into(), logprobs: None, bought }
+    Ending {
+        is_complete,
+        stop_string: None,
+        provider: "a".into(),
+        logprobs: None,
+        reasoning_tokens: 0,
+        cost: zeros(),
+        bought,
+    }
 }
 
 /// Adds a `delta` as clients do: texts grow, and an item of a list goes to its `index`.
@@ -324,7 +333,7 @@ fn delta_of(endpoint: Endpoint, part: &Value) -> Value {
 
 /// What a client makes of `text` as a stream of random pieces, and as a whole response.
 fn streamed_and_whole(request: &Request, text: &str, rng: &mut StdRng) -> [Value; 2] {
-    let reply = || Reply::new(request, zeros(), 0, Section::first(request));
+    let reply = || Reply::new(request, zeros(), zeros(), Section::first(request));
     let is_complete = rng.random();
     let mut stream = reply();
     let mut events = Vec::new();
@@ -372,7 +381,7 @@ fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
     let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
     let inputs = [r#"{"input":null}"#, r#"{"iccid": 89885032120040048555}"#];
     let text = inputs.map(|input| call(&bare(), "drop_in", input)).concat();
-    let body = Reply::new(&request, zeros(), 0, Section::Start).whole(&text, ending(true));
+    let body = Reply::new(&request, zeros(), zeros(), Section::Start).whole(&text, ending(true));
     assert!(inputs.iter().all(|input| body.contains(&format!(r#""input":{input}"#))), "{body}");
     assert_eq!(body.parse::<Value>().unwrap()["content"][1]["type"], "tool_use");
 }
