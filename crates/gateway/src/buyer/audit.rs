@@ -241,7 +241,7 @@ impl Buyer {
 }
 
 /// Whether the price has come back, and the user cannot be charged for the audit either.
-fn costs_nothing(view: &AnswerView) -> bool {
+pub fn costs_nothing(view: &AnswerView) -> bool {
     let is_free = |audit: AuditView| {
         !audit.is_ordered || audit.refunded_by.is_some() || audit.status == AuditStatus::Unaudited
     };
@@ -264,11 +264,13 @@ impl<R> Purchase<R> {
     /// Every nonce that it may use, in order. Only the user can foresee those after the first.
     pub fn nonces(&self) -> impl Iterator<Item = [u8; 16]> {
         let count = if self.audit.is_some() { MOST_ANSWERS } else { 1 };
-        successors(Some(self.nonce), |&nonce| Some(next_nonce(&self.user, nonce))).take(count)
+        successors(Some(self.nonce), |&nonce| Some(next_audited_nonce(&self.user, nonce)))
+            .take(count)
     }
 }
 
-fn next_nonce(user: &Identity, nonce: [u8; 16]) -> [u8; 16] {
+/// The nonce that replaces `nonce` once its answer has failed its audit.
+pub fn next_audited_nonce(user: &Identity, nonce: [u8; 16]) -> [u8; 16] {
     let material = encode(&(user.secret(), nonce));
     let hash = blake3::derive_key("tollgate 1 nonce after a failed audit", &material);
     std::array::from_fn(|at| hash[at])

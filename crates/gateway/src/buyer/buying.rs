@@ -512,6 +512,9 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// The length below which a claim was cut short for a reader who had left.
     async fn cut_below(&self) -> Result<u32, Failure> {
+        if self.purchase.early_end.may_be_cut_short {
+            return Ok(self.lowest_limit());
+        }
         let Buyer { abandoned, lowered, .. } = self.buyer;
         let limit_in = async |notes: &Abandoned| match notes.read(self.evidence.id).await {
             Err(_) if self.is_retry => Err(Failure::Unrecorded(Unrecorded::Unavailable)),

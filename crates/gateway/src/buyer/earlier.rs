@@ -43,7 +43,11 @@ impl Buyer {
             |it: &Token| asked.stop.contains(it) || purchase.early_end.ended_earlier_run(&[*it]);
         let lacks_none =
             stop.len() == MAX_STOP_TOKENS || asked.stop.iter().all(|it| stop.contains(it));
-        if lacks_none && stop.iter().all(is_asked) {
+        let is_on_record = match &self.order_book {
+            Some(book) => book.is_for_this_request(id).await,
+            None => false,
+        };
+        if is_on_record || lacks_none && stop.iter().all(is_asked) {
             asked.stop.clone_from(stop);
         }
         if let Some(seed) = self.written_seed.filter(|_| salt == Salt::NONE) {
@@ -59,7 +63,13 @@ impl Buyer {
         let is_same_order = id
             == AnswerId::of(self.client.cluster(), user, purchase.nonce, view.model, &asked)
             || salt == Salt::NONE && asked == earlier.task;
-        if !(is_same_model && is_same_order && self.has_same_steering(purchase, &earlier)) {
+        if !(is_same_model && is_same_order) {
+            return None;
+        }
+        if is_on_record {
+            return Some(asked);
+        }
+        if !self.has_same_steering(purchase, &earlier) {
             return None;
         }
         let prompt = earlier.task.prompt_in(&earlier.prompt);

@@ -77,6 +77,9 @@ pub struct EarlyEnd {
     pub is_abandoned: Option<watch::Receiver<bool>>,
     /// Is set once a retry cannot mistake the answer: its hang-up has been noted, or its server has made all of it.
     pub is_resumable: watch::Sender<bool>,
+    /// Whether an earlier try may have been abandoned. A short claim is then only the start of the answer, unless it
+    /// reaches the length that this try can afford.
+    pub may_be_cut_short: bool,
     /// Whether the length limit is only a default, which gives way to what the user can afford.
     pub fits_balance: bool,
     /// The most of the balance that such a limit may come to, if other purchases need the rest.

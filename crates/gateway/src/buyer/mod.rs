@@ -37,6 +37,7 @@ use tollgate_wire::market::Sellers;
 
 use self::abandoned::{Abandoned, Note};
 use self::audit::AuditFeed;
+pub use self::audit::{costs_nothing, next_audited_nonce};
 use self::buying::Buying;
 pub use self::early_end::{
     EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings, Surplus,

@@ -16,6 +16,11 @@ pub trait OrderBook: Send + Sync {
         most: Credits,
         expires_at: LogTime,
     ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>>;
+
+    /// Whether the book shows that answer `id` was ordered for a request with the same body as this one.
+    fn is_for_this_request(&self, _id: AnswerId) -> BoxFuture<'_, bool> {
+        Box::pin(std::future::ready(false))
+    }
 }
 
 /// Why an order was not recorded, and so was not signed.
