@@ -2,10 +2,12 @@
 //!
 //! [`buyer`] turns token ids into a checked receipt, and knows nothing of text or HTTP.
 //! [`directory`] chooses its servers. [`openai`] puts the OpenAI API in front of both. All
-//! three act for the user and trust no server. [`role`] is the process, which serves the holders of
+//! three act for the user and trust no server. [`books`] holds all that must outlast a restart.
+//! [`role`] is the process, which serves the holders of
 //! [`api_keys`].
 
 pub mod api_keys;
+pub mod books;
 pub mod buyer;
 pub mod directory;
 mod disk;
@@ -13,9 +15,8 @@ mod disk;
 mod earlier_files;
 mod file_log;
 pub mod openai;
-mod purchase_log;
 pub mod role;
 mod twin_file;
 mod watchdog;
 
-pub use purchase_log::{Folders, Webhook};
+pub use books::{Folders, Webhook};

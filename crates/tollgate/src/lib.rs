@@ -2,6 +2,7 @@
 //!
 //! It is a library so that `tollgate-lab` can offer the same commands beside its [`Rigs`].
 
+mod books;
 mod buy;
 mod cheater;
 mod demo;
@@ -89,6 +90,9 @@ enum Command<R: Rigs> {
     Key(key::Command),
     /// Serve the OpenAI API on behalf of some users
     Gateway(tollgate_gateway::role::Args),
+    /// Back up or restore a gateway's books
+    #[command(subcommand)]
+    Books(books::Command),
     /// Sell answers, and defend them
     Server(server::Args),
     /// Defend the answers of servers that are late or lost
@@ -156,6 +160,7 @@ impl<R: Rigs> Command<R> {
             Self::Unstake(args) => buy::stake::unstake(&args, output),
             Self::Key(command) => key::execute(command, output),
             Self::Gateway(args) => tollgate_gateway::role::run(args),
+            Self::Books(command) => books::execute(command, output),
             Self::Server(args) => server::run(args, Arc::new(NoHooks)),
             Self::Standby(args) => standby::run(args, Arc::new(NoHooks)),
             Self::Watcher(args) => watcher::run(args, Arc::new(NoHooks)),

@@ -21,7 +21,7 @@ use tollgate_protocol::{
 use super::buying::Buying;
 use super::silence::JUDGE_PATIENCE;
 use super::{Bought, Buyer, Failure, HeldCredits, Purchase, Route};
-use crate::purchase_log::audit_price;
+use crate::books::audit_price;
 
 /// The most answers that one purchase buys in search of a right one.
 const MOST_ANSWERS: usize = 16;

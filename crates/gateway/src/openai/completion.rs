@@ -526,7 +526,8 @@ async fn buy(
         Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),
         _ => buying.end(result.is_ok()),
     }
-    logged.end(id, &result, prompt_tokens).await;
+    let mut result = result;
+    logged.end(id, &mut result, prompt_tokens).await;
     (gateway.on_purchase)(&result);
     (id, result)
 }

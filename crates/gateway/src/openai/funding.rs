@@ -18,9 +18,9 @@ use super::payer::Payer;
 use super::request::Request;
 use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
+use crate::books::{Demand, Reservation, divide};
 use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::directory::Lottery;
-use crate::purchase_log::{Demand, Reservation, divide};
 
 /// A purchase with a default limit holds credits for so many tokens from the start, which no faster one can take.
 const ASSURED_TOKENS: u32 = 384;

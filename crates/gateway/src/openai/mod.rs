@@ -66,9 +66,9 @@ use self::request::Endpoint;
 pub use self::request::read_schema;
 use self::steering_cache::SteeringCache;
 use crate::api_keys::ApiKeys;
+use crate::books::{Books, Folders, PurchaseLog, Webhook};
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::disk;
-use crate::purchase_log::{Folders, PurchaseLog, Webhook};
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -84,6 +84,8 @@ pub type Observer = Box<dyn Fn(&Result<Bought, Failure>) + Send + Sync>;
 pub struct Config {
     /// The models that it offers: at least one, and no two of one name.
     pub models: Vec<ModelConfig>,
+    /// All that it must remember.
+    pub books: Books,
     /// Reaches their servers.
     pub sellers: Arc<dyn Sellers>,
     /// Each API key, and the user whose credits it spends.
@@ -105,6 +107,7 @@ pub struct Gateway {
     models: Models,
     api_keys: ApiKeys,
     idempotency: Idempotency,
+    books: Books,
     purchase_log: PurchaseLog,
     budgets: Arc<Budgets>,
     steering: SteeringCache,
@@ -121,7 +124,7 @@ pub struct Gateway {
 impl Gateway {
     /// Reads the servers' offers, and goes on reading them for as long as it lives.
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
-        let Config { models, sellers, users, audit_timeout, seed, on_purchase } = config;
+        let Config { models, books, sellers, users, audit_timeout, seed, on_purchase } = config;
         let buyer = Buyer::new(client.clone(), sellers, models[0].manifest.clone());
         let buyer = buyer.with_queue(LONGEST_QUEUE_WAIT);
         let models = Models::open(&client, &buyer, models, seed).await;
@@ -132,7 +135,8 @@ impl Gateway {
             places: ConcurrencyLimit::new(),
             api_keys: users,
             idempotency,
-            purchase_log: PurchaseLog::open(client.clone()),
+            purchase_log: PurchaseLog::open(client.clone(), books.clone()),
+            books,
             budgets: Arc::default(),
             steering: SteeringCache::new(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
@@ -155,25 +159,19 @@ impl Gateway {
         self.idempotency.remember_in(folder)
     }
 
-    /// Keeps the log of purchases in these `folders`, and signed tokens beside it. It must be called before anything is bought,
-    /// and after [`remember_in`](Self::remember_in).
-    pub async fn log_purchases_in(&self, folders: Folders) {
+    /// Takes up what earlier gateways have left in these `folders`. It must be called before anything is bought, and
+    /// after [`remember_in`](Self::remember_in).
+    pub async fn take_over(&self, folders: &Folders) {
         let orders = folders.data.join(format!("orders.{:.16}", self.client.cluster().to_string()));
         if let Err(error) = self.buyer.keep_tokens_in(orders, self.api_keys.users()) {
             tracing::warn!(%error, "signed tokens stay in the cache until a restart");
         }
-        self.purchase_log.keep_in(folders).await;
         self.idempotency.keep_copy_in(&self.purchase_log).await;
     }
 
-    /// Blocks until that log is all in one file. Nothing can be bought afterwards.
-    pub fn close_log(&self) {
-        self.purchase_log.close();
-    }
-
-    /// Why that log cannot be used, if it cannot. Nothing is ordered meanwhile.
-    pub fn log_health(&self) -> Result<(), String> {
-        self.purchase_log.health()
+    /// Its books. Nothing is ordered while they cannot be used.
+    pub fn books(&self) -> &Books {
+        &self.books
     }
 
     /// Reads its users' balances in the background if the judge is far, so that no first request waits for one.

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, Token, encode};
+use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, StopRule, Token, encode};
 use tollgate_wire::market::OnUnsent;
 
 use super::budget::Hold;
@@ -22,11 +22,11 @@ use super::request::Request;
 use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
-use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded};
-use crate::purchase_log::{
+use crate::books::{
     Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable,
     audit_price, unix_s,
 };
+use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded};
 
 /// How long a purchase waits for its row to be brought up to date. That goes on without it.
 const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
@@ -145,6 +145,7 @@ pub struct LoggedPurchase {
     reservation: Mutex<Option<Reservation>>,
     nonce: Nonce,
     stop_tokens: Vec<Token>,
+    stop_rule: Option<Arc<StopRule>>,
     /// The answer that it has ordered last. After a failed audit, it orders another.
     ordered: Mutex<Option<AnswerId>>,
 }
@@ -157,19 +158,25 @@ impl LoggedPurchase {
             payer,
             nonce: purchase.nonce,
             stop_tokens: purchase.stop.clone(),
+            stop_rule: purchase.early_end.stop_strings.as_ref().and_then(|it| it.rule()),
             ordered: Mutex::default(),
         })
     }
 
-    /// It has ended on answer `id`. The row stays open unless the judge has a claim.
-    pub async fn end(&self, id: AnswerId, result: &Result<Bought, Failure>, prompt_tokens: u32) {
+    /// It has ended on answer `id`. The row stays open unless the judge has a claim. An answer that cannot be
+    /// charged to its API key becomes a failure, which a retry mends.
+    pub async fn end(
+        &self,
+        id: AnswerId,
+        result: &mut Result<Bought, Failure>,
+        prompt_tokens: u32,
+    ) {
         let log = &self.gateway.purchase_log;
         let is_ordered = *self.ordered.lock() == Some(id);
-        let id = match result {
+        let id = match &*result {
             Ok(bought) if is_ordered => {
-                let has_stopped =
-                    bought.output.last().is_some_and(|it| self.stop_tokens.contains(it));
-                return log.note_receipt(claim(bought, prompt_tokens), has_stopped);
+                return log
+                    .note_receipt(claim(bought, prompt_tokens), self.has_stopped(&bought.output));
             }
             Ok(_) | Err(Failure::Contradicted | Failure::Overturned | Failure::Diverged) => id,
             Err(
@@ -179,8 +186,16 @@ impl LoggedPurchase {
             ) => *id,
             Err(_) => return,
         };
-        log.adopt(id, self.payer.origin.clone());
-        _ = timeout(REFRESH_PATIENCE, log.refresh(id)).await;
+        match log.adopt(id, self.payer.origin.clone()).await {
+            Ok(()) => _ = timeout(REFRESH_PATIENCE, log.refresh(id)).await,
+            Err(Unavailable) => *result = Err(Failure::Unrecorded(Unrecorded::Unavailable)),
+        }
+    }
+
+    /// Whether the judge would refuse any longer claim for the order that gave this `output`.
+    fn has_stopped(&self, output: &[Token]) -> bool {
+        output.last().is_some_and(|it| self.stop_tokens.contains(it))
+            || self.stop_rule.as_ref().is_some_and(|it| it.stop_in(output) == Some(output.len()))
     }
 
     async fn record_order(&self, order: Order) -> Result<(), Unrecorded> {

@@ -22,8 +22,8 @@ use super::records::RecordsOf;
 use super::request::Request;
 use super::retry_table::Nonce;
 use super::{Gateway, funding, other_prompts, resuming};
+use crate::books::Hold;
 use crate::buyer::Unrecorded;
-use crate::purchase_log::Hold;
 
 /// How long a request waits for another with its `Idempotency-Key` to be claimed, or to give up.
 const RIVAL_PATIENCE: Duration = Duration::from_secs(5);

@@ -18,7 +18,7 @@ use tollgate_protocol::AnswerId;
 use super::error::ApiError;
 use super::payer::spender;
 use super::{Gateway, auth};
-use crate::purchase_log::{Answer, Claim, Origin};
+use crate::books::{Answer, Claim, Origin};
 
 const DEFAULT_PAGE: u32 = 20;
 const LONGEST_PAGE: u32 = 1000;
@@ -68,8 +68,10 @@ pub async fn totals(
 ) -> Result<Json<Value>, ApiError> {
     let key = auth::api_key(&gateway.api_keys, &headers)?;
     let _place = gateway.admit(key.user.key())?;
-    let spent = gateway.purchase_log.spent(spender(&key)).await?;
-    Ok(Json(json!({"object": "usage", "key_name": key.name, "spent": spent, "limit": key.limit})))
+    let (spent, held) = gateway.purchase_log.spent_and_held(spender(&key)).await?;
+    Ok(Json(
+        json!({"object": "usage", "key_name": key.name, "spent": spent, "held": held, "limit": key.limit}),
+    ))
 }
 
 /// Every answer, the newest first. It is read a page at a time, as the client takes it.
@@ -84,7 +86,7 @@ pub async fn export(
         async move {
             let page = gateway.purchase_log.list(spender, false, after, LONGEST_PAGE).await;
             // An error breaks the response off, so that no part is taken for the whole.
-            let page = page.map_err(|_| "the log of purchases cannot be read")?.unwrap_or_default();
+            let page = page.map_err(|_| "the books cannot be read")?.unwrap_or_default();
             let text = page.iter().fold(String::new(), add_row);
             Ok::<_, &str>(page.last().map(|last| (text, (Some(last.claim.id), place))))
         }

@@ -42,7 +42,7 @@ async fn health(State(gateway): State<Arc<Gateway>>) -> Outcome {
     if gateway.is_stopping.load(Ordering::SeqCst) {
         return Err(ApiError::stopping());
     }
-    gateway.log_health().map_err(|_| crate::buyer::Unrecorded::Unavailable)?;
+    gateway.books.health().map_err(|_| crate::buyer::Unrecorded::Unavailable)?;
     if gateway.servers() == 0 {
         return Err(ApiError::unavailable(
             "no_servers",

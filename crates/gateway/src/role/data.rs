@@ -1,23 +1,39 @@
-//! Where a gateway with no `--data` keeps its log of purchases.
+//! Where a gateway with no `--data` keeps its books.
 //!
-//! A cache that its operator has named or mounted may be all that lasts, as in a container. It also tells one
-//! gateway from another. So the log is there, and since any cache may be cleaned, a spare is in the account's state
-//! directory. The account's own cache gets only a mark, so that the log is still found if it is named or moved later.
+//! They are in the account's state directory, since any cache may be cleaned. A cache that its operator has named or
+//! mounted tells one gateway from another, so each such cache has books of its own there. The cache gets only a
+//! pointer to them, which shows their loss if the state directory does not last.
 
 use std::ffi::OsString;
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use crate::purchase_log::Folders;
+use anyhow::{Context, ensure};
+
+use crate::books::Folders;
+use crate::disk;
 
 /// Linux's numbers for NFS, CIFS, SMB2, Ceph, Lustre and FUSE.
 const NETWORK_FILE_SYSTEMS: [i128; 6] =
     [0x6969, 0xff53_4d42, 0xfe53_4d42, 0x00c3_6400, 0x0bd0_0bd0, 0x6573_5546];
+/// Those of overlayfs, which is a container's own layer, and of tmpfs.
+const FLEETING_FILE_SYSTEMS: [i128; 2] = [0x794c_7630, 0x0102_1994];
 
-/// An empty file in a cache whose gateways keep their books in the account's state directory.
+/// An empty file in a cache whose gateways use the account's own books.
 const MARK: &str = "books-are-in-state";
+/// A file with the path of a cache's own books.
+const POINTER: &str = "kept-in";
+
+/// Where the books belong, and the files that are to say so.
+struct Choice {
+    folders: Folders,
+    signs: Vec<PathBuf>,
+    /// The pointer that named them, if one did.
+    found_by: Option<PathBuf>,
+}
 
 /// For a gateway at `address` with this `cache` and `home`, in an environment with each `variable`.
 pub fn default_folders(
@@ -25,12 +41,41 @@ pub fn default_folders(
     home: Option<&Path>,
     address: SocketAddr,
     variable: impl Fn(&str) -> Option<OsString>,
-) -> Option<Folders> {
-    choose(cache, home, address, variable, |mark| {
-        // A cache that cannot be written stops no sale.
-        _ = mark.parent().map(fs::create_dir_all);
-        _ = fs::write(mark, "");
-    })
+) -> anyhow::Result<Folders> {
+    let Choice { folders, signs, found_by } = choose(cache, home, address, variable).context(
+        "this account has no home directory; name a directory for the books with --data",
+    )?;
+    if let Some(in_cache) = folders.left.first() {
+        let is_fleeting = |path| is_on(path, &FLEETING_FILE_SYSTEMS);
+        ensure!(
+            !is_fleeting(&folders.data) || is_fleeting(in_cache),
+            "the books would be lost with this container, in {}. Name a lasting directory with --data. \
+             `--data {}` keeps them on the cache's volume, where earlier releases did; never clean that directory",
+            folders.data.display(),
+            in_cache.display()
+        );
+    }
+    if let Some(pointer) = found_by {
+        ensure!(
+            folders.data.exists(),
+            "this cache's books were in {}, which has gone. Put them back, or name a lasting directory with --data. \
+             To go on without their purchases, remove {}",
+            folders.data.display(),
+            pointer.display()
+        );
+    }
+    // If this fails, so do the books, which say why.
+    if disk::make_folder(&folders.data).is_ok() {
+        for sign in signs {
+            // A cache that cannot be written stops no sale.
+            _ = sign.parent().map(fs::create_dir_all);
+            let text = if folders.left.is_empty() { Path::new("") } else { &folders.data };
+            if fs::read(&sign).ok().as_deref() != Some(text.as_os_str().as_encoded_bytes()) {
+                _ = fs::write(sign, text.as_os_str().as_encoded_bytes());
+            }
+        }
+    }
+    Ok(folders)
 }
 
 /// For such a gateway that has been given `data`.
@@ -41,9 +86,11 @@ pub fn named_folders(
     address: SocketAddr,
     variable: impl Fn(&str) -> Option<OsString>,
 ) -> Folders {
-    let default = choose(cache, home, address, variable, |_| {});
-    let former = default.into_iter().flat_map(|it| [it.data].into_iter().chain(it.spare));
-    Folders { data, former: former.collect(), ..Folders::default() }
+    let former = match choose(cache, home, address, variable) {
+        Some(Choice { folders, .. }) => [vec![folders.data], folders.left].concat(),
+        None => Vec::from_iter(cache.map(|cache| books_in(cache, address))),
+    };
+    Folders { data, former, ..Folders::default() }
 }
 
 fn choose(
@@ -51,87 +98,117 @@ fn choose(
     home: Option<&Path>,
     address: SocketAddr,
     variable: impl Fn(&str) -> Option<OsString>,
-    leave_mark: impl Fn(&PathBuf),
-) -> Option<Folders> {
-    let alone = |data| Folders { data, ..Folders::default() };
+) -> Option<Choice> {
+    let alone = |data, signs| {
+        Some(Choice { folders: Folders { data, ..Folders::default() }, signs, found_by: None })
+    };
     let variable = |name: &str| variable(name).filter(|value| !value.is_empty());
     // systemd names a unit's state directories, with colons between them.
     let path = |name| std::env::split_paths(&variable(name)?).next().filter(|it| it.is_absolute());
     if let Some(of_unit) = path("STATE_DIRECTORY") {
-        return Some(alone(of_unit));
+        return alone(of_unit, Vec::new());
     }
-    let state = path("XDG_STATE_HOME").or(home.map(|home| home.join(".local/state")));
-    let state = state.map(|it| it.join("tollgate/gateway"));
-    let Some(cache) = cache else { return state.map(alone) };
-    let data = match is_on_a_network(cache) {
-        // Hosts may share such a cache, and cannot share a database.
-        true => cache.join("books").join(address.to_string()),
-        false => cache.join("books"),
-    };
-    let spare = state.as_deref().map(|state| spare_of(&data, state));
+    let state =
+        path("XDG_STATE_HOME").or(home.map(|home| home.join(".local/state")))?.join("tollgate");
+    let of_account = state.join("gateway");
+    let Some(cache) = cache else { return alone(of_account, Vec::new()) };
+    let in_cache = books_in(cache, address);
+    let [own, spare] = ["books", "spares"].map(|kind| named_after(&in_cache, &state.join(kind)));
+    // Of each pair, the first moves with the cache, and the second outlasts it.
+    let pointers = vec![in_cache.join(POINTER), own.with_extension(POINTER)];
+    let marks = vec![cache.join(MARK), spare.with_extension(MARK)];
     let is_named = variable("TOLLGATE_CACHE").or(variable("XDG_CACHE_HOME")).is_some();
     let device = |path: &Path| path.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
-    let has_had_books = cache.join("books").exists() || spare.as_deref().is_some_and(Path::exists);
-    // The first mark moves with the cache, and the second outlasts it.
-    let marks = [Some(cache.join(MARK)), spare.as_ref().map(|it| it.with_extension(MARK))];
-    let is_marked = marks.iter().flatten().any(|mark| mark.exists())
-        && state.as_deref().is_some_and(Path::exists);
-    if !is_marked && (is_named || has_had_books || device(cache) != home.and_then(device)) {
-        return Some(Folders { spare, ..alone(data) });
+    let has_had_books = [&cache.join("books"), &spare, &pointers[1]].iter().any(|it| it.exists());
+    let is_marked = marks.iter().any(|mark| mark.exists()) && of_account.exists();
+    if is_marked || !(is_named || has_had_books || device(cache) != home.and_then(device)) {
+        return alone(of_account, marks);
     }
-    marks.iter().flatten().for_each(leave_mark);
-    state.map(alone)
+    let read = |pointer: &PathBuf| {
+        let path = fs::read(pointer).ok().filter(|it| !it.is_empty())?;
+        Some((PathBuf::from(OsString::from_vec(path)), pointer.clone()))
+    };
+    let (data, found_by) = pointers.iter().find_map(read).unzip();
+    let folders =
+        Folders { data: data.unwrap_or(own), left: vec![in_cache, spare], ..Folders::default() };
+    Some(Choice { folders, signs: pointers, found_by })
 }
 
-/// Where the spare of the log in `data` is. It is beside the account's `state`, which exists only if a log is there.
-fn spare_of(data: &Path, state: &Path) -> PathBuf {
-    let data = std::path::absolute(data).unwrap_or_else(|_| data.to_owned());
-    let name = blake3::hash(data.as_os_str().as_encoded_bytes()).to_hex();
-    let host = is_on_a_network(state).then(sysinfo::System::host_name);
-    let host = String::from_iter(host.into_iter().flatten());
-    state.with_file_name("spares").join(host).join(&name[..16])
+/// Where format 2 kept the books of a `cache`. Hosts may share one on a network, and cannot share a database.
+fn books_in(cache: &Path, address: SocketAddr) -> PathBuf {
+    match is_on(cache, &NETWORK_FILE_SYSTEMS) {
+        true => cache.join("books").join(address.to_string()),
+        false => cache.join("books"),
+    }
 }
 
-fn is_on_a_network(path: &Path) -> bool {
+/// The directory under `parent` that stands for `path` on this host.
+fn named_after(path: &Path, parent: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+    let name = blake3::hash(path.as_os_str().as_encoded_bytes()).to_hex();
+    let host = is_on(parent, &NETWORK_FILE_SYSTEMS).then(sysinfo::System::host_name);
+    parent.join(String::from_iter(host.into_iter().flatten())).join(&name[..16])
+}
+
+fn is_on(path: &Path, file_systems: &[i128]) -> bool {
     let found = path.ancestors().find_map(|it| rustix::fs::statfs(it).ok());
-    found.is_some_and(|it| NETWORK_FILE_SYSTEMS.contains(&it.f_type.into()))
+    found.is_some_and(|it| file_systems.contains(&it.f_type.into()))
 }
 
-#[test]
-fn the_books_follow_a_cache_that_was_named_unless_a_unit_has_a_state_directory() {
-    let home = tempfile::tempdir().unwrap();
-    let cache = home.path().join(".cache/tollgate");
-    let with = |names: &[&str]| {
-        let variable = |name: &str| names.contains(&name).then(|| "/named".into());
-        default_folders(Some(&cache), Some(home.path()), ([127, 0, 0, 1], 1).into(), variable)
-            .unwrap()
-    };
-    let state = home.path().join(".local/state/tollgate/gateway");
-    let Folders { data, spare, .. } = with(&["TOLLGATE_CACHE"]);
-    assert!(
-        data.starts_with(cache.join("books"))
-            && spare.unwrap().starts_with(state.with_file_name("spares"))
-    );
-    assert_eq!(with(&[]).data, state);
-    assert!(with(&["TOLLGATE_CACHE", "XDG_STATE_HOME"]).data.starts_with(cache.join("books")));
-    assert_eq!(with(&["TOLLGATE_CACHE", "STATE_DIRECTORY"]).data, Path::new("/named"));
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    let begun = with(&[]);
-    fs::create_dir_all(&begun.data).unwrap();
-    assert_eq!(with(&["XDG_CACHE_HOME"]), begun, "the same cache has other books once it is named");
-    fs::remove_dir_all(&cache).unwrap();
-    assert_eq!(with(&["XDG_CACHE_HOME"]), begun, "it has other books once it is cleaned");
-}
+    /// With each of the `variables` set to the directory `named` in `home`.
+    fn folders(cache: &Path, home: &Path, variables: &[&str]) -> anyhow::Result<Folders> {
+        let variable = |name: &str| variables.contains(&name).then(|| home.join("named").into());
+        default_folders(Some(cache), Some(home), ([127, 0, 0, 1], 1).into(), variable)
+    }
 
-#[test]
-fn a_cache_that_held_the_books_still_does_once_it_is_cleaned_and_no_longer_named() {
-    let home = tempfile::tempdir().unwrap();
-    let cache = home.path().join(".cache/tollgate");
-    let with = |set: &str| {
-        let variable = |name: &str| (name == set).then(|| "/named".into());
-        default_folders(Some(&cache), Some(home.path()), ([127, 0, 0, 1], 1).into(), variable)
-    };
-    let begun = with("XDG_CACHE_HOME").unwrap();
-    fs::create_dir_all(begun.spare.as_ref().unwrap()).unwrap();
-    assert_eq!(with(""), Some(begun));
+    #[test]
+    fn the_accounts_own_books_stay_its_caches_when_that_is_named_or_cleaned() {
+        let home = tempfile::tempdir().unwrap();
+        let cache = home.path().join(".cache/tollgate");
+        let with = |variables: &[&str]| folders(&cache, home.path(), variables).unwrap();
+        let begun = with(&[]);
+        assert_eq!(begun.data, home.path().join(".local/state/tollgate/gateway"));
+        assert_eq!(with(&["XDG_CACHE_HOME"]), begun);
+        fs::remove_dir_all(&cache).unwrap();
+        assert_eq!(with(&["XDG_CACHE_HOME"]), begun);
+        assert_eq!(with(&["TOLLGATE_CACHE", "STATE_DIRECTORY"]).data, home.path().join("named"));
+    }
+
+    #[test]
+    fn a_named_cache_keeps_its_own_books_when_it_is_moved_cleaned_or_no_longer_named() {
+        let home = tempfile::tempdir().unwrap();
+        let [cache, moved, other] = ["cache", "moved", "other"].map(|it| home.path().join(it));
+        let named = |cache| folders(cache, home.path(), &["TOLLGATE_CACHE"]).unwrap();
+        let begun = named(&cache);
+        assert!(begun.data.starts_with(home.path().join(".local/state/tollgate/books")));
+        assert_eq!(begun.left[0], cache.join("books"));
+        assert!(begun.left[1].starts_with(home.path().join(".local/state/tollgate/spares")));
+        assert_ne!(named(&other).data, begun.data);
+        fs::rename(&cache, &moved).unwrap();
+        assert_eq!(named(&moved).data, begun.data);
+        fs::remove_dir_all(&moved).unwrap();
+        assert_eq!(folders(&moved, home.path(), &[]).unwrap().data, begun.data);
+    }
+
+    #[test]
+    fn a_cache_that_outlasts_its_books_refuses_to_begin_new_ones() {
+        let home = tempfile::tempdir().unwrap();
+        let start = || folders(&home.path().join("cache"), home.path(), &["TOLLGATE_CACHE"]);
+        start().unwrap();
+        fs::remove_dir_all(home.path().join(".local")).unwrap();
+        assert!(start().unwrap_err().to_string().contains("which has gone"));
+    }
+
+    #[test]
+    fn books_are_not_moved_from_a_lasting_cache_to_a_home_that_will_not_last() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        // Nothing is written to a cache that is refused, so any other kind of file system serves.
+        let refusal =
+            folders(Path::new("/proc/cache"), home.path(), &["TOLLGATE_CACHE"]).unwrap_err();
+        assert!(refusal.to_string().contains("`--data /proc/cache/books`"), "{refusal}");
+    }
 }

@@ -37,7 +37,7 @@ pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, clien
     );
     let gateway = gateway.clone();
     probes.ready_when(move || {
-        gateway.log_health()?;
+        gateway.books().health()?;
         account::readiness(&client)?;
         (gateway.servers() > 0).then_some(()).ok_or(NO_SERVER.to_owned())
     });

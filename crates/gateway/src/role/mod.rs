@@ -2,7 +2,6 @@
 
 mod data;
 mod metrics;
-mod presence;
 mod tls;
 
 use std::io;
@@ -26,11 +25,10 @@ use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
 use self::data::{default_folders, named_folders};
-use self::presence::Presence;
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
+use crate::books::{Books, Webhook};
 use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
-use crate::purchase_log::Webhook;
 
 /// A gateway's settings.
 #[derive(clap::Args)]
@@ -41,9 +39,8 @@ pub struct Args {
     /// A JSON object that maps each API key to the key file of the user who pays. Changes apply at once
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
-    /// Where to keep what each API key has bought and spent. Gateways of one host that share it share their limits
-    /// [default: $STATE_DIRECTORY; or books in a cache that you have named or mounted; or tollgate/gateway
-    /// under $XDG_STATE_HOME or ~/.local/state]
+    /// Where to keep the books: what each API key has bought and spent. Gateways of one host may share them
+    /// [default: $STATE_DIRECTORY, or a directory in tollgate under $XDG_STATE_HOME or ~/.local/state]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     // In one set of floods, a bonded party's slowest acknowledgement was 512 ms, and a client with
@@ -111,9 +108,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let variable = |name: &str| std::env::var_os(name);
     let mut folders = match args.data.clone() {
         Some(data) => named_folders(data, cache, home, args.listen, variable),
-        None => default_folders(cache, home, args.listen, variable)
-            .context("this account has no home directory; name a directory with --data")?,
+        None => default_folders(cache, home, args.listen, variable)?,
     };
+    folders.earlier = shared_folder().ok();
+    folders.address = Some(args.listen).filter(|it| it.port() != 0);
     let directory = link::directory(&args.cluster, None)?;
     let api_keys = ApiKeys::open(&args.api_keys)?;
     // A user's account is enough to keep it out of the line in which addresses wait.
@@ -127,7 +125,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let certificate =
         tls_files.map(|(chain, key)| Certificate::open(Files { chain, key })).transpose()?;
     let mut opened = None;
-    let mut marks = Vec::new();
     let result = tollgate_service::run_probed(args.http, async |probes, stop| {
         reload_at_sighup(api_keys.clone(), certificate.clone())?;
         let client = Client::follow(&directory);
@@ -145,8 +142,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let titles = Vec::from_iter(wanted.iter().map(|it| &*it.title)).join(", ");
         let models = wanted.iter().zip(tokenizers);
         let models = models.map(|(wanted, tokenizer)| wanted.find(&registered, terms, tokenizer));
+        let models = models.collect::<anyhow::Result<_>>()?;
+        tracing::info!(data = %folders.data.display(), "opening the books");
+        let books = opened.insert(Books::open(folders.clone(), client.cluster()).await).clone();
         let config = Config {
-            models: models.collect::<anyhow::Result<_>>()?,
+            models,
+            books,
             sellers: Arc::new(Connections::new(reach)),
             users: api_keys.clone(),
             audit_timeout: args.audit_timeout,
@@ -156,15 +157,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let gateway = Gateway::open(client.clone(), config).await;
         gateway.read_balances_ahead();
         use_cache(&gateway, args.listen)?;
-        tracing::info!(data = %folders.data.display(), "opening the log of purchases");
-        opened = Some(gateway.clone());
-        let presence = Presence { cluster: client.cluster(), address: args.listen };
-        if presence.is_stranger_to(&folders.former) {
-            folders.former.clear();
-        }
-        folders.earlier = shared_folder().ok();
-        gateway.log_purchases_in(folders.clone()).await;
-        marks = presence.mark(&folders);
+        gateway.take_over(&folders).await;
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));
         metrics::publish(probes, &gateway, api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
@@ -180,8 +173,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Ok(serving.then(|()| settled).map(Ok))
     });
     // Other threads may still have the gateway, and the process does not wait for those.
-    opened.inspect(|gateway| gateway.close_log());
-    drop(marks);
+    opened.inspect(Books::close);
     result
 }
 

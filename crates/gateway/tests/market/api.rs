@@ -25,6 +25,7 @@ pub struct Reply {
 pub async fn gateway(square: &Square, user: &Identity) -> Router {
     let config = Config {
         models: vec![square.offered_with(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap())],
+        books: tollgate_gateway::books::Books::in_memory(),
         sellers: square.endpoints.clone(),
         users: [("sk-test".to_owned(), user.clone())].into(),
         audit_timeout: std::time::Duration::from_secs(2),

@@ -1,4 +1,4 @@
-//! The log of purchases agrees with the judge, whatever becomes of a request, a gateway or its disk.
+//! The books agree with the judge, whatever becomes of a request, a gateway or its disk.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use tollgate_gateway::Folders;
+use tollgate_gateway::books::{Books, Folders};
 use tollgate_gateway::openai::Gateway;
 use tollgate_protocol::{AnswerNo, Delivery, Identity, Transaction};
 use tollgate_wire::market::{Connections, Reach, Sellers};
@@ -19,7 +19,7 @@ use crate::hostile::post;
 use crate::resent::TransactOnce;
 use crate::rogue::Deal;
 use crate::square::{PLENTY, PRICE, Square, eventually};
-use crate::usage::{buy, get, post_to, start};
+use crate::usage::{buy, get, post_to, start, start_on};
 
 fn file(square: &Square) -> PathBuf {
     let files = square.dir.path().join("books").read_dir().unwrap().map(|it| it.unwrap().path());
@@ -56,12 +56,12 @@ async fn assert_orders_nothing(gateway: &Arc<Gateway>, reason: &str) {
         let (status, body) = buy(gateway, api_key, None).await;
         assert_eq!((status, &body["error"]["code"]), (503, &json!("no_usage")));
     }
-    let fault = gateway.log_health().unwrap_err();
+    let fault = gateway.books().health().unwrap_err();
     assert!(fault.contains(reason), "{fault}");
 }
 
 async fn assert_recovers(square: &Square, user: &Identity, gateway: &Arc<Gateway>) {
-    eventually("it is ready", async || gateway.log_health().is_ok()).await;
+    eventually("it is ready", async || gateway.books().health().is_ok()).await;
     assert_eq!(buy(gateway, "limited", None).await.0, 200);
     assert_eq!(spent(gateway).await, PRICE.times(2).0);
     assert_eq!(square.funds(user).await.balance, PLENTY - PRICE.times(2));
@@ -157,6 +157,8 @@ async fn an_order_that_may_yet_be_claimed_holds_its_part_of_a_limit_at_the_next_
         post(start(&square, &user).await.router(), "limited", Some(key), request).await.0
     };
     assert_eq!(ask("first", "quitter").await, 503);
+    let usage = get(&start(&square, &user).await, "limited", "/v1/usage").await;
+    assert_eq!((&usage["spent"], &usage["held"]), (&json!(0), &json!(64)));
     let mut second = std::pin::pin!(ask("second", "server"));
     let early = tokio::time::timeout(Duration::from_secs(2), &mut second).await;
     assert!(early.is_err(), "it has not waited: {early:?}");
@@ -223,7 +225,7 @@ async fn a_refund_that_came_while_the_gateway_was_away_is_found() {
     stop(&square, gateway).await;
 
     // A gateway that first hears of the answer from a retry must find it too.
-    fs::remove_file(file(&square)).unwrap();
+    fs::remove_dir_all(square.dir.path().join("books")).unwrap();
     let gateway = start(&square, &user).await;
     assert_eq!(buy(&gateway, "limited", Some("first")).await.0, 200);
     eventually("it is listed", async || listed(&gateway, "limited").await.len() == 1).await;
@@ -307,15 +309,12 @@ async fn a_retry_with_no_key_pays_once_at_a_gateway_that_has_lost_its_cache_and_
         let gateway = start(&square, &user).await;
         gateway.remember_in(square.dir.path().join(cache).join("gateway")).unwrap();
         gateway
-            .log_purchases_in(Folders {
-                data: square.dir.path().join("books"),
-                ..Folders::default()
-            })
+            .take_over(&Folders { data: square.dir.path().join("books"), ..Folders::default() })
             .await;
         let reply =
             post(gateway.clone().router(), "free", None, json!({"provider": {"only": ["server"]}}))
                 .await;
-        gateway.close_log();
+        gateway.books().close();
         reply
     };
     assert_eq!(ask("first").await.0, 503);
@@ -357,21 +356,42 @@ async fn a_gateway_sells_though_a_peer_is_paused_while_it_copies_their_log() {
     let (square, _, gateway) = with_one_answer().await;
     let folder = fs::File::open(square.dir.path().join("books")).unwrap();
     folder.lock().unwrap();
-    let draft = file(&square).with_extension("drafts").join("peer");
-    fs::create_dir(draft.parent().unwrap()).unwrap();
+    let draft = file(&square).with_extension("drafts").join("peer/books");
+    fs::create_dir_all(draft.parent().unwrap()).unwrap();
     fs::write(&draft, "").unwrap();
     assert_eq!(buy(&gateway, "free", None).await.0, 200, "a paused peer has stopped it");
     assert!(!draft.exists(), "the peer could yet put its copy over that sale");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a paused peer keeps it from starting")]
 async fn a_gateway_starts_though_a_peer_is_paused_while_it_opens_their_log() {
     let (square, user, _gateway) = with_one_answer().await;
     let folder = fs::File::open(square.dir.path().join("books")).unwrap();
     folder.lock().unwrap();
     let next = start(&square, &user).await;
-    let health = next.log_health();
+    let health = next.books().health();
     folder.unlock().unwrap();
     health.expect("a paused peer keeps it from starting");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_was_bought_elsewhere_is_not_delivered_until_it_is_in_the_books() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(PLENTY).await;
+    let elsewhere = start_on(&square, &user, Books::in_memory(), Duration::ZERO).await;
+    assert_eq!(buy(&elsewhere, "free", Some("key")).await.0, 200);
+    let gateway = start(&square, &user).await;
+    let db = Connection::open(file(&square)).unwrap();
+    db.busy_timeout(Duration::from_secs(120)).unwrap();
+    db.execute_batch(
+        "CREATE TRIGGER full BEFORE INSERT ON purchases BEGIN SELECT raise(ABORT, 'full'); END",
+    )
+    .unwrap();
+    let (status, body) = buy(&gateway, "free", Some("key")).await;
+    assert_eq!((status, &body["error"]["code"]), (503, &json!("no_usage")));
+    db.execute_batch("DROP TRIGGER full").unwrap();
+    assert_eq!(buy(&gateway, "free", Some("key")).await.0, 200);
+    eventually("it is listed", async || listed(&gateway, "free").await.len() == 1).await;
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
 }

@@ -8,14 +8,13 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
-use tollgate_gateway::Folders;
 use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Equivocation, Transaction};
 use tower::ServiceExt;
 
 use crate::hostile::post;
 use crate::rogue::Deal;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, eventually};
-use crate::usage::{get, start};
+use crate::usage::{get, start, start_apart};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reused_key_gets_a_422_though_its_limit_covers_only_some_of_its_choices() {
@@ -128,14 +127,11 @@ async fn reuse_key_with(change: serde_json::Value, has_other_books: bool) -> u16
         post(start(&square, &user).await.router(), "free", Some("key"), json!({})).await.0,
         200
     );
-    let next = start(&square, &user).await;
-    if has_other_books {
-        next.log_purchases_in(Folders {
-            data: square.dir.path().join("other"),
-            ..Folders::default()
-        })
-        .await;
-    } else {
+    let next = match has_other_books {
+        true => start_apart(&square, &user).await,
+        false => start(&square, &user).await,
+    };
+    if !has_other_books {
         eventually("it is logged", async || {
             get(&next, "free", "/v1/usage").await["spent"] == PRICE.0
         })
@@ -230,13 +226,7 @@ async fn assert_a_retry_replaces_a_fallen_choice_beside_an_order(has_other_books
     party.transact(Transaction::Contradict(evidence.into())).await.unwrap();
 
     square.plain_server("other").await;
-    let api = if has_other_books {
-        let (next, data) = (start(&square, &user).await, square.dir.path().join("other"));
-        next.log_purchases_in(Folders { data, ..Folders::default() }).await;
-        next.router()
-    } else {
-        api
-    };
+    let api = if has_other_books { start_apart(&square, &user).await.router() } else { api };
     eventually("a retry gets its choices", async || {
         let status = send(api.clone()).await;
         assert_ne!(status, 410, "the other order may be paid for in vain");

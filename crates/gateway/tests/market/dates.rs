@@ -33,6 +33,7 @@ async fn gateway(square: &Square, user: &Identity) -> Router {
     let tokenizer = marked().with("tokenizer.chat_template", template).on_disk().tokenizer();
     let config = Config {
         models: vec![square.offered_with(tokenizer.unwrap())],
+        books: tollgate_gateway::books::Books::in_memory(),
         sellers: square.endpoints.clone(),
         users: [("sk-test".to_owned(), user.clone())].into(),
         audit_timeout: Duration::ZERO,

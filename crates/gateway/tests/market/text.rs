@@ -43,6 +43,7 @@ pub async fn claiming(square: &Square, specimen: Specimen, output: &'static [Tok
     server.await;
     let config = Config {
         models: vec![square.offered_with(specimen.on_disk().tokenizer().unwrap())],
+        books: tollgate_gateway::books::Books::in_memory(),
         sellers: square.endpoints.clone(),
         users: [("sk-test".to_owned(), square.party(PLENTY).await)].into(),
         audit_timeout: Duration::ZERO,

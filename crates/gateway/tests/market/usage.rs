@@ -11,8 +11,8 @@ use axum::http::{HeaderMap, Request, StatusCode};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tollgate_gateway::api_keys::ApiKeys;
+use tollgate_gateway::books::{Books, Folders, Webhook};
 use tollgate_gateway::openai::{Config, Gateway};
-use tollgate_gateway::{Folders, Webhook};
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{AnswerNo, Delivery, Equivocation, Identity, Transaction};
 use tollgate_wire::market::Reach;
@@ -34,6 +34,34 @@ pub async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
 
 pub async fn start_with(square: &Square, user: &Identity, audit_timeout: Duration) -> Arc<Gateway> {
     let dir = square.dir.path();
+    let folders = Folders {
+        data: dir.join("books"),
+        earlier: Some(dir.join("gateways")),
+        ..Folders::default()
+    };
+    let gateway = start_on(
+        square,
+        user,
+        Books::open(folders.clone(), square.client.cluster()).await,
+        audit_timeout,
+    )
+    .await;
+    gateway.take_over(&folders).await;
+    gateway
+}
+
+/// A gateway like that of [`start`], with empty books of its own.
+pub async fn start_apart(square: &Square, user: &Identity) -> Arc<Gateway> {
+    start_on(square, user, Books::in_memory(), Duration::from_secs(3)).await
+}
+
+pub async fn start_on(
+    square: &Square,
+    user: &Identity,
+    books: Books,
+    audit_timeout: Duration,
+) -> Arc<Gateway> {
+    let dir = square.dir.path();
     _ = tollgate_wire::write_key(&dir.join("user.key"), user);
     let limited = json!({"key_file": "user.key", "name": "=1+\"ci\"", "limit": PRICE.0 * 7 / 2});
     write_secret(
@@ -42,20 +70,14 @@ pub async fn start_with(square: &Square, user: &Identity, audit_timeout: Duratio
     );
     let config = Config {
         models: vec![square.offered_with(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap())],
+        books,
         sellers: square.endpoints.clone(),
         users: ApiKeys::open(&dir.join("keys.json")).unwrap(),
         audit_timeout,
         seed: tollgate_wire::random(),
         on_purchase: Box::new(|_| {}),
     };
-    let gateway = Gateway::open(square.client.clone(), config).await;
-    let folders = Folders {
-        data: dir.join("books"),
-        earlier: Some(dir.join("gateways")),
-        ..Folders::default()
-    };
-    gateway.log_purchases_in(folders).await;
-    gateway
+    Gateway::open(square.client.clone(), config).await
 }
 
 async fn get_text(gateway: &Arc<Gateway>, api_key: &str, path: &str) -> String {

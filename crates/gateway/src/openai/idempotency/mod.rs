@@ -46,8 +46,8 @@ pub use self::ticket::{Ticket, UnderWay};
 pub use self::turns::Turn;
 use self::turns::Turns;
 use super::error::ApiError;
+use crate::books::PurchaseLog;
 use crate::buyer::{Failure, JUDGE_PATIENCE};
-use crate::purchase_log::PurchaseLog;
 use crate::watchdog::Hung;
 
 /// OpenAI's and Anthropic's SDKs say in this header how many tries came before.

@@ -20,10 +20,10 @@ use super::files;
 use super::locks::{self, FileLock, Hold, Lock};
 use super::table::{Fingerprint, Nonce, PurchaseKey, Table, Try};
 use super::unlogged::Warning;
+use crate::books::{PurchaseLog, Unfinished};
 use crate::disk;
 use crate::file_log::FileLog;
 use crate::openai::error::ApiError;
-use crate::purchase_log::{PurchaseLog, Unfinished};
 use crate::watchdog::{Hung, Watchdog};
 
 /// How often old purchases are forgotten and the peers' calls are read, if no request does that.

@@ -8,13 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rusqlite::Connection;
 use tokio::time::timeout;
 use tollgate_protocol::Credits;
 
-use super::database::Unavailable;
 use super::holds::{self, Hold, Holds};
 use super::rows::{self, Nonce, Spender};
+use super::{Result, Sql, Unavailable};
 
 /// Nothing wakes a request when another gateway's order ends.
 const POLL: Duration = Duration::from_millis(250);
@@ -57,12 +56,7 @@ pub struct Room {
 
 impl Room {
     /// For the purchases with these `nonces`.
-    pub fn read(
-        db: &Connection,
-        spender: &Spender,
-        limit: Credits,
-        nonces: &[Nonce],
-    ) -> rusqlite::Result<Self> {
+    pub fn read(db: &dyn Sql, spender: &Spender, limit: Credits, nonces: &[Nonce]) -> Result<Self> {
         let left = limit - rows::spent(db, spender)?.min(limit);
         let mut room = Self { left, free: left, own: BTreeMap::new() };
         for (nonce, credits) in rows::reserved(db, spender)? {
@@ -141,7 +135,7 @@ async fn try_reserve(
     let names = Vec::from_iter(begun.iter().map(|hold| hold.name));
     let spender = spender.clone();
     let demands = demands.to_vec();
-    let reserve = move |db: &Connection| {
+    let reserve = move |db: &dyn Sql| {
         let nonces = Vec::from_iter(demands.iter().map(|it| it.nonce));
         let room = Room::read(db, &spender, limit, &nonces)?;
         if room.left < demands.iter().map(|it| it.least).sum() {

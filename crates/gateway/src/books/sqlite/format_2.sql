@@ -1,3 +1,4 @@
+-- The schema of format 2, for the tests of its migration.
 -- One row for each answer that has been ordered. It is written before the order is signed.
 CREATE TABLE purchases (
     entry INTEGER PRIMARY KEY,
@@ -150,3 +151,4 @@ END;
 CREATE TRIGGER notices_delete AFTER DELETE ON notices BEGIN
     INSERT INTO changes (id) VALUES (old.id);
 END;
+PRAGMA user_version = 2;

@@ -6,28 +6,8 @@
 //! 2. Only the judge's state closes or corrects that row: a claim, an expiry, a refund, a verdict or a new history.
 //! 3. A key's spending is the sum of its rows, and stays so when old ones are pruned.
 
-mod damage;
-mod database;
-mod drafts;
-mod file;
-mod follow;
-mod holds;
-mod import;
-mod limits;
-mod notices;
-mod pairing;
-mod progress;
-mod rows;
-mod spare;
-mod store;
-#[cfg(test)]
-mod tests;
-mod unfinished;
-mod webhook;
-
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -35,19 +15,11 @@ use tokio::task::JoinSet;
 use tollgate_client::Client;
 use tollgate_protocol::{AnswerId, AuditView, Credits, PartyKey};
 
-use self::database::Database;
-pub(crate) use self::database::Unavailable;
-pub(crate) use self::holds::Hold;
-use self::holds::Holds;
-pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
-use self::limits::{Lines, Room};
-use self::rows::Nonce;
-pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
-pub use self::store::Folders;
-use self::store::Store;
-pub(crate) use self::unfinished::Unfinished;
-pub use self::webhook::Webhook;
-use self::webhook::WebhookId;
+use super::holds::{self, Hold, Holds};
+use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
+use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
+use super::webhook::WebhookId;
+use super::{Books, Sql, Unavailable, Unfinished, Webhook, follow, notices};
 use crate::buyer::Unrecorded;
 
 /// How long after an order the judge is first asked about it, if its purchase has not ended.
@@ -59,21 +31,21 @@ pub(crate) struct PurchaseLog {
     tasks: Mutex<JoinSet<()>>,
 }
 
-struct Shared {
-    db: Arc<Database>,
-    client: Client,
-    holds: Arc<Holds>,
+/// What the log shares with its tasks.
+pub(super) struct Shared {
+    pub db: Books,
+    pub client: Client,
+    pub holds: Arc<Holds>,
     lines: Lines,
-    overturned: AtomicU64,
-    webhook: OnceLock<WebhookId>,
-    webhook_due: Notify,
+    pub overturned: AtomicU64,
+    pub webhook: OnceLock<WebhookId>,
+    pub webhook_due: Notify,
     /// The rows may have missed some of the judge's news.
-    gap: Notify,
+    pub gap: Notify,
 }
 
 impl PurchaseLog {
-    pub fn open(client: Client) -> Self {
-        let db = Arc::new(Database::new());
+    pub fn open(client: Client, db: Books) -> Self {
         let shared = Arc::new(Shared {
             holds: Holds::new(db.clone()),
             db,
@@ -84,6 +56,7 @@ impl PurchaseLog {
             webhook_due: Notify::new(),
             gap: Notify::new(),
         });
+        shared.gap.notify_one();
         let mut tasks = JoinSet::new();
         tasks.spawn(follow::verdicts(shared.clone()));
         tasks.spawn(follow::gaps(shared.clone()));
@@ -92,32 +65,12 @@ impl PurchaseLog {
         Self { shared, tasks: tasks.into() }
     }
 
-    /// Keeps the log in these `folders`. It must be called before anything is bought.
-    pub async fn keep_in(&self, folders: Folders) {
-        let Shared { db, client, gap, .. } = &*self.shared;
-        db.move_to(Store::new(folders, client.cluster()));
-        drop(db.write(rows::probe));
-        // The read comes after the write's outcome has been noted.
-        _ = db.read(|_| Ok(())).await;
-        gap.notify_one();
-    }
-
-    /// See [`Database::close`].
-    pub fn close(&self) {
-        self.shared.db.close();
-    }
-
     /// Its copy of the unfinished purchases of the `gateway` at an address.
     pub fn unfinished(&self, gateway: String) -> Unfinished {
         Unfinished { db: self.shared.db.clone(), gateway }
     }
 
-    /// Why no order can be recorded, if none can.
-    pub fn health(&self) -> Result<(), String> {
-        self.shared.db.health()
-    }
-
-    /// From now on, posts to `webhook` for each answer that is overturned. The log must be where it will stay.
+    /// From now on, posts to `webhook` for each answer that is overturned.
     pub fn notify(&self, webhook: Webhook) {
         self.shared.webhook.get_or_init(|| webhook.id());
         self.tasks.lock().spawn(notices::post_all(self.shared.clone(), webhook));
@@ -154,7 +107,7 @@ impl PurchaseLog {
         origin: Origin,
         limit: Option<Credits>,
     ) -> Result<Result<(), Unrecorded>, Unavailable> {
-        let record = move |db: &_| {
+        let record = move |db: &dyn Sql| {
             if holds::is_kept_for_another(db, order.nonce, order.id)? {
                 return Ok(Err(Unrecorded::Contested));
             }
@@ -163,7 +116,7 @@ impl PurchaseLog {
             {
                 return Ok(Err(Unrecorded::OverLimit));
             }
-            rows::add(db, order.id, &origin, unix_s() + FIRST_LOOK_S)?;
+            rows::add(db, order.id, &origin, db.now_s() + FIRST_LOOK_S)?;
             rows::reserve(db, &order).map(Ok)
         };
         self.shared.db.write(record).await
@@ -185,7 +138,7 @@ impl PurchaseLog {
     }
 
     /// The judge has signed a receipt for a recorded order. If this write is lost, the next look at the order makes up for it.
-    /// An answer `has_stopped` if it ends in a stop token.
+    /// An answer `has_stopped` if it ends at a stop token or a stop string.
     pub fn note_receipt(&self, claim: Claim, has_stopped: bool) {
         drop(self.shared.db.write(move |db| {
             // A row that has a claim may know more than the receipt does, and is looked at in any case.
@@ -198,9 +151,10 @@ impl PurchaseLog {
         self.shared.holds.released.notify_waiters();
     }
 
-    /// A retry has found that answer `id` may have been ordered elsewhere, or by an earlier release.
-    pub fn adopt(&self, id: AnswerId, origin: Origin) {
-        drop(self.shared.db.write(move |db| rows::add(db, id, &origin, unix_s() + FIRST_LOOK_S)));
+    /// A retry has found that answer `id` may have been ordered elsewhere, or by an earlier release. Nothing else
+    /// would charge it to its API key, so it must not be delivered if this fails.
+    pub async fn adopt(&self, id: AnswerId, origin: Origin) -> Result<(), Unavailable> {
+        self.shared.db.write(move |db| rows::add(db, id, &origin, db.now_s() + FIRST_LOOK_S)).await
     }
 
     /// Brings the row of answer `id` to what the judge has now. This goes ahead whether or not anyone waits for it.
@@ -232,6 +186,18 @@ impl PurchaseLog {
         self.shared.db.read(move |db| rows::spent(db, &spender)).await
     }
 
+    /// What a spender has spent, and the most that its open orders and requests under way can add to that.
+    pub async fn spent_and_held(
+        &self,
+        spender: Spender,
+    ) -> Result<(Credits, Credits), Unavailable> {
+        let read = move |db: &dyn Sql| {
+            let held = rows::reserved(db, &spender)?.into_iter().map(|(_, credits)| credits).sum();
+            Ok((rows::spent(db, &spender)?, held))
+        };
+        self.shared.db.read(read).await
+    }
+
     /// The newest answers that come `after` one in that order. None if that is not the spender's.
     pub async fn list(
         &self,
@@ -247,9 +213,4 @@ impl PurchaseLog {
 /// What the user pays for an answer's audit, unless that is refunded.
 pub(crate) fn audit_price(audit: Option<AuditView>) -> Credits {
     audit.filter(|audit| audit.is_ordered).map_or(Credits::ZERO, |audit| audit.price)
-}
-
-/// Seconds since 1970.
-pub(crate) fn unix_s() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().cast_signed()
 }

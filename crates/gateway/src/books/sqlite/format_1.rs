@@ -1,4 +1,4 @@
-//! Taking over the logs of format 1, which an earlier release kept in the cache, one for each address.
+//! Taking over the books of format 1, which an earlier release kept in the cache, one for each address.
 //!
 //! They stay where they are, for an upgrade that is undone. What one gains meanwhile is taken at the next start.
 
@@ -10,28 +10,36 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, params_from_iter};
 
 use super::damage;
-use super::file::OpenFile;
 
-/// Takes over every log in `folder` whose name ends in `suffix`. It blocks.
-pub fn take_over(file: &mut OpenFile, folder: &Path, suffix: &str) -> anyhow::Result<()> {
-    for path in logs(folder, suffix).with_context(|| folder.display().to_string())? {
+/// A file of format 1, and the result of opening it.
+pub type Earlier = (PathBuf, anyhow::Result<Connection>);
+
+/// Opens and checks the `market`'s books in `folder`.
+pub fn open_all(folder: Option<&Path>, market: &str) -> anyhow::Result<Vec<Earlier>> {
+    let Some(folder) = folder else { return Ok(Vec::new()) };
+    let paths =
+        logs(folder, &format!(".{market}.sqlite")).with_context(|| folder.display().to_string())?;
+    Ok(paths
+        .into_iter()
+        .map(|path| (path.clone(), damage::open_as(&path, 1..=1, |_| Ok(true))))
+        .collect())
+}
+
+/// Adds to `db` what it has not yet taken from each file.
+pub fn take_over(db: &Connection, files: Vec<Earlier>) -> anyhow::Result<()> {
+    for (path, old) in files {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        let old =
-            damage::open(&path, 1).and_then(|old| damage::check(&old, |_| Ok(true)).map(|()| old));
-        file.commit(|db| {
-            let select = "SELECT last_serial, last_order_s FROM imports WHERE file = ?";
-            let taken = db.query_row(select, [&name], |row| row.try_into()).optional()?;
-            match old {
-                Err(error) if taken.is_some() => {
-                    let cause = error.root_cause();
-                    tracing::warn!(path = %path.display(), %cause, "cannot read a log that has been taken over; remove it");
-                    Ok(())
-                }
-                old => old
-                    .and_then(|old| Ok(merge(db, &old, &name, taken)?))
-                    .with_context(|| format!("cannot take over {}", path.display())),
+        let select = "SELECT last_serial, last_order_s FROM imports WHERE file = ?";
+        let taken = db.query_row(select, [&name], |row| row.try_into()).optional()?;
+        match old {
+            Err(error) if taken.is_some() => {
+                let cause = error.root_cause();
+                tracing::warn!(path = %path.display(), %cause, "cannot read books that have been taken over; remove them");
             }
-        })?;
+            old => old
+                .and_then(|old| Ok(merge(db, &old, &name, taken)?))
+                .with_context(|| format!("cannot take over {}", path.display()))?,
+        }
     }
     Ok(())
 }
@@ -56,7 +64,7 @@ fn logs(folder: &Path, suffix: &str) -> std::io::Result<Vec<PathBuf>> {
     Ok(logs.into_iter().map(|(_, path)| path).collect())
 }
 
-/// An answer that is in several logs counts once. Each is checked against the judge afterwards.
+/// An answer that is in several files counts once. Each is checked against the judge afterwards.
 fn merge(
     db: &Connection,
     old: &Connection,

@@ -7,15 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rusqlite::Connection;
 use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_client::News;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Credits, Event, Status, Topics,
 };
 
+use super::purchases::Shared;
 use super::rows::{self, Claim, Origin, Spender};
-use super::{Shared, Unavailable, audit_price, notices, unfinished, unix_s};
+use super::{Sql, Unavailable, audit_price, leases, notices, unfinished};
 
 const ASKED_AT_ONCE: usize = 50;
 /// The most open orders that are asked about in a second. An overload can leave thousands.
@@ -70,8 +70,9 @@ async fn catch_up(log: &Arc<Shared>) -> Result<(), Unavailable> {
     while let Some(first) = from {
         let page = log.client.overturned(first).await;
         from = page.next.map(AnswerNo);
-        let own =
-            move |db: &_| page.items.into_iter().map(|number| rows::standing(db, number)).collect();
+        let own = move |db: &dyn Sql| {
+            page.items.into_iter().map(|number| rows::standing(db, number)).collect()
+        };
         let own: Vec<Vec<AnswerId>> = log.db.read(own).await?;
         refresh_all(log, own.concat()).await?;
     }
@@ -92,16 +93,18 @@ async fn catch_up(log: &Arc<Shared>) -> Result<(), Unavailable> {
 pub async fn open_orders(log: Arc<Shared>) {
     loop {
         sleep(SECOND).await;
-        let due = |db: &_| rows::looks_due(db, unix_s(), LONGEST_PAUSE_S, LOOKS_PER_SECOND);
+        let due = |db: &dyn Sql| rows::looks_due(db, db.now_s(), LONGEST_PAUSE_S, LOOKS_PER_SECOND);
         // Those that fail stay due.
         _ = refresh_all(&log, log.db.read(due).await.unwrap_or_default()).await;
     }
 }
 
-/// Renews the holds and prunes the log, or else finds out when a faulty one can be written again.
+/// Renews the lease and the holds, and prunes the log, or else finds out when a faulty one can be written again.
 pub async fn upkeep(log: Arc<Shared>) {
     loop {
         sleep(SECOND).await;
+        let gateway = log.db.gateway();
+        drop(log.db.write_unflushed(move |db| leases::renew(db, gateway)));
         _ = log.holds.renew().await;
         _ = match log.db.health() {
             Ok(()) => {
@@ -128,7 +131,7 @@ pub async fn refresh(log: &Arc<Shared>, id: AnswerId) -> Result<(), Unavailable>
         let server = claim.as_ref().map(|it| it.server);
         let retention_ms = log.client.genesis().settings.retention_ms;
         let webhook = log.webhook.get().copied();
-        let correct = move |db: &Connection| {
+        let correct = move |db: &dyn Sql| {
             if rows::claim(db, id)?.as_ref() != Some(&known) {
                 return Ok(None);
             }
@@ -141,7 +144,7 @@ pub async fn refresh(log: &Arc<Shared>, id: AnswerId) -> Result<(), Unavailable>
                 rows::set_unclaimed(db, id, asked_at, asked_at.after(UNKNOWN_LIFETIME_MS))?;
             }
             if view.as_ref().is_none_or(has_open_audit) {
-                rows::plan_look(db, id, unix_s(), asked_at, LONGEST_PAUSE_S)?;
+                rows::plan_look(db, id, db.now_s(), asked_at, LONGEST_PAUSE_S)?;
             }
             let is_overturned = |it: Option<Claim>| it.is_some_and(|it| it.overturned);
             match (is_overturned(known), is_overturned(claim)) {

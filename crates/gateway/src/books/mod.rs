@@ -1,0 +1,145 @@
+//! The books: one transactional database with all that a gateway must remember.
+//!
+//! The logic is written once, as jobs: closures that run statements through [`Sql`]. [`Books`] runs each job as one
+//! transaction on a `Database`, which is an SQLite file in production and [`Memory`] in the simulator.
+
+mod follow;
+mod holds;
+pub mod leases;
+mod limits;
+mod memory;
+mod notices;
+mod purchases;
+mod rows;
+mod schema;
+mod sql;
+mod sqlite;
+#[cfg(test)]
+mod tests;
+mod unfinished;
+mod webhook;
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::TryFutureExt;
+use futures::future::BoxFuture;
+pub use rusqlite::params;
+use tollgate_protocol::ClusterId;
+
+pub(crate) use self::holds::Hold;
+pub use self::leases::GatewayId;
+pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
+pub use self::memory::{Fault, Memory};
+pub(crate) use self::purchases::{PurchaseLog, audit_price};
+pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
+pub use self::schema::is_first_import;
+pub use self::sql::{Result, Row, Sql};
+pub use self::sqlite::{Folders, backup};
+pub(crate) use self::unfinished::Unfinished;
+pub use self::webhook::Webhook;
+
+/// One gateway's handle on its books. Clones are the same handle.
+///
+/// A job is queued when it is given, and runs whether or not anyone waits for its result. It sees every write that
+/// was queued before it. A write may be rolled back and run again, but it takes effect at most once.
+#[derive(Clone)]
+pub struct Books {
+    database: Arc<dyn Database>,
+    gateway: GatewayId,
+}
+
+/// A job has failed, and [`Books::health`] says why. A write may have taken effect all the same.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Unavailable;
+
+type Output = Box<dyn Any + Send>;
+type Job = Box<dyn Fn(&dyn Sql) -> Result<Output> + Send>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    Read,
+    UnflushedWrite,
+    Write,
+}
+
+/// Runs each job as one serializable transaction. Several writes may share a commit, and then fail together.
+trait Database: Send + Sync {
+    fn run(&self, access: Access, job: Job) -> BoxFuture<'static, Result<Output, Unavailable>>;
+    fn health(&self) -> Result<(), String>;
+    fn close(&self);
+}
+
+impl Books {
+    /// The books of the market `cluster` in these `folders`. If they cannot be used, jobs fail until they can.
+    pub async fn open(folders: Folders, cluster: ClusterId) -> Self {
+        let gateway = leases::new_id();
+        let database = Arc::new(sqlite::Sqlite::start(folders, cluster, gateway));
+        let books = Self { database, gateway };
+        _ = books.read(|_| Ok(())).await;
+        books
+    }
+
+    /// Books that end with the process.
+    pub fn in_memory() -> Self {
+        Memory::new(unix_s).books(leases::new_id())
+    }
+
+    /// This gateway's name among those that share the books. It is new at each start.
+    pub fn gateway(&self) -> GatewayId {
+        self.gateway
+    }
+
+    /// Why the books cannot be used, if they cannot.
+    pub fn health(&self) -> Result<(), String> {
+        self.database.health()
+    }
+
+    /// Ends the gateway's lease, and blocks until the books are all in one file. Later jobs fail.
+    pub fn close(&self) {
+        self.database.close();
+    }
+
+    /// Runs a `job` that changes nothing.
+    pub fn read<T, J>(&self, job: J) -> BoxFuture<'static, Result<T, Unavailable>>
+    where
+        T: Send + 'static,
+        J: FnOnce(&dyn Sql) -> Result<T> + Clone + Send + 'static,
+    {
+        self.run(Access::Read, job)
+    }
+
+    /// Runs `job`, and reports its result once that is committed and flushed.
+    pub fn write<T, J>(&self, job: J) -> BoxFuture<'static, Result<T, Unavailable>>
+    where
+        T: Send + 'static,
+        J: FnOnce(&dyn Sql) -> Result<T> + Clone + Send + 'static,
+    {
+        self.run(Access::Write, job)
+    }
+
+    /// The same, with no flush. The write outlasts a kill at once, and a power cut after the next [`write`](Self::write).
+    pub fn write_unflushed<T, J>(&self, job: J) -> BoxFuture<'static, Result<T, Unavailable>>
+    where
+        T: Send + 'static,
+        J: FnOnce(&dyn Sql) -> Result<T> + Clone + Send + 'static,
+    {
+        self.run(Access::UnflushedWrite, job)
+    }
+
+    fn run<T, J>(&self, access: Access, job: J) -> BoxFuture<'static, Result<T, Unavailable>>
+    where
+        T: Send + 'static,
+        J: FnOnce(&dyn Sql) -> Result<T> + Clone + Send + 'static,
+    {
+        let job: Job = Box::new(move |db| Ok(Box::new(job.clone()(db)?)));
+        let typed = |output: Output| *output.downcast().expect("the job has returned this type");
+        Box::pin(self.database.run(access, job).map_ok(typed))
+    }
+}
+
+/// Seconds since 1970.
+pub(crate) fn unix_s() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().cast_signed()
+}

@@ -1,0 +1,372 @@
+//! The statements on the rows of purchases. The tables are in `schema.sql`.
+
+use serde::Serialize;
+use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
+
+use super::{Result, Row, Sql, params};
+
+/// What all the tries at one purchase share.
+pub type Nonce = [u8; 16];
+
+/// Whose usage something is: a user's API keys of one name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Spender {
+    pub user: PartyKey,
+    pub key_name: String,
+}
+
+/// The request that an order was for.
+#[derive(Clone, Debug, Serialize)]
+pub struct Origin {
+    #[serde(flatten)]
+    pub spender: Spender,
+    pub request_id: String,
+    /// Seconds since 1970.
+    pub created: i64,
+    pub model: String,
+    /// A secret hash of its number of choices and its stop strings. A row has none if requests of two shapes have
+    /// ordered it, or an earlier release has.
+    #[serde(skip)]
+    pub shape: Option<[u8; 8]>,
+}
+
+/// An order that is about to be signed.
+#[derive(Clone, Copy, Debug)]
+pub struct Order {
+    pub id: AnswerId,
+    /// The first of its purchase.
+    pub nonce: Nonce,
+    /// The most that it can cost.
+    pub most: Credits,
+    pub expires_at: LogTime,
+    /// Tells it from the other orders for its answer.
+    pub tag: [u8; 8],
+}
+
+/// What the judge has of an answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Claim {
+    pub id: AnswerId,
+    #[serde(skip)]
+    pub number: AnswerNo,
+    pub server: PartyKey,
+    pub prompt_tokens: u32,
+    pub completion_tokens: u32,
+    /// With that of an audit that was ordered.
+    pub price: Credits,
+    /// The part of that price which has not come back.
+    #[serde(skip)]
+    pub cost: Credits,
+    pub refunded: bool,
+    pub overturned: bool,
+}
+
+/// One answer that a key has bought.
+#[derive(Clone, Debug, Serialize)]
+pub struct Answer {
+    #[serde(flatten)]
+    pub claim: Claim,
+    #[serde(flatten)]
+    pub origin: Origin,
+}
+
+/// Adds a row that reserves nothing, unless there is one. Either way the judge is asked about it by `look_at_s`.
+pub fn add(db: &dyn Sql, id: AnswerId, origin: &Origin, look_at_s: i64) -> Result<()> {
+    let Origin { spender: Spender { user, key_name }, request_id, created, model, shape } = origin;
+    let insert = "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, look_at_s, shape)
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
+        ON CONFLICT (id) DO UPDATE SET look_at_s = least(purchases.look_at_s, ?7),
+            shape = CASE WHEN purchases.is_withdrawn OR purchases.shape = ?8 THEN ?8 END, is_withdrawn = false,
+            is_closed = purchases.is_closed AND purchases.serial IS NOT NULL";
+    let values = params![id.0, user.0, key_name, request_id, created, model, look_at_s, shape];
+    db.execute(insert, values).map(drop)
+}
+
+/// Has a row cover `order` as well as its earlier ones, which stand until they expire.
+pub fn reserve(db: &dyn Sql, order: &Order) -> Result<()> {
+    let update = "UPDATE purchases SET nonce = ?1, reserved = greatest(reserved, ?2),
+            has_one_price = has_one_price AND reserved IN (0, ?2), expires_at = greatest(expires_at, ?3),
+            only_order = CASE WHEN nonce IS NULL AND reserved = 0 THEN ?4 END
+        WHERE id = ?5";
+    let Order { id, nonce, most, expires_at, tag } = order;
+    db.execute(update, params![nonce, signed(most.0), signed(expires_at.0), tag, id.0]).map(drop)
+}
+
+/// Frees what `order` has reserved, unless its row covers another too.
+pub fn withdraw(db: &dyn Sql, order: &Order) -> Result<()> {
+    let update = "UPDATE purchases SET nonce = NULL, reserved = 0, is_withdrawn = true
+        WHERE id = ?1 AND only_order = ?2 AND serial IS NULL";
+    db.execute(update, params![order.id.0, order.tag]).map(drop)
+}
+
+/// The most that each of a spender's purchases can still cost, or has set aside.
+pub fn reserved(db: &dyn Sql, spender: &Spender) -> Result<Vec<(Option<Nonce>, Credits)>> {
+    let select = "SELECT nonce, max(reserved) AS most FROM (
+            SELECT nonce, id, reserved FROM purchases INDEXED BY open_orders
+            WHERE user = ?1 AND key_name = ?2 AND serial IS NULL AND NOT is_closed UNION ALL
+            SELECT nonce, id, credits FROM holds WHERE user = ?1 AND key_name = ?2 AND credits > 0
+        ) AS parts GROUP BY coalesce(nonce, id), nonce";
+    let read = |row: &Row| Ok((row.get(0)?, Credits(unsigned(row, "most")?)));
+    db.rows(select, params![spender.user.0, spender.key_name], read)
+}
+
+pub fn spent(db: &dyn Sql, Spender { user, key_name }: &Spender) -> Result<Credits> {
+    let select = "SELECT credits FROM spending WHERE user = ?1 AND key_name = ?2";
+    let credits = db.row(select, params![user.0, key_name], |row| unsigned(row, "credits"))?;
+    Ok(Credits(credits.unwrap_or(0)))
+}
+
+/// Whether each spender's total is the sum of its purchases.
+pub fn adds_up(db: &dyn Sql) -> Result<bool> {
+    let select = "SELECT 1 FROM (
+            SELECT user, key_name, cost FROM purchases UNION ALL
+            SELECT user, key_name, dropped - credits FROM spending
+        ) AS parts GROUP BY user, key_name HAVING sum(cost) != 0";
+    Ok(!db.exists(select, params![])?)
+}
+
+/// Who has made the purchase that `id` is for, whichever answer that was.
+pub fn owner(db: &dyn Sql, user: PartyKey, id: AnswerId) -> Result<Option<String>> {
+    let select = "SELECT key_name FROM purchases WHERE id BETWEEN ?1 AND ?2 AND user = ?3";
+    db.row(select, params![id.purchase(), last_of_purchase(id), user.0], |row| row.get(0))
+}
+
+/// The answers that have been ordered for the purchase that `id` is for, each with the time of its first request.
+pub fn ordered(db: &dyn Sql, user: PartyKey, id: AnswerId) -> Result<Vec<(AnswerId, i64)>> {
+    let select = "SELECT id, created_s FROM purchases WHERE id BETWEEN ?1 AND ?2 AND user = ?3 AND NOT is_withdrawn";
+    let values = params![id.purchase(), last_of_purchase(id), user.0];
+    db.rows(select, values, |row| Ok((read_id(row)?, row.get(1)?)))
+}
+
+/// Whether another answer has been ordered for the purchase that `id` is for, at `since_s` or later.
+///
+/// An order from books of format 1 has no nonce and no shape, and is no rival. That release gave the same request
+/// other ids, and the judge takes only one claim for a nonce in any case.
+pub fn has_rival(db: &dyn Sql, user: PartyKey, id: AnswerId, since_s: i64) -> Result<bool> {
+    let select = "SELECT 1 FROM purchases WHERE id BETWEEN ?1 AND ?2 AND user = ?3 AND id != ?4 AND NOT is_withdrawn
+        AND created_s >= ?5 AND (nonce IS NOT NULL OR shape IS NOT NULL OR serial IS NOT NULL)";
+    db.exists(select, params![id.purchase(), last_of_purchase(id), user.0, id.0, since_s])
+}
+
+/// An answer that has been bought for the purchase that `id` is for, by a request of another shape than this one.
+pub fn bought_otherwise(db: &dyn Sql, id: AnswerId, origin: &Origin) -> Result<Option<AnswerId>> {
+    // With `serial IS NOT NULL`, the planner would read all of the key's answers by their index.
+    let select = "SELECT id FROM purchases WHERE id BETWEEN ?1 AND ?2 AND user = ?3 AND key_name = ?4 AND shape != ?5
+        AND coalesce(serial, 0) > 0";
+    let Spender { user, key_name } = &origin.spender;
+    db.row(
+        select,
+        params![id.purchase(), last_of_purchase(id), user.0, key_name, origin.shape],
+        read_id,
+    )
+}
+
+fn last_of_purchase(id: AnswerId) -> Vec<u8> {
+    [id.purchase(), &[u8::MAX; 32]].concat()
+}
+
+/// Who has ordered this very answer.
+pub fn buyer(db: &dyn Sql, id: AnswerId) -> Result<Option<String>> {
+    db.row("SELECT key_name FROM purchases WHERE id = ?1", params![id.0], |row| row.get(0))
+}
+
+/// None if the answer has no row, and otherwise its claim, if it has one.
+pub fn claim(db: &dyn Sql, id: AnswerId) -> Result<Option<Option<Claim>>> {
+    let read = |row: &Row| row.named::<Option<i64>>("serial")?.map(|_| read_claim(row)).transpose();
+    db.row("SELECT * FROM purchases WHERE id = ?1", params![id.0], read)
+}
+
+/// Gives a row this claim in place of any other, and says which request it was for.
+pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
+    let update = "UPDATE purchases SET number = ?1, server = ?2, prompt_tokens = ?3, completion_tokens = ?4, price = ?5,
+            reserved = greatest(reserved, ?5), cost = ?6, refunded = ?7, overturned = ?8, look_at_s = NULL,
+            is_withdrawn = false,
+            serial = coalesce(serial, (SELECT coalesce(max(serial), 0) + 1 FROM purchases))
+        WHERE id = ?9 RETURNING user, key_name, request_id, created_s, model, shape";
+    let values = params![
+        signed(claim.number.0),
+        claim.server.0,
+        claim.prompt_tokens,
+        claim.completion_tokens,
+        signed(claim.price.0),
+        signed(claim.cost.0),
+        claim.refunded,
+        claim.overturned,
+        claim.id.0,
+    ];
+    db.row(update, values, read_origin)
+}
+
+/// Notes what an answer cost, if it has ended by itself.
+pub fn set_whole_price(db: &dyn Sql, id: AnswerId, price: Option<Credits>) -> Result<()> {
+    let update =
+        "UPDATE purchases SET whole_price = ?1 WHERE id = ?2 AND whole_price IS DISTINCT FROM ?1";
+    db.execute(update, params![price.map(|it| signed(it.0)), id.0]).map(drop)
+}
+
+/// Notes that an answer is settled at `now`, or with none that it is not. Its row is closed once the
+/// `retention_ms` has passed, in which a contradiction could still refund it.
+pub fn set_settled(
+    db: &dyn Sql,
+    id: AnswerId,
+    now: Option<LogTime>,
+    retention_ms: u64,
+) -> Result<()> {
+    let update =
+        "UPDATE purchases SET settled_at = CASE WHEN ?1 IS NOT NULL THEN least(settled_at, ?1) END,
+            is_closed = coalesce(?1 - settled_at > ?2, false)
+        WHERE id = ?3";
+    db.execute(update, params![now.map(|it| signed(it.0)), signed(retention_ms), id.0]).map(drop)
+}
+
+/// The judge had no claim at `now`, so the order is open, or else it has expired and its row goes.
+/// One whose expiry is not known gets the `latest_expiry`.
+///
+/// The order of a claim that is undone can be claimed again. If the answer was whole, no other length is right.
+/// A later restore can also bring the claim back, so such a row is only closed when its order expires.
+pub fn set_unclaimed(
+    db: &dyn Sql,
+    id: AnswerId,
+    now: LogTime,
+    latest_expiry: LogTime,
+) -> Result<()> {
+    let update = "UPDATE purchases SET serial = NULL, server = NULL, prompt_tokens = NULL,
+            completion_tokens = NULL, price = NULL, refunded = NULL, overturned = NULL, cost = 0,
+            reserved = CASE WHEN has_one_price AND whole_price = price AND NOT refunded THEN price ELSE reserved END,
+            settled_at = NULL, is_closed = false, expires_at = coalesce(expires_at, ?1)
+        WHERE id = ?2";
+    db.execute(update, params![signed(latest_expiry.0), id.0])?;
+    let close = "UPDATE purchases SET is_closed = true, is_withdrawn = true, look_at_s = NULL
+        WHERE id = ?1 AND expires_at <= ?2";
+    db.execute(close, params![id.0, signed(now.0)])?;
+    let delete = "DELETE FROM purchases WHERE id = ?1 AND expires_at <= ?2 AND number IS NULL";
+    db.execute(delete, params![id.0, signed(now.0)]).map(drop)
+}
+
+/// Has a row looked at again at twice its age, at its order's expiry, or in `longest_s`, whichever is first.
+pub fn plan_look(
+    db: &dyn Sql,
+    id: AnswerId,
+    now_s: i64,
+    now: LogTime,
+    longest_s: i64,
+) -> Result<()> {
+    let update = "UPDATE purchases SET look_at_s = ?1 + greatest(1, least(?1 - created_s, ?3,
+            CASE WHEN serial IS NULL THEN (expires_at - ?2) / 1000 + 1 END))
+        WHERE id = ?4 AND (serial IS NOT NULL OR NOT is_closed)";
+    db.execute(update, params![now_s, signed(now.0), longest_s, id.0]).map(drop)
+}
+
+/// Those that have waited longest first. A look that is over `longest_s` ahead was planned before the clock went back.
+pub fn looks_due(db: &dyn Sql, now_s: i64, longest_s: i64, most: u32) -> Result<Vec<AnswerId>> {
+    let select = "SELECT id, look_at_s FROM purchases WHERE look_at_s <= ?1 UNION ALL
+        SELECT id, look_at_s FROM purchases WHERE look_at_s > ?1 + ?2 ORDER BY 2 LIMIT ?3";
+    db.rows(select, params![now_s, longest_s, most], read_id)
+}
+
+/// The newest rows that are not closed, from `below` an entry down, each with its entry.
+pub fn unclosed(db: &dyn Sql, below: i64, most: u32) -> Result<Vec<(i64, AnswerId)>> {
+    let select =
+        "SELECT id, entry FROM purchases INDEXED BY unclosed WHERE NOT is_closed AND entry < ?1
+        ORDER BY entry DESC LIMIT ?2";
+    db.rows(select, params![below, most], |row| Ok((row.get(1)?, read_id(row)?)))
+}
+
+/// Opens every row again, if the judge's epoch is not the one in which they were closed.
+pub fn enter_epoch(db: &dyn Sql, epoch: u64) -> Result<()> {
+    let update = "UPDATE history SET epoch = ?1 WHERE epoch IS DISTINCT FROM ?1";
+    if db.execute(update, params![epoch.cast_signed()])? > 0 {
+        let reopen = "UPDATE purchases SET is_closed = false, settled_at = NULL WHERE settled_at IS NOT NULL OR is_closed";
+        db.execute(reopen, params![])?;
+    }
+    Ok(())
+}
+
+/// The newest answers that come `after` one in that order. None if that is not the spender's.
+pub fn list(
+    db: &dyn Sql,
+    Spender { user, key_name }: &Spender,
+    only_overturned: bool,
+    after: Option<AnswerId>,
+    most: u32,
+) -> Result<Option<Vec<Answer>>> {
+    let find = "SELECT serial FROM purchases WHERE id = ?1 AND user = ?2 AND key_name = ?3 AND serial IS NOT NULL";
+    let serial = |id: AnswerId| db.row(find, params![id.0, user.0, key_name], |row| row.get(0));
+    let Some(below) = after.map_or(Ok(Some(i64::MAX)), serial)? else { return Ok(None) };
+    let source = match only_overturned {
+        true => "purchases INDEXED BY overturned_of_key WHERE overturned AND",
+        false => "purchases INDEXED BY answers_of_key WHERE",
+    };
+    let select = format!(
+        "SELECT * FROM {source} user = ?1 AND key_name = ?2 AND serial < ?3 ORDER BY serial DESC LIMIT ?4"
+    );
+    db.rows(&select, params![user.0, key_name, below, most], read_answer).map(Some)
+}
+
+pub fn lowest_number(db: &dyn Sql) -> Result<Option<AnswerNo>> {
+    let select = "SELECT number FROM purchases WHERE number IS NOT NULL ORDER BY number LIMIT 1";
+    db.row(select, params![], |row| unsigned(row, "number").map(AnswerNo))
+}
+
+/// The ids of those with this number that are not known to be overturned. A restored judge gives a number again.
+pub fn standing(db: &dyn Sql, number: AnswerNo) -> Result<Vec<AnswerId>> {
+    let select = "SELECT id FROM purchases WHERE number = ?1 AND NOT overturned";
+    db.rows(select, params![signed(number.0)], read_id)
+}
+
+/// Deletes all answers but the last `kept`. They still count as spent.
+pub fn prune(db: &dyn Sql, kept: i64) -> Result<()> {
+    let delete = "DELETE FROM purchases WHERE serial <= (SELECT max(serial) FROM purchases) - ?1";
+    db.execute(delete, params![kept])?;
+    let delete = "DELETE FROM purchases WHERE entry <= (SELECT max(entry) FROM purchases) - ?1
+        AND +serial IS NULL AND is_closed";
+    db.execute(delete, params![kept]).map(drop)
+}
+
+/// Writes more pages than a purchase does, to see whether one could be recorded.
+pub fn probe(db: &dyn Sql) -> Result<()> {
+    // SQLite would write no page that has stayed the same.
+    let filler = tollgate_wire::random::<8>().repeat(16 << 10);
+    db.execute("DELETE FROM probe", params![])?;
+    db.execute("INSERT INTO probe VALUES (0, ?1)", params![filler]).map(drop)
+}
+
+pub fn read_answer(row: &Row) -> Result<Answer> {
+    Ok(Answer { claim: read_claim(row)?, origin: read_origin(row)? })
+}
+
+fn read_id(row: &Row) -> Result<AnswerId> {
+    row.named("id").map(AnswerId)
+}
+
+fn read_origin(row: &Row) -> Result<Origin> {
+    Ok(Origin {
+        spender: Spender { user: PartyKey(row.named("user")?), key_name: row.named("key_name")? },
+        request_id: row.named("request_id")?,
+        created: row.named("created_s")?,
+        model: row.named("model")?,
+        shape: row.named("shape")?,
+    })
+}
+
+fn read_claim(row: &Row) -> Result<Claim> {
+    Ok(Claim {
+        id: AnswerId(row.named("id")?),
+        number: AnswerNo(unsigned(row, "number")?),
+        server: PartyKey(row.named("server")?),
+        prompt_tokens: row.named("prompt_tokens")?,
+        completion_tokens: row.named("completion_tokens")?,
+        price: Credits(unsigned(row, "price")?),
+        cost: Credits(unsigned(row, "cost")?),
+        refunded: row.named("refunded")?,
+        overturned: row.named("overturned")?,
+    })
+}
+
+pub fn signed(value: u64) -> i64 {
+    value.try_into().unwrap_or(i64::MAX)
+}
+
+fn unsigned(row: &Row, column: &str) -> Result<u64> {
+    row.named(column).map(i64::cast_unsigned)
+}

@@ -1,0 +1,141 @@
+-- One row for each answer that has been ordered. It is written before the order is signed.
+CREATE TABLE IF NOT EXISTS purchases (
+    entry INTEGER PRIMARY KEY,
+    id BLOB NOT NULL UNIQUE,
+    user BLOB NOT NULL,
+    key_name TEXT NOT NULL,
+    request_id TEXT NOT NULL,
+    created_s INTEGER NOT NULL,
+    model TEXT NOT NULL,
+    shape BLOB,
+    -- The first nonce of the purchase. At most one of the open orders that share it can be claimed.
+    nonce BLOB,
+    -- The most that a claim can cost.
+    reserved INTEGER NOT NULL DEFAULT 0,
+    -- Whether that is the same for all its orders.
+    has_one_price INTEGER NOT NULL DEFAULT 1,
+    -- The tag of its order, if it has had just one, and whether that has turned out never to have been sent.
+    only_order BLOB,
+    is_withdrawn INTEGER NOT NULL DEFAULT 0,
+    -- The price of a claim that was seen to end at a stop token or a stop string.
+    whole_price INTEGER,
+    -- The log time from which no claim is accepted, if that is known.
+    expires_at INTEGER,
+    -- When to ask the judge next, if the feed would not tell of a change.
+    look_at_s INTEGER,
+
+    -- The claim's place in the lists. It is null while the order is open, and so is the rest of the claim.
+    serial INTEGER UNIQUE,
+    -- A claim that a restore has undone leaves this behind.
+    number INTEGER,
+    server BLOB,
+    prompt_tokens INTEGER,
+    completion_tokens INTEGER,
+    price INTEGER,
+    refunded INTEGER,
+    overturned INTEGER,
+    cost INTEGER NOT NULL DEFAULT 0,
+    -- The log time at which the answer was first seen to be settled.
+    settled_at INTEGER,
+    -- Whether only a new history can change the claim.
+    is_closed INTEGER NOT NULL DEFAULT 0,
+    -- Whether the answer has fallen, and no webhook has accepted that news.
+    webhook_due INTEGER NOT NULL DEFAULT 0
+);
+CREATE INDEX IF NOT EXISTS open_orders ON purchases (user, key_name) WHERE serial IS NULL AND NOT is_closed;
+CREATE INDEX IF NOT EXISTS answers_of_key ON purchases (user, key_name, serial) WHERE serial IS NOT NULL;
+CREATE INDEX IF NOT EXISTS overturned_of_key ON purchases (user, key_name, serial) WHERE overturned;
+CREATE INDEX IF NOT EXISTS answers_by_number ON purchases (number) WHERE number IS NOT NULL;
+CREATE INDEX IF NOT EXISTS looks ON purchases (look_at_s) WHERE look_at_s IS NOT NULL;
+CREATE INDEX IF NOT EXISTS unclosed ON purchases (entry) WHERE NOT is_closed;
+CREATE INDEX IF NOT EXISTS webhooks_due ON purchases (serial) WHERE webhook_due;
+
+-- `credits` is the cost of all of a spender's purchases. `dropped` is the part whose rows have been pruned.
+CREATE TABLE IF NOT EXISTS spending (
+    user BLOB NOT NULL,
+    key_name TEXT NOT NULL,
+    credits INTEGER NOT NULL,
+    dropped INTEGER NOT NULL,
+    PRIMARY KEY (user, key_name)
+) WITHOUT ROWID;
+
+-- What a request under way has set aside for one purchase: credits, or its nonce for the answer `id`.
+CREATE TABLE IF NOT EXISTS holds (
+    name INTEGER PRIMARY KEY,
+    user BLOB NOT NULL,
+    key_name TEXT NOT NULL,
+    nonce BLOB NOT NULL,
+    -- Falls by what the purchase pays, and rises by what comes back, so that a refund can buy the answer again.
+    credits INTEGER NOT NULL,
+    id BLOB,
+    renewed_s INTEGER NOT NULL
+);
+CREATE INDEX IF NOT EXISTS holds_of_key ON holds (user, key_name);
+CREATE INDEX IF NOT EXISTS holds_of_nonce ON holds (nonce);
+
+-- The purchases with no Idempotency-Key whose results have reached no client, and the address of the gateway that has each.
+CREATE TABLE IF NOT EXISTS unfinished (
+    nonce BLOB PRIMARY KEY,
+    gateway TEXT NOT NULL,
+    user BLOB NOT NULL,
+    fingerprint BLOB NOT NULL,
+    tried_s INTEGER NOT NULL
+) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS unfinished_by_age ON unfinished (tried_s);
+
+-- The hash of each webhook's URL, and the overturned answers that it has yet to accept.
+CREATE TABLE IF NOT EXISTS webhooks (webhook BLOB PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS notices (
+    notice INTEGER PRIMARY KEY,
+    id BLOB NOT NULL,
+    webhook BLOB NOT NULL,
+    failures INTEGER NOT NULL DEFAULT 0,
+    post_at_s INTEGER NOT NULL DEFAULT 0,
+    UNIQUE (id, webhook)
+);
+CREATE INDEX IF NOT EXISTS notices_due ON notices (webhook, post_at_s);
+
+-- The files of earlier releases that have been imported, and how much of each one of format 1.
+CREATE TABLE IF NOT EXISTS imports (
+    file TEXT PRIMARY KEY,
+    last_serial INTEGER NOT NULL,
+    last_order_s INTEGER NOT NULL
+) WITHOUT ROWID;
+
+-- The overturned answers that the webhook of each such file had yet to accept.
+CREATE TABLE IF NOT EXISTS earlier_notices (id BLOB NOT NULL, file TEXT NOT NULL);
+
+-- The judge's epoch in which rows were closed.
+CREATE TABLE IF NOT EXISTS history (epoch INTEGER);
+INSERT INTO history SELECT NULL WHERE NOT EXISTS (SELECT 1 FROM history);
+
+-- The latest commits to an SQLite file. No two commits have one `mark`. Only format 2 gave `id` a value.
+CREATE TABLE IF NOT EXISTS changes (revision INTEGER PRIMARY KEY, id BLOB NOT NULL, mark INTEGER NOT NULL);
+
+-- Whose books these are. Copies and backups keep the random `origin`.
+CREATE TABLE IF NOT EXISTS identity (market TEXT NOT NULL, origin INTEGER NOT NULL);
+
+-- The lease of each gateway. Those that started later have a higher `start`.
+CREATE TABLE IF NOT EXISTS gateways (
+    gateway BIGINT PRIMARY KEY,
+    address TEXT,
+    renewed_s BIGINT NOT NULL,
+    start BIGINT NOT NULL
+);
+
+-- Written only to find out whether the disk takes writes.
+CREATE TABLE IF NOT EXISTS probe (only INTEGER PRIMARY KEY, filler BLOB NOT NULL);
+
+CREATE TRIGGER IF NOT EXISTS charge AFTER INSERT ON purchases BEGIN
+    INSERT INTO spending VALUES (new.user, new.key_name, new.cost, 0)
+    ON CONFLICT DO UPDATE SET credits = credits + new.cost;
+END;
+CREATE TRIGGER IF NOT EXISTS correct AFTER UPDATE OF cost ON purchases BEGIN
+    UPDATE spending SET credits = credits - old.cost + new.cost
+    WHERE user = new.user AND key_name = new.key_name;
+    UPDATE holds SET credits = credits + old.cost - new.cost WHERE nonce = new.nonce;
+END;
+CREATE TRIGGER IF NOT EXISTS carry_forward AFTER DELETE ON purchases BEGIN
+    UPDATE spending SET dropped = dropped + old.cost WHERE user = old.user AND key_name = old.key_name;
+    DELETE FROM notices WHERE id = old.id;
+END;

@@ -1,0 +1,124 @@
+//! Backing up books that are in use, and restoring them.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rusqlite::Connection;
+use tollgate_protocol::ClusterId;
+
+use super::damage;
+use super::generations::{self, Generations};
+use super::progress::{self, Progress};
+use crate::books::schema::FORMAT;
+use crate::disk;
+
+/// What tells one backup from another.
+struct Contents {
+    /// The market, and the books' random origin. Format 2 has neither.
+    identity: Option<(String, i64)>,
+    revision: i64,
+    purchases: i64,
+}
+
+impl Contents {
+    fn of(db: &Connection) -> Result<Self> {
+        let identity =
+            || db.query_row("SELECT market, origin FROM identity", [], |row| row.try_into());
+        Ok(Self {
+            identity: (damage::format(db)? == FORMAT).then(identity).transpose()?,
+            revision: progress::revision(db)?,
+            purchases: db.query_row("SELECT count(*) FROM purchases", [], |row| row.get(0))?,
+        })
+    }
+
+    /// Whether these contents are a later state of the books that the `earlier` ones are of.
+    fn follow(&self, earlier: &Self) -> bool {
+        (earlier.identity.is_none() || earlier.identity == self.identity)
+            && self.revision >= earlier.revision
+            && (self.purchases > 0 || earlier.purchases == 0)
+    }
+}
+
+/// Copies the books in `data` to `file`, and says how many purchases they have. The `cluster` is needed only if
+/// several markets have books there. A `file` that exists is replaced only by a sound, later copy of the same books.
+pub fn make(data: &Path, cluster: Option<ClusterId>, file: &Path) -> Result<i64> {
+    let books = find(data, cluster)?;
+    let name = file.file_name().unwrap_or_default().to_string_lossy();
+    let folder = std::path::absolute(file)?.with_file_name("").canonicalize();
+    let folder = folder.with_context(|| format!("cannot write {}", file.display()))?;
+    ensure!(
+        !name.starts_with("purchases.") || folder != data.canonicalize()?,
+        "{} could be taken for the books themselves; put it in another directory",
+        file.display()
+    );
+    let progress = Progress::read(&books)?;
+    let latest = books
+        .latest()?
+        .with_context(|| format!("{} has no books of that market", data.display()))?;
+    let source = damage::open(&books.path(latest))?;
+    progress.is_copy(&source)?;
+    let draft =
+        Scratch(folder.join(format!(".{name}.{}", hex::encode(tollgate_wire::random::<8>()))));
+    let written =
+        disk::open(&draft.0).with_context(|| format!("cannot write in {}", folder.display()))?;
+    damage::copy(&source, &draft.0).context("cannot copy the books")?;
+    written.sync_all()?;
+    let copy = Contents::of(&damage::open(&draft.0).context("the copy is not sound")?)?;
+    if let Ok(last) = damage::open(file).and_then(|db| Contents::of(&db)) {
+        ensure!(
+            copy.follow(&last),
+            "{} is a backup of other books, or of a later state of these; name another file",
+            file.display()
+        );
+    }
+    fs::rename(&draft.0, file).with_context(|| format!("cannot write {}", file.display()))?;
+    disk::flush_names(&[file.to_owned()])?;
+    Ok(copy.purchases)
+}
+
+/// Makes the backup in `file` the books in `data`, which must have none, and says how many purchases they have.
+/// The `cluster` is needed only for a backup of format 2.
+pub fn restore(file: &Path, cluster: Option<ClusterId>, data: &Path) -> Result<i64> {
+    let backup = damage::open(file)?;
+    let Contents { identity, purchases, .. } = Contents::of(&backup)?;
+    let named = cluster.map(generations::market);
+    let market = identity.map(|(market, _)| market).or(named.clone());
+    let market =
+        market.context("an earlier release wrote this backup; name its market with --cluster")?;
+    ensure!(named.is_none_or(|it| it == market), "this is a backup of another market's books");
+    let books = Generations { folder: data.to_owned(), market };
+    let prefix = format!("purchases.{}.", books.market);
+    let are_there = generations::names(data)?.iter().any(|it| it.starts_with(&prefix));
+    ensure!(!are_there, "stop the gateways, and first move {} away", books.beside("*").display());
+    books.add(0, |draft| draft.copy(&backup))?;
+    Ok(purchases)
+}
+
+fn find(data: &Path, cluster: Option<ClusterId>) -> Result<Generations> {
+    let names =
+        generations::names(data).with_context(|| format!("cannot read {}", data.display()))?;
+    let markets =
+        BTreeSet::from_iter(names.iter().filter_map(|it| Some(generations::parse(it)?.0)));
+    let market = match (cluster, &Vec::from_iter(markets)[..]) {
+        (Some(cluster), _) => generations::market(cluster),
+        (None, [only]) => (*only).to_owned(),
+        (None, []) => {
+            bail!("{} has no books; name the gateway's directory with --data", data.display())
+        }
+        (None, _) => {
+            bail!("{} has several markets' books; name one with --cluster", data.display())
+        }
+    };
+    Ok(Generations { folder: data.to_owned(), market })
+}
+
+/// A file that is removed unless it has been renamed.
+struct Scratch(PathBuf);
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.0);
+    }
+}

@@ -1,0 +1,105 @@
+//! A note beside the books of how far they had got. It shows what no database can know about itself.
+//!
+//! SQLite takes a damaged frame for the end of its write-ahead log, and opens an older state that is sound. An old
+//! copy that is put in the file's place is sound too. Either would lift a limit. The note is written after each
+//! flush and is not flushed itself, so it may be behind the books, and is never ahead of them.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::Connection;
+use tollgate_protocol::encode;
+
+use super::generations::{Generations, unless_gone};
+use crate::disk;
+
+/// A file whose last change is this much later than the time in it was written by something else.
+const WRITE_MS: i64 = 1000;
+
+/// What was found beside the books.
+pub struct Progress {
+    path: PathBuf,
+    note: Option<Note>,
+    /// Whether a gateway wrote this very file. If not, the books have been copied, moved or restored.
+    is_original: bool,
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Note {
+    revision: i64,
+    /// Whether the last gateway has stopped, and left the books in one file.
+    is_closed: bool,
+    inode: u64,
+    written_ms: i64,
+}
+
+/// The number of the last commit.
+pub fn revision(db: &Connection) -> Result<i64> {
+    let mut select = db.prepare_cached("SELECT coalesce(max(revision), 0) FROM changes")?;
+    Ok(select.query_row([], |row| row.get(0))?)
+}
+
+/// The books have flushed this `revision`.
+pub fn note(books: &Generations, revision: i64, is_closed: bool) -> io::Result<()> {
+    let file = disk::open(&books.beside("progress"))?;
+    let written_ms = jiff::Timestamp::now().as_millisecond();
+    let note = Note { revision, is_closed, inode: file.metadata()?.ino(), written_ms };
+    file.write_all_at(&encode(&(note, checksum(&note))), 0)
+}
+
+impl Progress {
+    /// It must be read before the books are, since a peer may go on writing both.
+    pub fn read(books: &Generations) -> io::Result<Self> {
+        let path = books.beside("progress");
+        let Some(mut file) = unless_gone(File::open(&path))? else {
+            return Ok(Self { path, note: None, is_original: false });
+        };
+        let found = file.metadata()?;
+        let changed_ms = found.ctime() * 1000 + found.ctime_nsec() / 1_000_000;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let of_format_2 = checked::<(Option<[u8; 8]>, i64)>(&bytes);
+        let note = checked::<Note>(&bytes)
+            .or(of_format_2.map(|(_, revision)| Note { revision, ..Note::default() }));
+        let is_original =
+            note.is_some_and(|it| it.inode == found.ino() && changed_ms - it.written_ms < WRITE_MS);
+        Ok(Self { path, note, is_original })
+    }
+
+    /// Fails if there have been books here.
+    pub fn ensure_new(&self) -> Result<()> {
+        ensure!(
+            self.note.is_none(),
+            "they have gone. Put them back, or restore a backup. To start every key's spending from nothing, remove {}",
+            self.path.display()
+        );
+        Ok(())
+    }
+
+    /// Fails if `db` has lost commits, and otherwise says whether it is a copy. An older file that was put in
+    /// place after a stop is taken for a backup.
+    pub fn is_copy(&self, db: &Connection) -> Result<bool> {
+        let Note { revision: noted, is_closed, .. } = self.note.unwrap_or_default();
+        let is_behind = revision(db)? < noted;
+        ensure!(
+            is_closed || !is_behind,
+            "their last purchases are missing. If this is a backup, or to go on without them, remove {}. \
+             Otherwise the -wal file is damaged or gone, so put that back",
+            self.path.display()
+        );
+        Ok(is_behind || !self.is_original)
+    }
+}
+
+fn checked<T: BorshSerialize + BorshDeserialize>(mut bytes: &[u8]) -> Option<T> {
+    let (value, sum): (T, [u8; 32]) = BorshDeserialize::deserialize(&mut bytes).ok()?;
+    (checksum(&value) == sum).then_some(value)
+}
+
+fn checksum(value: &impl BorshSerialize) -> [u8; 32] {
+    blake3::hash(&encode(value)).into()
+}

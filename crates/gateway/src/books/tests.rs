@@ -1,0 +1,253 @@
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+
+use rusqlite::Connection;
+use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
+
+use super::holds::Holds;
+use super::limits::{Lines, Room};
+use super::*;
+
+pub const USER: PartyKey = PartyKey([1; 32]);
+
+fn empty() -> Connection {
+    let db = Connection::open_in_memory().unwrap();
+    sql::equip(&db).unwrap();
+    schema::create(&db).unwrap();
+    db
+}
+
+pub fn ann() -> Spender {
+    Spender { user: USER, key_name: "ann".to_owned() }
+}
+
+pub fn id(byte: u8) -> AnswerId {
+    AnswerId([byte; 32])
+}
+
+pub fn listed(db: &dyn Sql) -> Vec<Answer> {
+    rows::list(db, &ann(), false, None, 100).unwrap().unwrap()
+}
+
+pub fn order(db: &dyn Sql, byte: u8) {
+    let origin = Origin {
+        spender: ann(),
+        request_id: "r".into(),
+        created: 5,
+        model: "m".into(),
+        shape: None,
+    };
+    rows::add(db, id(byte), &origin, 0).unwrap();
+    let order = Order {
+        id: id(byte),
+        nonce: [byte; 16],
+        most: Credits(30),
+        expires_at: LogTime(9),
+        tag: [0; 8],
+    };
+    rows::reserve(db, &order).unwrap();
+}
+
+pub fn claim(byte: u8) -> Claim {
+    Claim {
+        id: id(byte),
+        number: AnswerNo(byte.into()),
+        server: PartyKey([2; 32]),
+        prompt_tokens: 3,
+        completion_tokens: 4,
+        price: Credits(10),
+        cost: Credits(10),
+        refunded: false,
+        overturned: false,
+    }
+}
+
+pub fn sale(db: &dyn Sql, byte: u8) -> Result<()> {
+    order(db, byte);
+    rows::set_claim(db, &claim(byte)).map(drop)
+}
+
+#[test]
+fn an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone() {
+    let db = empty();
+    let room =
+        || Room::read(&db, &ann(), Credits(100), &[]).map(|it| [it.left.0, it.free.0]).unwrap();
+    order(&db, 1);
+    assert_eq!(room(), [100, 70]);
+    rows::set_claim(&db, &claim(1)).unwrap();
+    assert_eq!(room(), [90, 90]);
+    rows::set_unclaimed(&db, id(1), LogTime(8), LogTime(99)).unwrap();
+    assert_eq!((room(), listed(&db).len()), ([100, 70], 0));
+    rows::set_unclaimed(&db, id(1), LogTime(9), LogTime(99)).unwrap();
+    assert_eq!(room(), [100, 100]);
+}
+
+#[test]
+fn an_undone_answer_whose_order_has_expired_is_read_again_after_another_restore() {
+    let db = empty();
+    order(&db, 1);
+    rows::set_claim(&db, &claim(1)).unwrap();
+    for epoch in 2..4 {
+        rows::set_unclaimed(&db, id(1), LogTime(9), LogTime(99)).unwrap();
+        rows::plan_look(&db, id(1), 10, LogTime(9), 300).unwrap();
+        assert!(rows::looks_due(&db, 99, 300, 9).unwrap().is_empty());
+        rows::enter_epoch(&db, epoch).unwrap();
+        assert_eq!(rows::unclosed(&db, i64::MAX, 9).unwrap(), [(1, id(1))]);
+    }
+    rows::set_claim(&db, &claim(1)).unwrap();
+    assert_eq!((rows::spent(&db, &ann()).unwrap(), listed(&db).len()), (Credits(10), 1));
+}
+
+#[test]
+fn an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more() {
+    let db = empty();
+    for (byte, other_order, refunded, expected) in
+        [(1, 30, false, 10), (2, 20, false, 30), (3, 30, true, 30)]
+    {
+        order(&db, byte);
+        let most = Credits(other_order);
+        rows::reserve(
+            &db,
+            &Order { id: id(byte), nonce: [byte; 16], most, expires_at: LogTime(9), tag: [1; 8] },
+        )
+        .unwrap();
+        rows::set_claim(&db, &Claim { refunded, ..claim(byte) }).unwrap();
+        rows::set_whole_price(&db, id(byte), Some(Credits(10))).unwrap();
+        rows::set_unclaimed(&db, id(byte), LogTime(8), LogTime(99)).unwrap();
+        assert!(
+            rows::reserved(&db, &ann()).unwrap().contains(&(Some([byte; 16]), Credits(expected)))
+        );
+    }
+}
+
+#[test]
+fn spending_does_not_fall_when_old_answers_are_pruned() {
+    let db = empty();
+    for byte in 1..=3 {
+        order(&db, byte);
+        rows::set_claim(&db, &claim(byte)).unwrap();
+    }
+    rows::prune(&db, 1).unwrap();
+    assert!(rows::adds_up(&db).unwrap());
+    assert_eq!((rows::spent(&db, &ann()).unwrap(), listed(&db).len()), (Credits(30), 1));
+}
+
+#[test]
+fn a_row_is_closed_a_retention_after_its_answer_is_settled_until_the_epoch_changes() {
+    let db = empty();
+    let is_closed = || rows::unclosed(&db, i64::MAX, 9).unwrap().is_empty();
+    rows::enter_epoch(&db, 1).unwrap();
+    order(&db, 1);
+    for (now, expected) in [(None, false), (Some(5), false), (Some(15), false), (Some(16), true)] {
+        rows::set_settled(&db, id(1), now.map(LogTime), 10).unwrap();
+        rows::enter_epoch(&db, 1).unwrap();
+        assert_eq!(is_closed(), expected);
+    }
+    rows::enter_epoch(&db, 2).unwrap();
+    assert!(!is_closed());
+}
+
+#[test]
+fn an_unsent_order_frees_its_reservation_only_if_no_other_stands() {
+    let db = empty();
+    let tagged =
+        |tag| Order { id: id(1), nonce: [1; 16], most: Credits(30), expires_at: LogTime(9), tag };
+    let free = || Room::read(&db, &ann(), Credits(100), &[]).unwrap().free.0;
+    for _ in 0..2 {
+        order(&db, 1);
+        rows::withdraw(&db, &tagged([0; 8])).unwrap();
+        assert_eq!(free(), 100);
+    }
+    order(&db, 1);
+    rows::reserve(&db, &tagged([1; 8])).unwrap();
+    [[0; 8], [1; 8]].into_iter().for_each(|tag| rows::withdraw(&db, &tagged(tag)).unwrap());
+    assert_eq!(free(), 70);
+}
+
+/// Each order can cost 30, and is first claimed at 10.
+#[test]
+#[should_panic(expected = "the open orders can pass the limit")]
+fn the_orders_that_a_restore_opens_again_fit_their_keys_limit() {
+    let db = empty();
+    let limit = Credits(50);
+    let mut sold = 0;
+    while Room::read(&db, &ann(), limit, &[]).unwrap().free >= Credits(30) {
+        order(&db, sold);
+        rows::set_claim(&db, &claim(sold)).unwrap();
+        sold += 1;
+    }
+    (0..sold).for_each(|byte| rows::set_unclaimed(&db, id(byte), LogTime(8), LogTime(99)).unwrap());
+    let open: Credits = rows::reserved(&db, &ann()).unwrap().into_iter().map(|it| it.1).sum();
+    assert!(open <= limit, "the open orders can pass the limit");
+}
+
+#[tokio::test]
+async fn what_one_gateway_has_set_aside_is_kept_from_another_until_it_is_released_or_lapses() {
+    let now = Arc::new(AtomicI64::new(0));
+    let clock = now.clone();
+    let memory = Memory::new(move || clock.load(SeqCst));
+    let [first, second] = [1, 2].map(|gateway| Holds::new(memory.books(gateway)));
+    let demands = [1, 2].map(|byte| {
+        let credits = Credits(30);
+        Demand { nonce: [byte; 16], least: credits, enough: credits, most: credits }
+    });
+    let reserved = Lines::default().reserve(&first, (&ann(), Credits(100)), &demands).await;
+    let mut reserved = reserved.unwrap().ok().unwrap();
+    let free = async || {
+        second.renew().await.unwrap();
+        second.db.read(|db| Room::read(db, &ann(), Credits(100), &[])).await.unwrap().free.0
+    };
+    assert_eq!(free().await, 40);
+    first.db.write(|db| sale(db, 2)).await.unwrap();
+    assert_eq!(free().await, 40, "a choice that is paid for counts twice");
+    reserved.pop();
+    assert_eq!(free().await, 60);
+    let age = || now.fetch_add(100, SeqCst);
+    age();
+    first.renew().await.unwrap();
+    assert_eq!(free().await, 60);
+    age();
+    assert_eq!(free().await, 90);
+}
+
+#[test]
+fn neither_an_order_from_before_a_prompt_changed_nor_one_of_format_1_is_a_rival() {
+    let db = empty();
+    let mut other = id(1);
+    other.0[31] = 3;
+    let has_rival = |since_s| rows::has_rival(&db, USER, other, since_s).unwrap();
+    order(&db, 1);
+    assert_eq!([5, 6].map(has_rival), [true, false]);
+    db.execute_batch("UPDATE purchases SET nonce = NULL").unwrap();
+    assert!(!has_rival(5));
+}
+
+#[test]
+fn a_lease_lapses_unless_it_is_renewed_and_a_successor_at_its_address_shows() {
+    let db = empty();
+    let age = || db.execute_batch("UPDATE gateways SET renewed_s = renewed_s - 100").unwrap();
+    let alive = || [1, 2].map(|gateway| leases::is_alive(&db, gateway).unwrap());
+    let replaced = || [1, 2, 3].map(|gateway| leases::is_replaced(&db, gateway).unwrap());
+    leases::begin(&db, 1, Some("a")).unwrap();
+    leases::begin(&db, 2, None).unwrap();
+    leases::begin(&db, 3, Some("a")).unwrap();
+    assert_eq!((alive(), replaced()), ([true, true], [true, false, false]));
+    age();
+    leases::renew(&db, 2).unwrap();
+    assert_eq!(alive(), [false, true]);
+    leases::end(&db, 2).unwrap();
+    assert_eq!(alive(), [false, false]);
+}
+
+#[tokio::test]
+async fn books_in_memory_fail_as_they_are_told_and_a_power_cut_takes_only_unflushed_writes() {
+    let memory = Memory::new(|| 0);
+    let books = memory.books(1);
+    memory.fail_next(Fault::Refuse);
+    memory.fail_next(Fault::LoseAcknowledgement);
+    assert_eq!(books.write(|db| sale(db, 1)).await, Err(Unavailable));
+    assert_eq!(books.write(|db| sale(db, 2)).await, Err(Unavailable));
+    books.write_unflushed(|db| sale(db, 3)).await.unwrap();
+    memory.cut_power();
+    let ids = books.read(|db| Ok(Vec::from_iter(listed(db).iter().map(|it| it.claim.id))));
+    assert_eq!(ids.await.unwrap(), [id(2)]);
+}
