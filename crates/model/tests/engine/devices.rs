@@ -83,6 +83,17 @@ fn a_device_that_is_too_small_wrong_or_broken_is_refused_in_one_line() {
 }
 
 #[test]
+fn a_device_that_is_wrong_only_on_a_long_prompt_or_a_full_batch_is_refused() {
+    let shape = Shape { width: 32, hidden: 32, context: 4096, ..Shape::TINY };
+    let model = Arc::new(Model::new(Weights::seeded(shape, 0).unwrap()).unwrap());
+    let wrong =
+        |what: &str| Err(BackendError::Wrong { name: "the device".into(), what: what.into() });
+    assert_eq!(Faulty::engine(&model, Fault::None).self_test(), Ok(()));
+    assert_eq!(Faulty::engine(&model, Fault::WrongWhenLong).self_test(), wrong("a long prompt"));
+    assert_eq!(Faulty::engine(&model, Fault::WrongWhenCrowded).self_test(), wrong("a full batch"));
+}
+
+#[test]
 fn replays_that_decode_while_the_device_is_busy_share_its_next_batch() {
     let (model, tokens) = (Arc::new(Model::tiny()), [1, 2]);
     let task = |seed| task(&tokens, Sampling { seed, ..WARM }, 200);

@@ -18,6 +18,10 @@ pub enum Fault {
     TooSmall,
     WrongNode,
     WrongBatch,
+    /// Only a batch that attends to over 2,048 positions is wrong.
+    WrongWhenLong,
+    /// Only a batch in which at least 200 runs sample is wrong.
+    WrongWhenCrowded,
     WrongHash,
     /// It is true to itself, and has other weights.
     WrongWeights(Arc<Other>),
@@ -97,7 +101,13 @@ impl Backend for Faulty {
         let caches = &mut Vec::from_iter(batch.caches.iter_mut().map(|cache| unwrap(*cache)));
         let tokens =
             self.inner.forward(Batch { caches, slots: batch.slots, samplers: batch.samplers });
-        if let (Fault::WrongBatch, [.., _, slot]) = (&self.calls.fault, batch.slots) {
+        let wrong_slot = match (&self.calls.fault, batch.slots) {
+            (Fault::WrongBatch, [.., _, slot]) => Some(slot),
+            (Fault::WrongWhenLong, [.., slot]) if slot.position > 2048 => Some(slot),
+            (Fault::WrongWhenCrowded, slots) if batch.samplers.len() >= 200 => slots.get(199),
+            _ => None,
+        };
+        if let Some(slot) = wrong_slot {
             let cache = &mut caches[slot.run];
             let mut part = cache.read(slot.position..slot.position + 1, 0..1)?;
             part[0] ^= 1;
