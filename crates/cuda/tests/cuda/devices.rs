@@ -56,11 +56,40 @@ pub fn open(model: &Arc<Model>, is_second: bool) -> Cuda {
     Cuda::open(if is_second { Emulated::Wide } else { Emulated::Sound } as usize, model).unwrap()
 }
 
-/// Note the digest here once these tests have passed on a real GPU, as `testing/bench/gpu.sh` runs them.
+/// The digest of each file of kernels that has passed these tests on a real GPU, as `testing/bench/gpu.sh`
+/// runs them. An H200 runs the builds for Ampere too.
+const PASSED_ON_A_GPU: [(&str, u64); 2] =
+    [("ampere.ptx.zlib", 0xe2ba_6891_3fb8_6e95), ("hopper.ptx.zlib", 0xc095_66f6_365c_3525)];
+
+/// The files that have run only on the emulator. The manual and the known issues say which they are.
+const ONLY_EMULATED: [(&str, u64); 2] = [
+    ("ampere-blocks.ptx.zlib", 0x7292_20b2_54ab_aafc),
+    ("hopper-blocks.ptx.zlib", 0x2afd_cd50_60ad_c5b8),
+];
+
+/// The files in `ptx/` whose digests are not among the `known`.
+fn kernels_besides(known: &[(&str, u64)]) -> Vec<String> {
+    let fold = |digest: u64, &byte: &u8| digest.wrapping_mul(257).wrapping_add(byte.into());
+    let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("ptx").read_dir().unwrap();
+    let unknown = files.map(Result::unwrap).filter_map(|file| {
+        let name = file.file_name().into_string().unwrap();
+        let digest = std::fs::read(file.path()).unwrap().iter().fold(0, fold);
+        let is_unknown = !name.starts_with('.') && !known.contains(&(&name, digest));
+        is_unknown.then(|| format!("{name}: {digest:#x}"))
+    });
+    unknown.collect()
+}
+
 #[test]
 fn the_kernels_are_those_that_last_passed_on_a_real_gpu() {
-    const LAST_PASSED: u64 = 0xc095_66f6_365c_3525;
-    let fold = |digest: u64, &byte: &u8| digest.wrapping_mul(257).wrapping_add(byte.into());
-    let digest = include_bytes!("../../ptx/hopper.ptx.zlib").iter().fold(0, fold);
-    assert!(digest == LAST_PASSED, "these kernels have run only on the emulator: {digest:#x}");
+    let changed = kernels_besides(&[PASSED_ON_A_GPU, ONLY_EMULATED].concat());
+    assert!(changed.is_empty(), "run these on a real GPU, and note their digests: {changed:?}");
+}
+
+/// Known issue G1.
+#[test]
+#[should_panic(expected = "have run only on the emulator")]
+fn every_file_of_kernels_has_passed_on_a_real_gpu() {
+    let untried = kernels_besides(&PASSED_ON_A_GPU);
+    assert!(untried.is_empty(), "{untried:?} have run only on the emulator");
 }
