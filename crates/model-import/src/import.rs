@@ -149,6 +149,9 @@ pub(crate) fn check_meaning(files: &dyn Files, precision: Precision) -> Result<(
     if let Some(cause) = config.misreading.take() {
         return Err(files.refuse(cause));
     }
+    if let Some(named) = &config.weights_file {
+        Shards::check_named(files, named)?;
+    }
     if files.size("adapter_config.json")?.is_some() {
         return Err(files.refuse(Refusal::Unsupported {
             what: "an adapter beside the weights".into(),

@@ -63,6 +63,8 @@ pub(crate) struct Config {
     pub may_tie_output: bool,
     /// Its `eos_token_id`: null, a token or a list of tokens.
     pub ends: Json,
+    /// The file of weights, or their index, that it tells `transformers` to read.
+    pub weights_file: Option<String>,
     /// Why a new model must not be made of it, though one that is registered must keep its root.
     pub misreading: Option<Refusal>,
 }
@@ -101,6 +103,7 @@ impl Config {
             vocabulary: required(&keys, "vocab_size")? as usize,
             may_tie_output: [&file, &keys].iter().any(|it| it["tie_word_embeddings"] == true),
             ends: keys["eos_token_id"].clone(),
+            weights_file: file["transformers_weights"].as_str().map(str::to_owned),
             misreading: misreading(&keys, kind),
         })
     }
@@ -126,6 +129,11 @@ fn misreading(keys: &Json, kind: &str) -> Option<Refusal> {
         (format!("{key} = 0"), "remove it, in a copy of the model")
     } else if has_window && keys["use_sliding_window"] == false {
         (format!("use_sliding_window = false in a {kind}"), "remove it, in a copy of the model")
+    } else if !keys["configuration_files"].is_null() {
+        (
+            "configuration_files".into(),
+            "save the one that you mean as config.json, in a copy of the model",
+        )
     } else {
         return None;
     };

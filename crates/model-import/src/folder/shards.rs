@@ -56,6 +56,19 @@ impl Shards {
         }
     }
 
+    /// Refuses a folder whose `config.json` has `named` other weights than those that are read.
+    pub fn check_named(files: &dyn Files, named: &str) -> Result<(), Error> {
+        let read = if files.size(ONLY_SHARD)?.is_some() { ONLY_SHARD } else { INDEX };
+        if named == read {
+            return Ok(());
+        }
+        Err(files.refuse(Refusal::Unsupported {
+            what: format!("transformers_weights = {named:.80?}"),
+            advice: "keep only those weights, as model.safetensors or with model.safetensors.index.json, \
+                     and remove that key, in a copy of the model",
+        }))
+    }
+
     pub fn read_headers(files: &dyn Files) -> Result<Self, Error> {
         let shards = Self::names(files)?.into_iter().map(|name| Shard::read_header(files, name));
         shards.collect::<Result<_, _>>().map(Self)

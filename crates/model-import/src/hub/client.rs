@@ -23,6 +23,8 @@ const DEFAULT_TIMEOUT_S: u32 = 30;
 /// The waits between tries that get no further. A try that gets further starts them anew.
 const RETRY_WAITS_MS: [u64; 4] = [100, 400, 1500, 4000];
 const MAX_REDIRECTS: usize = 5;
+/// The hub counts requests in windows of five minutes. A longer wait is left to the user.
+const LONGEST_RATE_WAIT: Duration = Duration::from_secs(310);
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +33,8 @@ pub(super) enum Failure {
     Offline,
     #[error("the hub answered {0}")]
     Status(StatusCode),
+    #[error("the hub limits this client's rate, and asks it to wait for {} s", .0.as_secs())]
+    RateLimited(Duration),
     #[error(transparent)]
     Network(#[from] ureq::Error),
     #[error("the hub sent {0}")]
@@ -48,7 +52,11 @@ impl Failure {
         match self {
             Self::Offline => "unset it, or name a folder that holds the model",
             Self::Status(StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
-                "check the name; for a gated or private model, get access on Hugging Face and set HF_TOKEN"
+                "check the name; for a gated or private model, get access on Hugging Face, set HF_TOKEN \
+                 and unset HF_HUB_DISABLE_IMPLICIT_TOKEN"
+            }
+            Self::RateLimited(_) | Self::Status(StatusCode::TOO_MANY_REQUESTS) => {
+                "try again later, which resumes, or set HF_TOKEN for a higher limit"
             }
             Self::Status(StatusCode::NOT_FOUND) => "check the name and the revision",
             Self::Token(..) => "mend that file, or set HF_TOKEN",
@@ -65,6 +73,7 @@ impl Failure {
             Self::Status(status) => {
                 status.is_server_error() || [408, 429].contains(&status.as_u16())
             }
+            Self::RateLimited(wait) => *wait <= LONGEST_RATE_WAIT,
             other => matches!(other, Self::Network(_)),
         }
     }
@@ -106,10 +115,13 @@ impl Client {
         let is_on = |value: String| ["1", "on", "yes", "true"].contains(&&*value.to_lowercase());
         let timeout_s = text("HF_HUB_DOWNLOAD_TIMEOUT").and_then(|seconds| seconds.parse().ok());
         let endpoint = text("HF_ENDPOINT").unwrap_or(DEFAULT_ENDPOINT.into());
+        let sends_token = !text("HF_HUB_DISABLE_IMPLICIT_TOKEN").is_some_and(is_on);
+        let token = text("HF_TOKEN").or_else(|| text("HUGGING_FACE_HUB_TOKEN"));
+        let token_file = path("HF_TOKEN_PATH").or_else(|| Some(home?.join("token")));
         Self {
             endpoint: endpoint.trim_end_matches('/').to_owned(),
-            token: text("HF_TOKEN").or_else(|| text("HUGGING_FACE_HUB_TOKEN")),
-            token_file: path("HF_TOKEN_PATH").or_else(|| Some(home?.join("token"))),
+            token: token.filter(|_| sends_token),
+            token_file: token_file.filter(|_| sends_token),
             is_offline: text("HF_HUB_OFFLINE").is_some_and(is_on),
             timeout: Duration::from_secs(timeout_s.unwrap_or(DEFAULT_TIMEOUT_S).into()),
             agent: OnceLock::new(),
@@ -132,22 +144,29 @@ impl Client {
     pub(super) fn fingerprint(&self, path: &str) -> Result<Fingerprint, Failure> {
         let mut url = self.url(path);
         let origin = self.origin();
-        // A redirect to another host is not followed, since a content network has ETags of its own.
         for _ in 0..MAX_REDIRECTS {
             let head = || self.agent().head(&url).config().max_redirects(0).build();
             let response = retry(|| 0, || self.send(head()))?;
-            let header = |name| response.headers().get(name)?.to_str().ok();
-            let target = header("location").map(|to| to.strip_prefix(origin).unwrap_or(to));
-            if let Some(target) =
-                target.filter(|target| target.starts_with('/') && !target.starts_with("//"))
-            {
-                url = format!("{origin}{target}");
+            let location = header(&response, "location");
+            let linked_tag = header(&response, "x-linked-etag");
+            // Storage has ETags of its own, so the hash is the last that the hub itself states.
+            let own_path = location.map(|to| to.strip_prefix(origin).unwrap_or(to));
+            let own_path = own_path.filter(|to| to.starts_with('/') && !to.starts_with("//"));
+            if let (Some(own_path), None) = (own_path, linked_tag) {
+                url = format!("{origin}{own_path}");
                 continue;
             }
-            let tag = header("x-linked-etag").or(header("etag")).unwrap_or_default();
+            let tag = linked_tag.or(header(&response, "etag")).unwrap_or_default();
             let hash = tag.trim_start_matches("W/").trim_matches('"').to_lowercase();
-            let bytes = header("x-linked-size").or(header("content-length"));
-            return (bytes.and_then(|bytes| bytes.parse().ok()))
+            let bytes = match (number(&response, "x-linked-size"), location) {
+                (Some(bytes), _) => Some(bytes),
+                (None, None) => number(&response, "content-length"),
+                // A redirect's length is that of its own body.
+                (None, Some(_)) => {
+                    number(&retry(|| 0, || self.send(self.agent().head(&url)))?, "content-length")
+                }
+            };
+            return bytes
                 .filter(|_| is_hash(&hash, GIT_DIGITS) || is_hash(&hash, 64))
                 .map(|bytes| Fingerprint { bytes, hash })
                 .ok_or(Failure::Unexpected("no length and hash to check the file by"));
@@ -228,8 +247,9 @@ impl Client {
             request = request.header("authorization", format!("Bearer {token}"));
         }
         let response = request.header("accept-encoding", "identity").call()?;
-        match response.status() {
-            status if status.as_u16() >= 400 => Err(Failure::Status(status)),
+        match (response.status(), asked_wait(&response)) {
+            (StatusCode::TOO_MANY_REQUESTS, Some(wait)) => Err(Failure::RateLimited(wait)),
+            (status, _) if status.as_u16() >= 400 => Err(Failure::Status(status)),
             _ => Ok(response),
         }
     }
@@ -271,6 +291,23 @@ impl Client {
     }
 }
 
+fn header<'a>(response: &'a Response<Body>, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+fn number(response: &Response<Body>, name: &str) -> Option<u64> {
+    header(response, name)?.parse().ok()
+}
+
+/// Reads `Retry-After`, or else the seconds `t` of a header such as `RateLimit: "api";r=0;t=55`.
+fn asked_wait(response: &Response<Body>) -> Option<Duration> {
+    let until_reset = || {
+        let mut parameters = header(response, "ratelimit")?.split([';', ',']);
+        parameters.find_map(|it| it.trim().strip_prefix("t=")?.parse().ok())
+    };
+    number(response, "retry-after").or_else(until_reset).map(Duration::from_secs)
+}
+
 fn broken(cause: io::Error) -> Failure {
     Failure::Network(cause.into())
 }
@@ -291,6 +328,11 @@ fn retry<T>(
             furthest = progress();
             waits = RETRY_WAITS_MS.iter();
         }
-        std::thread::sleep(Duration::from_millis(*waits.next().ok_or(failure)?));
+        let Some(&backoff_ms) = waits.next() else { return Err(failure) };
+        if let Failure::RateLimited(wait) = failure {
+            crate::progress::note(&failure.to_string());
+            std::thread::sleep(wait);
+        }
+        std::thread::sleep(Duration::from_millis(backoff_ms));
     }
 }

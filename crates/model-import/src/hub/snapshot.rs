@@ -24,6 +24,8 @@ pub(crate) struct Snapshot<'a> {
     listing: Listing,
     /// The files that have been hashed already.
     checked: RefCell<HashSet<String>>,
+    /// The files whose fingerprints have been used.
+    asked: RefCell<HashSet<String>>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -52,7 +54,14 @@ impl<'a> Snapshot<'a> {
             // A cache that is read-only stays usable with a hub.
             _ = of_commit.replace(&listing).and_then(|()| pin.replace(&listing));
         }
-        Ok(Self { client, id: repository.id, directory, listing, checked: RefCell::default() })
+        Ok(Self {
+            client,
+            id: repository.id,
+            directory,
+            listing,
+            checked: RefCell::default(),
+            asked: RefCell::default(),
+        })
     }
 
     /// The name that means these files on any machine, for good.
@@ -61,6 +70,7 @@ impl<'a> Snapshot<'a> {
     }
 
     fn fingerprint(&self, name: &str) -> Result<Fingerprint, Error> {
+        self.asked.borrow_mut().insert(name.to_owned());
         self.kept_fingerprint(name).recall_or(|| self.ask_fingerprint(name))
     }
 
@@ -124,6 +134,15 @@ impl<'a> Snapshot<'a> {
 
     fn failed(&self, name: &str, why: Failure) -> Error {
         failed(format!("{name} of {}", self.model()), why)
+    }
+}
+
+/// Only its file can show that a fingerprint is right. A wrong one that was kept would refuse the file for good.
+impl Drop for Snapshot<'_> {
+    fn drop(&mut self) {
+        for name in self.asked.take().iter().filter(|name| !self.local(name).exists()) {
+            _ = fs::remove_file(self.kept_fingerprint(name).path());
+        }
     }
 }
 

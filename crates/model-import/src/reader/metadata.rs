@@ -76,9 +76,23 @@ fn known_of_every_family(name: &str) -> Option<Known> {
 
 fn known_of_tokenizer(name: &str) -> Option<Known> {
     Some(match name {
-        "add_bos_token" | "add_space_prefix" | "bos_token_id" | "eom_token_id" | "eos_token_id"
-        | "eot_token_id" | "merges" | "model" | "pre" | "scores" | "token_type" | "tokens"
-        | "unknown_token_id" => Known::Read,
+        "add_bos_token"
+        | "add_space_prefix"
+        | "bos_token_id"
+        | "eom_token_id"
+        | "eos_token_id"
+        | "eot_token_id"
+        | "merges"
+        | "model"
+        | "pre"
+        | "scores"
+        | "token_type"
+        | "tokens"
+        | "unknown_token_id"
+        | "metaspace.prepend_scheme"
+        | "normalizer.nfc" => Known::Read,
+        // It would tidy the spaces of a decoded text. An answer's text is its tokens' own.
+        "clean_spaces" => Known::Harmless,
         // Tokens for padding, masking and filling in the middle, which only a prompt's author uses.
         // The format spells "seperator" so.
         "fim_mid_token_id" | "fim_pad_token_id" | "fim_pre_token_id" | "fim_rep_token_id"
@@ -94,6 +108,9 @@ fn known_of_tokenizer(name: &str) -> Option<Known> {
         | "add_padding_token"
         | "add_unknown_token"
         | "add_sep_token"
+        | "dna_auto_tags"
+        | "normalizer.lowercase"
+        | "normalizer.strip_accents"
         | "remove_extra_whitespaces" => Known::OnlyFlag(false),
         _ => return None,
     })

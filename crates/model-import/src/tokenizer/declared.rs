@@ -1,9 +1,10 @@
-//! The tokens that the files beside `tokenizer.json` declare, held against that file.
+//! The tokens and settings that the files beside `tokenizer.json` declare, held against that file.
 
 use std::collections::HashMap;
 
 use serde_json::Value as Json;
 
+use super::scheme::{Algorithm, SpacePrefix};
 use super::trained::Description;
 use super::vocabulary::{Kind, Vocabulary};
 
@@ -56,6 +57,30 @@ pub(super) fn withheld_token(read: &Description, declared: &Json) -> Option<&'st
     };
     let names = ["pad_token", "unk_token", "sep_token", "cls_token", "mask_token"];
     names.into_iter().find(|&name| text_of(&declared[name]).is_some() && is_read(name))
+}
+
+/// A key of `tokenizer_config.json` for which `transformers` 4 and 5 both cut text otherwise than `read` does.
+///
+/// Where the two differ from each other, as for `legacy` alone, `tokenizer.json` decides.
+pub(super) fn overriding_key(read: Algorithm, settings: &Json) -> Option<&'static str> {
+    // Only Llama's class builds its own SentencePiece pipeline from the settings.
+    let is_llama = settings["tokenizer_class"].as_str().is_none_or(|it| it.starts_with("Llama"));
+    let spaces_otherwise = match (read, settings["add_prefix_space"].as_bool()) {
+        (Algorithm::BytePairs(_), stated) => stated == Some(true),
+        (Algorithm::SentencePiece { prefix }, Some(adds)) if is_llama => {
+            let is_only_at_start = prefix == SpacePrefix::IfAbsentAtStart;
+            let stated_only_at_start = settings["legacy"].as_bool().map(|legacy| !legacy);
+            adds == (prefix == SpacePrefix::Never)
+                || (adds && stated_only_at_start.is_some_and(|stated| stated != is_only_at_start))
+        }
+        (Algorithm::SentencePiece { .. }, _) => false,
+    };
+    let overrides = [
+        ("add_prefix_space", spaces_otherwise),
+        ("split_special_tokens", settings["split_special_tokens"] == true),
+        ("fast_tokenizer_files", !settings["fast_tokenizer_files"].is_null()),
+    ];
+    overrides.into_iter().find_map(|(key, overrides)| overrides.then_some(key))
 }
 
 fn text_of(token: &Json) -> Option<&str> {

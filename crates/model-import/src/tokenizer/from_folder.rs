@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use tollgate_vm::Token;
 
-use super::declared::{misread_token, withheld_token};
+use super::declared::{misread_token, overriding_key, withheld_token};
 use super::scheme::{Algorithm, PRE_TOKENIZERS, Scheme, SpacePrefix, unsupported};
 use super::trained::Description;
 use super::vocabulary::{Kind, TURN_ENDS, Vocabulary, damaged};
@@ -100,10 +100,18 @@ pub(super) fn describe(files: &dyn Files, config: &Config) -> Result<Description
     })
 }
 
-/// Refuses a token that another file adds or marks as special, and `tokenizer.json` does not.
-/// `transformers` honours them all, but only that one is read here.
+/// Refuses a token or a setting by which another file overrides `tokenizer.json`. `transformers` honours
+/// them all, but only that one is read here.
 pub(crate) fn check_declared_tokens(files: &dyn Files, config: &Config) -> Result<(), Error> {
     let description = describe(files, config)?;
+    let settings = files.json("tokenizer_config.json")?.unwrap_or_default();
+    if let Some(key) = overriding_key(description.scheme.algorithm, &settings) {
+        return Err(files.refuse(Refusal::Unsupported {
+            what: format!("{key} in tokenizer_config.json, which overrides tokenizer.json,"),
+            advice: "load the tokenizer with transformers and save it, which writes tokenizer.json to agree, \
+                     or remove that key, in a copy of the model",
+        }));
+    }
     for file in ["tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"] {
         let declared = files.json(file)?.unwrap_or_default();
         if let Some(text) = misread_token(&description, &declared) {
@@ -266,12 +274,7 @@ fn space_prefix(normalizers: &[Json], cutters: &[Json]) -> Option<SpacePrefix> {
                 && step["replacement"] == "▁"
                 && step["split"] == false =>
         {
-            match step["prepend_scheme"].as_str()? {
-                "never" => Some(SpacePrefix::Never),
-                "always" => Some(SpacePrefix::IfAbsent),
-                "first" => Some(SpacePrefix::IfAbsentAtStart),
-                _ => None,
-            }
+            SpacePrefix::of_metaspace(step["prepend_scheme"].as_str()?)
         }
         _ => None,
     }

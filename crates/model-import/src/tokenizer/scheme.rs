@@ -7,6 +7,9 @@ use super::words::{self, Pattern};
 use crate::gguf::metadata::Metadata;
 use crate::refusal::Refusal;
 
+const COMPOSES: &str = "tokenizer.ggml.normalizer.nfc";
+const PREPEND: &str = "tokenizer.ggml.metaspace.prepend_scheme";
+
 /// What is done to text before its bytes are merged.
 pub(super) struct PreTokenizer {
     /// Its values of `tokenizer.ggml.pre`. The first is in the tokenizer's digest, and so must stay first.
@@ -67,7 +70,7 @@ pub(super) enum Algorithm {
 
 /// Which stretches of text between control tokens begin with a space that nobody wrote. The numbers are
 /// in the tokenizer's digest.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum SpacePrefix {
     Never = 0,
     Always = 1,
@@ -78,6 +81,16 @@ pub(super) enum SpacePrefix {
 }
 
 impl SpacePrefix {
+    /// Reads the `prepend_scheme` of the pre-tokenizer that Hugging Face calls Metaspace.
+    pub fn of_metaspace(scheme: &str) -> Option<Self> {
+        match scheme {
+            "never" => Some(Self::Never),
+            "always" => Some(Self::IfAbsent),
+            "first" => Some(Self::IfAbsentAtStart),
+            _ => None,
+        }
+    }
+
     pub fn applies_to(self, stretch: &str, is_at_start: bool) -> bool {
         let is_absent = !stretch.starts_with([' ', '▁']);
         match self {
@@ -107,13 +120,19 @@ impl Scheme {
     pub fn read(metadata: &Metadata) -> Result<Self, Refusal> {
         let pre = metadata.text("tokenizer.ggml.pre")?.unwrap_or("default");
         let adds_space = metadata.flag("tokenizer.ggml.add_space_prefix")?;
+        let prefix =
+            |name| SpacePrefix::of_metaspace(name).ok_or_else(|| unsupported(PREPEND, name));
+        let prepending = metadata.text(PREPEND)?.map(prefix).transpose()?;
         let model = metadata.text("tokenizer.ggml.model")?.unwrap_or("none");
         let (algorithm, adds_start) = match (model, PreTokenizer::named(pre)) {
             ("llama", _) if pre == "default" => {
-                let prefix = if adds_space == Some(false) {
-                    SpacePrefix::Never
-                } else {
-                    SpacePrefix::Always
+                let prefix = match (adds_space, prepending) {
+                    // The flag restates `add_prefix_space`, which overrides `tokenizer.json`.
+                    (Some(false), _) | (None, Some(SpacePrefix::Never)) => SpacePrefix::Never,
+                    (Some(true), Some(SpacePrefix::Never)) => {
+                        return Err(unsupported("tokenizer.ggml.add_space_prefix with", PREPEND));
+                    }
+                    (_, stated) => stated.unwrap_or(SpacePrefix::Always),
                 };
                 (Algorithm::SentencePiece { prefix }, true)
             }
@@ -121,10 +140,17 @@ impl Scheme {
                 let kind = "tokenizer.ggml.add_space_prefix with the pre-tokenizer";
                 return Err(unsupported(kind, pre));
             }
+            ("gpt2", Some(_)) if prepending.is_some_and(|it| it != SpacePrefix::Never) => {
+                return Err(unsupported(&format!("{PREPEND} with the pre-tokenizer"), pre));
+            }
             ("gpt2", Some(known)) => (Algorithm::BytePairs(known), known.adds_start),
             ("llama" | "gpt2", _) => return Err(unsupported("the pre-tokenizer", pre)),
             (other, _) => return Err(unsupported("the tokenizer", other)),
         };
+        let composes = matches!(algorithm, Algorithm::BytePairs(known) if known.composes);
+        if let Some(stated) = metadata.flag(COMPOSES)?.filter(|&stated| stated != composes) {
+            return Err(unsupported(&format!("{COMPOSES} = {stated} with the pre-tokenizer"), pre));
+        }
         // llama.cpp goes by this name to strip the space after each control token.
         let name = metadata.text("general.name")?.unwrap_or_default().to_lowercase();
         if name.contains("phi-3") || name.contains("phi3") {

@@ -199,3 +199,27 @@ fn a_model_that_saturates_however_it_is_scaled_is_refused_and_told_where() {
         assert_refused(file, &format!("{in_blocks} saturate"));
     }
 }
+
+#[test]
+fn the_keys_of_llama_cpps_current_converter_are_obeyed_or_refused() {
+    const COMPOSES: &str = "tokenizer.ggml.normalizer.nfc";
+    const PREPEND: &str = "tokenizer.ggml.metaspace.prepend_scheme";
+    let digest = |specimen: Specimen| specimen.on_disk().tokenizer().unwrap().digest();
+    for tidies in [false, true] {
+        let stated = Specimen::new(Q8_0).with("tokenizer.ggml.clean_spaces", flag(tidies));
+        assert_eq!(digest(stated), digest(Specimen::new(Q8_0)));
+    }
+    assert_eq!(digest(byte_pairs("qwen2").with(COMPOSES, flag(true))), digest(byte_pairs("qwen2")));
+    assert_refused_unread(byte_pairs("smollm").with(COMPOSES, flag(true)), COMPOSES);
+    assert_refused_unread(byte_pairs("smollm").with(PREPEND, text("first")), PREPEND);
+    assert_refused_unread(Specimen::new(Q8_0).with(PREPEND, text("last")), PREPEND);
+
+    for (scheme, expected) in
+        [("never", "hi</s>hi"), ("first", " hi</s>hi"), ("always", " hi</s> hi")]
+    {
+        let tokenizer = with(PREPEND, text(scheme)).tokenizer().unwrap();
+        let tokens = tokenizer.encode("hi</s>hi").unwrap();
+        let spellings = tokens[1..].iter().map(|&token| tokenizer.spelling(token).unwrap());
+        assert_eq!(Vec::from_iter(spellings).concat(), expected.as_bytes(), "{scheme}");
+    }
+}

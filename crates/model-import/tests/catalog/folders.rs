@@ -284,6 +284,12 @@ fn files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_on
         ("special_tokens_map.json", json!({"additional_special_tokens": ["i"]}), "the token i"),
         (SETTINGS, json!({"pad_token": "</s>", "chat_template": "{{ pad_token }}"}), "pad_token"),
         ("added_tokens.json", json!({"h": 4}), "the token h"),
+        (SETTINGS, json!({"add_prefix_space": false}), "add_prefix_space"),
+        (SETTINGS, json!({"add_prefix_space": true, "legacy": false}), "add_prefix_space"),
+        (SETTINGS, json!({"split_special_tokens": true}), "split_special_tokens"),
+        (SETTINGS, json!({"fast_tokenizer_files": ["tokenizer.4.0.json"]}), "fast_tokenizer_files"),
+        (CONFIG, json!({"transformers_weights": "tuned.safetensors"}), "transformers_weights"),
+        (CONFIG, json!({"configuration_files": ["config.4.0.json"]}), "configuration_files"),
         ("adapter_config.json", json!({"peft_type": "LORA"}), "adapter"),
         (CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 16}), ORIGINAL),
         (
@@ -296,7 +302,9 @@ fn files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_on
         assert_fails(check(&folder), named);
         folder.model().and(folder.tokenizer()).unwrap();
     }
-    let agreeing = Saved::llama().with(SETTINGS, declared("2", "</s>"));
+    let agreeing = (Saved::llama().with(SETTINGS, declared("2", "</s>")))
+        .with(SETTINGS, json!({"add_prefix_space": true, "legacy": true}))
+        .with(CONFIG, json!({"transformers_weights": "model.safetensors"}));
     check(&agreeing.with(CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 32})).on_disk()).unwrap();
 }
 

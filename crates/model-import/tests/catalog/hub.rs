@@ -10,8 +10,8 @@ use tollgate_merkle::Root;
 use tollgate_model_import::{Error, Message, ModelName};
 
 use crate::folders::saved_gemma3;
-use crate::mock_hub::Fault::{CutAfter, FlippedBit, RangeIgnored, Status};
-use crate::mock_hub::Hub;
+use crate::mock_hub::Fault::{CutAfter, FlippedBit, RangeIgnored, RateLimit, Status};
+use crate::mock_hub::{Hub, LinkedSize};
 use crate::saved::{Saved, assert_fails};
 
 const NAME: &str = "hf:maker/model";
@@ -63,6 +63,48 @@ fn a_name_stays_on_its_first_commit_and_then_needs_no_hub() {
 fn a_hub_that_is_served_under_a_path_may_redirect_to_itself() {
     let hub = hub();
     hub.state().prefix = "/proxy/hub";
+    assert_imports(&hub);
+}
+
+#[test]
+fn a_redirect_to_the_weights_may_state_no_size_or_stay_on_the_hubs_host() {
+    for (stores_weights, linked_size) in
+        [(false, LinkedSize::Absent), (true, LinkedSize::Right), (true, LinkedSize::Absent)]
+    {
+        let hub = hub();
+        hub.state().stores_weights = stores_weights;
+        hub.state().linked_size = linked_size;
+        assert_imports(&hub);
+    }
+}
+
+#[test]
+fn a_wrong_size_is_forgotten_once_the_hub_is_mended() {
+    let hub = hub();
+    hub.state().linked_size = LinkedSize::Zero;
+    assert_fails(root(&hub, NAME), "cut short");
+    hub.state().linked_size = LinkedSize::Right;
+    assert_imports(&hub);
+}
+
+#[test]
+fn a_rate_limit_is_waited_out_or_else_named() {
+    let hub = hub();
+    hub.state().faults.push_back(RateLimit("Retry-After: 3600"));
+    assert_fails(root(&hub, NAME), "asks it to wait for 3600 s");
+    hub.state().faults.push_back(RateLimit(r#"RateLimit: "resolvers";r=0;t=2"#));
+    let began = std::time::Instant::now();
+    assert_imports(&hub);
+    assert!(began.elapsed().as_secs() >= 2);
+}
+
+#[test]
+fn no_token_is_sent_if_implicit_tokens_are_disabled() {
+    let hub = hub();
+    hub.state().token = Some("hf_secret");
+    fs::write(hub.home.path().join("token"), "hf_secret").unwrap();
+    let disabled = hub.catalog(&[("HF_HUB_DISABLE_IMPLICIT_TOKEN", "1")]);
+    assert_fails(disabled.model(&name(NAME)), "401");
     assert_imports(&hub);
 }
 

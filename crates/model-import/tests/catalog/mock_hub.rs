@@ -20,6 +20,16 @@ pub enum Fault {
     FlippedBit,
     RangeIgnored,
     Status(u16),
+    /// A 429, with this header.
+    RateLimit(&'static str),
+}
+
+#[derive(Clone, Copy, Default)]
+pub enum LinkedSize {
+    #[default]
+    Right,
+    Zero,
+    Absent,
 }
 
 #[derive(Default)]
@@ -30,6 +40,10 @@ pub struct State {
     pub token: Option<&'static str>,
     /// The path under which the hub is served, as in a company's proxy.
     pub prefix: &'static str,
+    /// Whether the redirect to the weights stays on the hub's own host.
+    pub stores_weights: bool,
+    /// The size that the redirect to the weights states.
+    pub linked_size: LinkedSize,
     pub faults: VecDeque<Fault>,
     pub requests: Vec<String>,
     /// Where each download of weights was asked to begin. A read of a header is none.
@@ -118,7 +132,10 @@ impl State {
             ["large", commit, name] => {
                 let bytes = file(commit, name);
                 self.tokens_at_the_other_host += usize::from(bearer.is_some());
-                self.weights(&bytes, &headers["range"])
+                match headers.get("range") {
+                    Some(range) => self.weights(&bytes, range),
+                    None => reply(200, "ETag: \"multipart-3\"\r\n", &bytes),
+                }
             }
             _ if self.token.is_some() && bearer != self.token => reply(401, "", b""),
             ["small", commit, name] => {
@@ -129,11 +146,19 @@ impl State {
             }
             [_, _, "resolve", commit, name] if name.ends_with(".safetensors") => {
                 let bytes = file(commit, name);
+                let host = if self.stores_weights {
+                    String::new()
+                } else {
+                    format!("http://localhost:{port}")
+                };
+                let size = match self.linked_size {
+                    LinkedSize::Right => format!("X-Linked-Size: {}\r\n", bytes.len()),
+                    LinkedSize::Zero => "X-Linked-Size: 0\r\n".into(),
+                    LinkedSize::Absent => String::new(),
+                };
                 let headers = format!(
-                    "Location: http://localhost:{port}{prefix}/large/{commit}/{name}\r\n\
-                     X-Linked-ETag: \"{}\"\r\nX-Linked-Size: {}\r\n",
+                    "Location: {host}{prefix}/large/{commit}/{name}\r\nX-Linked-ETag: \"{}\"\r\n{size}",
                     hex::encode(digest(&SHA256, &bytes)),
-                    bytes.len()
                 );
                 reply(302, &headers, b"")
             }
@@ -157,6 +182,7 @@ impl State {
             Some(Fault::FlippedBit) => *rest.body.last_mut().unwrap() ^= 0x80,
             Some(Fault::RangeIgnored) => return reply(200, "", bytes),
             Some(Fault::Status(status)) => return reply(status, "", b""),
+            Some(Fault::RateLimit(header)) => return reply(429, &format!("{header}\r\n"), b""),
             None => {}
         }
         rest
