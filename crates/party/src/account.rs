@@ -48,6 +48,7 @@ pub struct Account {
 }
 
 struct Reading {
+    taken_at: Instant,
     view: AccountView,
     min_stake: Credits,
     /// The earliest of the moves that it owes, and of the reports that are overdue.
@@ -67,12 +68,14 @@ impl Reading {
 }
 
 impl Account {
-    /// Publishes the account of `party`, and reads it again whenever a monitor has looked at it.
+    /// Publishes the account of `party`, and reads it again whenever a monitor looks at it.
     pub fn publish(probes: &Probes, client: &Client, party: PartyKey, part: Part) -> Self {
         let (readings, reading) = watch::channel(None);
         let (stale, watched) = Default::default();
         let account = Self { client: client.clone(), reading, stale, watched };
         tokio::spawn(account.clone().keep_reading(party, part, readings));
+        let scraped = account.clone();
+        probes.before_scrape(move || scraped.clone().freshen());
         account.publish_credits(probes);
         account.publish_clocks(probes);
         account
@@ -97,6 +100,17 @@ impl Account {
             tokio::select! {
                 () = is_due => {}
                 () = self.stale.notified() => {}
+            }
+        }
+    }
+
+    /// Returns once the reading is fresh.
+    async fn freshen(mut self) {
+        if self.reading.borrow_and_update().iter().all(|it| it.taken_at.elapsed() >= FRESH_FOR) {
+            self.watched.notify_one();
+            // A party with no account has no reading to wait for.
+            if self.reading.borrow().is_some() {
+                _ = self.reading.changed().await;
             }
         }
     }
@@ -136,11 +150,8 @@ impl Account {
 
     /// Not a number until there is a reading, so that no alert takes a start for ruin.
     fn level<F: Fn(&Reading) -> f64>(&self, of: F) -> impl Fn() -> f64 + use<F> {
-        let Self { reading, watched, .. } = self.clone();
-        move || {
-            watched.notify_one();
-            reading.borrow().as_ref().map_or(f64::NAN, &of)
-        }
+        let reading = self.reading.clone();
+        move || reading.borrow().as_ref().map_or(f64::NAN, &of)
     }
 
     fn publish_credits(&self, probes: &Probes) {
@@ -159,7 +170,8 @@ impl Account {
             help,
             self.level(|it| it.view.funds.net_revenue() as f64),
         );
-        let pending = |it: &Reading| it.view.obligations.iter().map(|on| on.answers as f64).sum();
+        let pending =
+            |it: &Reading| it.view.obligations.iter().map(|on| on.answers).sum::<u64>() as f64;
         probes.gauge("pending_answers", "Its answers that are not settled", self.level(pending));
         let bonded = self.level(|reading| u8::from(reading.view.is_bonded).into());
         probes.gauge("bonded", "1 while it has the stake to claim and challenge", bonded);
@@ -211,6 +223,7 @@ async fn read(client: &Client, party: PartyKey, part: Part, min_stake: Credits) 
     let lacks_access =
         part == Part::Watcher { needs_access: true } && !client.access(party).await.reads_all();
     Some(Reading {
+        taken_at: Instant::now(),
         view,
         min_stake,
         deadline,

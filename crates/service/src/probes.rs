@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -10,6 +11,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use futures::future::{BoxFuture, join_all};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -18,6 +20,10 @@ use prometheus_client::registry::{Metric, Registry};
 
 type Counter = Arc<dyn Fn() -> u64 + Send + Sync>;
 type Readiness = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
+type Refresh = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// A scrape matters most when the node is in trouble, so it waits no longer than this for fresh levels.
+const REFRESH_WAIT: Duration = Duration::from_secs(2);
 
 /// A node's readiness and metrics. It can be served before the node has started, and filled in as
 /// its parts come up. Clones are the same probes.
@@ -28,6 +34,7 @@ struct Parts {
     readiness: Readiness,
     registry: Registry,
     counters: BTreeMap<String, Counter>,
+    refreshes: Vec<Refresh>,
 }
 
 impl Default for Probes {
@@ -38,6 +45,7 @@ impl Default for Probes {
                 readiness,
                 registry: Registry::with_prefix("tollgate"),
                 counters: BTreeMap::new(),
+                refreshes: Vec::new(),
             }
             .into(),
         ))
@@ -77,6 +85,15 @@ impl Probes {
         self.register(name, help, Reading::Seconds(Box::new(read)));
     }
 
+    /// Has each request for `/metrics` first wait for `refresh`, which brings some levels up to date.
+    pub fn before_scrape<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        refresh: impl Fn() -> F + Send + Sync + 'static,
+    ) {
+        let refresh: Refresh = Box::new(move || Box::pin(refresh()));
+        self.0.write().expect("no holder panics").refreshes.push(refresh);
+    }
+
     /// The value of the counter that was published as `name`. Unlike a scrape, it reads no other.
     pub fn total(&self, name: &str) -> Option<u64> {
         self.0.read().expect("no holder panics").counters.get(name).map(|read| read())
@@ -108,6 +125,9 @@ async fn readyz(State(probes): State<Probes>) -> impl IntoResponse {
 }
 
 async fn metrics(State(probes): State<Probes>) -> impl IntoResponse {
+    let refreshes =
+        join_all(probes.0.read().expect("no holder panics").refreshes.iter().map(|it| it()));
+    _ = tokio::time::timeout(REFRESH_WAIT, refreshes).await;
     ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], probes.scrape())
 }
 

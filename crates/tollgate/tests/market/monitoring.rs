@@ -123,3 +123,15 @@ fn a_watcher_that_is_late_with_a_report_shows_its_seats_allowance_spent() {
     let allowance = || level(&local, "watcher-0", "allowance_seconds");
     eventually("it shows", || (allowance() < 3597.0).then_some(()));
 }
+
+#[test]
+fn the_first_scrape_after_a_quiet_spell_shows_the_account_as_it_is() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--watchers 0 --challenge-window 1h");
+    // What is tested is the age of a reading. The start asks for readings for up to 10 s, and each is fresh for 5.
+    let quiet_spell = || std::thread::sleep(std::time::Duration::from_secs(11));
+    quiet_spell();
+    local.json("ask Hello --max-tokens 2");
+    quiet_spell();
+    assert_eq!(level(&local, "server-0", "pending_answers"), 1.0);
+}
