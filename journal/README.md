@@ -25,6 +25,8 @@ and [rejoining](rejoining.md).
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
 | [cuda](cuda.md) | The same bits on a GPU, how fast, and testing them with none |
+| [testing-a-gpu-before-staking](testing-a-gpu-before-staking.md) | A long prompt and a full batch against the processor, and which kernels have run on a GPU |
+| [keys-that-override-files](keys-that-override-files.md) | Settings by which `transformers` and llama.cpp read a model otherwise, and the hub's redirects |
 | [tiles](tiles.md) | AMX and NEON on the same panels, and llama.cpp with AMX |
 | [cache-width](cache-width.md) | A cache of 16 bits, against one of 8 with rotated keys |
 | [instruction-set](instruction-set.md) | RV64IM and four block instructions |
@@ -115,6 +117,7 @@ and [rejoining](rejoining.md).
 
 | The parties | |
 |---|---|
+| [mistyped-keys](mistyped-keys.md) | Refusing 15 typing errors in 16, with no new form of key |
 | [client-batching](client-batching.md) | When acts are sent, and how many together |
 | [moving-replicas](moving-replicas.md) | How parties learn that a replica has a new address |
 | [client-failover](client-failover.md) | Finding a replica that works, without a clock |

@@ -172,6 +172,13 @@ impl fmt::Debug for Identity {
 }
 
 impl PartyKey {
+    /// Whether some secret has this public key. Only one string of digits in 16 is such a key, so this
+    /// catches most typing errors.
+    pub fn has_a_secret(&self) -> bool {
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| !key.is_weak() && key.to_edwards().is_torsion_free())
+    }
+
     /// Its first eight bytes, by which replicas tell each other who is present.
     pub fn short_id(self) -> u64 {
         u64::from_le_bytes(std::array::from_fn(|at| self.0[at]))

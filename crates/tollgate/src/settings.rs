@@ -87,7 +87,7 @@ pub fn complete(command: &Command, mut argv: Vec<OsString>) -> anyhow::Result<Ve
 
 fn read(path: &Path, role: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
     let mut flags = vec![];
-    for (key, value) in std::fs::read_to_string(path)?.parse::<toml::Table>()? {
+    for (key, value) in tollgate_wire::read_text(path)?.parse::<toml::Table>()? {
         let arg = role.get_arguments().find(|arg| key != CONFIG && arg.get_long() == Some(&key));
         let arg = arg.with_context(|| {
             format!("`{key}` is not a setting; see `tollgate {} --help`", role.get_name())
@@ -169,5 +169,8 @@ mod tests {
         ] {
             assert!(with(line).unwrap_err().contains(complaint), "{line}");
         }
+        std::fs::write(&file, b"threads = 2\n# Caf\xe9").unwrap();
+        let error = parse("server", file.path(), &[]).unwrap_err();
+        assert!(format!("{error:#}").contains("line 2 is in another encoding"), "{error:#}");
     }
 }

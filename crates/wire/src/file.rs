@@ -5,9 +5,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IntoDeserializer};
+use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, PersistError};
+use toml::de::DeTable;
 
 /// Something that has a file.
 pub(crate) trait Versioned {
@@ -37,12 +38,14 @@ pub(crate) fn read<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, Fi
             error.span().map(|span| format!("line {}: ", line_at(text.as_bytes(), span.start)));
         FileError::new(path, line.unwrap_or_default() + error.message())
     };
-    let mut table: toml::Table = text.parse().map_err(malformed)?;
-    if table.remove("version") != Some(T::VERSION.into()) {
+    // This kind of table remembers where each value was.
+    let mut table = DeTable::parse(&text).map_err(malformed)?;
+    let stated = table.get_mut().remove("version");
+    if stated.and_then(|it| i64::deserialize(it.into_deserializer()).ok()) != Some(T::VERSION) {
         let problem = format!("expected `version = {}`; use the release that wrote it", T::VERSION);
         return Err(FileError::new(path, problem));
     }
-    table.try_into().map_err(malformed)
+    T::deserialize(table.into_deserializer()).map_err(malformed)
 }
 
 /// The version that the file at `path` states, if it can be read.

@@ -46,8 +46,11 @@ impl Place {
         owner: Option<Identity>,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let directory = link::directory(&Founding::cluster_path(&self.dir), None)
-            .context("no cluster here; start one with `tollgate up`, or name its --dir")?;
+        let file = Founding::cluster_path(&self.dir);
+        let directory = link::directory(&file, None).context(match file.try_exists() {
+            Ok(false) => "no cluster here; start one with `tollgate up`, or name its --dir",
+            _ => "cannot use the cluster file",
+        })?;
         let directory = owner.map(|owner| directory.as_party(&owner)).unwrap_or(directory);
         tokio::runtime::Runtime::new()?
             .block_on(async { command(&Client::follow(&directory)).await })

@@ -42,6 +42,7 @@ pub async fn execute(
         !(remove && access.is_public),
         "this market is public, so anyone reads; `operator permit --deny` bars a key from seats"
     );
+    super::check_reader(client, to, remove).await?;
     removals::repeat_undone(office).await?;
     confirm(patiently(client, operator.admit(to, !remove)).await?)?;
     removals::note(office, &operator, to, remove.then_some(removals::Right::Reading)).await;
@@ -66,6 +67,6 @@ pub async fn make_public_if_asked(office: &Office) -> anyhow::Result<()> {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let what = if self.admitted { "every answer" } else { "no new answers of others" };
-        write!(f, "{:.16} may read {what}.", self.to)
+        write!(f, "{} may read {what}.", self.to)
     }
 }

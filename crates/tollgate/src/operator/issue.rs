@@ -41,6 +41,7 @@ pub async fn execute(
     office: &Office,
     output: Output,
 ) -> anyhow::Result<()> {
+    super::check_typing(to)?;
     let operator = office.party()?;
     if let Some(total) = total {
         let unknown =
@@ -69,9 +70,6 @@ pub async fn execute(
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { to, total_issued, balance } = self;
-        write!(
-            f,
-            "{to:.16} has been issued {total_issued} credits in all; its balance is {balance}."
-        )
+        write!(f, "{to} has been issued {total_issued} credits in all; its balance is {balance}.")
     }
 }

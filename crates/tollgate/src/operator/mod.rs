@@ -29,12 +29,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, anyhow, ensure};
 use tollgate_client::{Client, Party};
 use tollgate_judge::{HistoryId, Operator, Peers};
-use tollgate_protocol::Identity;
+use tollgate_protocol::{Identity, PartyKey};
 use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaId, ReplicaSecrets, read_key};
 
 pub use self::audits::parse_share;
 use self::record::RecordFile;
 use crate::output::Output;
+use crate::patience::patiently;
 
 /// The share of answers that a new cluster audits, unless it is told otherwise.
 pub const USUAL_SHARE: &str = "0.05";
@@ -77,6 +78,22 @@ enum Command {
     Audits(audits::Args),
     Permit(permit::Args),
     Admit(admit::Args),
+}
+
+/// Refuses a `key` that nobody can hold, before anything is granted to it.
+fn check_typing(key: PartyKey) -> anyhow::Result<()> {
+    ensure!(
+        key.has_a_secret(),
+        "{key} is nobody's public key; check it for a typing error against `tollgate key show`"
+    );
+    Ok(())
+}
+
+/// The same for a change of rights. A mistyped removal would leave the real key its rights. But a mistyped
+/// key that has rights may lose them.
+async fn check_reader(client: &Client, key: PartyKey, removes: bool) -> anyhow::Result<()> {
+    let has_rights = removes && patiently(client, client.access(key)).await?.reads_all();
+    if has_rights { Ok(()) } else { check_typing(key) }
 }
 
 pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()> {

@@ -34,6 +34,7 @@ pub async fn execute(
     output: Output,
 ) -> anyhow::Result<()> {
     let operator = office.party()?;
+    super::check_reader(operator.client(), to, deny).await?;
     removals::repeat_undone(office).await?;
     confirm(patiently(operator.client(), operator.permit(to, !deny)).await?)?;
     removals::note(office, &operator, to, deny.then_some(removals::Right::Seats)).await;
@@ -47,6 +48,6 @@ impl fmt::Display for Report {
         } else {
             "has no seat, and may take none"
         };
-        write!(f, "{:.16} {what}.", self.to)
+        write!(f, "{} {what}.", self.to)
     }
 }

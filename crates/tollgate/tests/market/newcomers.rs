@@ -181,6 +181,39 @@ fn a_restarted_watcher_leaves_out_what_was_taken_out_though_its_limit_is_not_rea
     assert_eq!(stake_after_start(), 7_500_000, "new credits are still staked");
 }
 
+#[test]
+fn a_mistyped_key_is_granted_nothing_and_a_report_names_the_whole_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
+    let key = tollgate_protocol::Identity::from_secret([1; 32]).key().to_string();
+    let typo = |at: usize| format!("{}0{}", &key[..at], &key[at + 1..]);
+    let typos = (0..64).map(typo).filter(|it| *it != key);
+    let (passed, caught): (Vec<_>, Vec<_>) =
+        typos.partition(|it| it.parse::<tollgate_protocol::PartyKey>().unwrap().has_a_secret());
+    assert!(passed.len() <= 8, "about one typing error in 16 is a key too: {passed:?}");
+    for wrong in [&caught[0], &"0".repeat(64)] {
+        for command in ["issue --total 5", "admit", "admit --remove", "permit", "permit --deny"] {
+            let refusal = run(dir, &format!("operator {command} {wrong}")).unwrap_err();
+            assert!(refusal.contains("nobody's public key"), "{refusal}");
+        }
+    }
+    let said = tollgate(dir, &format!("operator issue {key} --total 5")).output().unwrap().stdout;
+    assert!(String::from_utf8(said).unwrap().contains(&key));
+}
+
+#[test]
+fn a_value_of_the_wrong_type_in_the_cluster_file_is_named_by_its_line() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(Local::up(dir.path(), "--watchers 0"));
+    let file = tollgate_wire::Founding::cluster_path(dir.path());
+    let text = std::fs::read_to_string(&file).unwrap();
+    let (number, line) = (1..).zip(text.lines()).find(|it| it.1.starts_with("arity =")).unwrap();
+    std::fs::write(&file, text.replace(line, "arity = '16'")).unwrap();
+    let refusal = run(dir.path(), "balance").unwrap_err();
+    assert!(refusal.contains(&format!("line {number}: invalid type")), "{refusal}");
+    assert!(!refusal.contains("no cluster here"), "{refusal}");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn an_issue_whose_report_cannot_be_written_says_that_it_has_issued() {
