@@ -49,6 +49,7 @@ and [rejoining](rejoining.md).
 | [load-on-the-tree](load-on-the-tree.md) | What `load` and the history check hold against the tree, where it shows them less, and how prompts are repeated |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
+| [reports-with-two-times](reports-with-two-times.md) | A seat reports its answers and its calls apart, so giving up a backlog lets no right answer fall |
 | [carrier](carrier.md) | Payloads that ride with the leader's appends, against pushes without repeated prefixes |
 | [payload-durability](payload-durability.md) | Flush before append, entries whose payloads are gone, refills, and three copies against five |
 | [claim-split](claim-split.md) | A claim is a public header, and a payload that is named by what the header states |

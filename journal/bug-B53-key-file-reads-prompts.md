@@ -22,6 +22,6 @@ These ways were read, and are closed already:
 
 **Rejected.** Letting an unsigned ticket keep its place in the queues, and read nothing. Its owner would be of little use in a private market, a thief could still take its slots, and each connection would need two identities.
 
-**Cost.** A backup needs `operator.key`. A party of one's own that sent tickets with the letter T must sign them. The black-box check sent those, and now signs. An upgrade from the releases so far is not affected, since the old program takes its backup. An upgrade from this release will need the operator's key on the host that takes it.
+**Cost.** A backup needs `operator.key`. A party of one's own that sent tickets with the letter T must sign them. The black-box check sent those, and now signs. An upgrade from the releases so far is not affected, since the old program takes its backup. An upgrade from this release needs the operator's key on the host that takes it, which `--operator-key` names.
 
 **Tests.** judge `only_the_operators_key_exports_the_state` and `a_key_file_reads_no_prompt_in_the_name_of_an_admitted_reader`. `a_replicas_key_does_not_pass_for_a_party` used to assert that a thief's unsigned tickets are admitted, and now asserts that none is.

@@ -1,15 +1,14 @@
 //! Verdicts that rest on silence wait for the watchers.
 //!
-//! Each seat of a model reports a log time. It says by that that it has checked, or challenged, all
-//! that it means to of the answers claimed before then, and has volunteered for the right ones whose
-//! servers were called late before then. The frontier passes a time once every seat has reported past it.
+//! Each seat of a model reports its [`Reach`]: one log time for the answers that it has checked, and one for
+//! the calls for volunteers that it has answered. The frontier is the least reach of all the seats.
 //!
 //! - An answer is final only when its window has closed and the frontier has passed its claim.
 //! - A server that has missed a deadline is out only when the frontier has passed the call for volunteers,
 //!   or [one more allowance](Frontier::holds_timeout) has gone.
 //!
-//! A seat that is behind with the answers can [report the calls alone](Reporter::report_calls). It may be
-//! waiting for stake to challenge a lie with, which only those timeouts would free.
+//! Neither time implies the other. A seat that gives up a backlog of answers may still owe a defence. And a
+//! seat that holds answers back may be waiting for stake, which only those timeouts would free.
 //!
 //! A report proves nothing, so no number of them can stand in for that of one honest seat. A seat that is
 //! dead or hostile delays payments until its allowance is spent, and then it is gone.
@@ -18,7 +17,7 @@
 //! answer up for ever.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{GameParams, LogTime};
+use tollgate_protocol::{GameParams, LogTime, Reach};
 
 use crate::allowance::Allowance;
 
@@ -27,12 +26,13 @@ use crate::allowance::Allowance;
 pub struct Frontier {
     /// It has passed the answers that were claimed before this.
     before: LogTime,
+    /// It has passed the calls for volunteers that were made before this.
+    calls_before: LogTime,
 }
 
 /// One seat's reports, while it is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Reporter {
-    /// When it was taken, until it reports calls alone. No earlier release's seat has.
     answered_before: LogTime,
     checked_before: LogTime,
     deadline: LogTime,
@@ -56,7 +56,7 @@ pub enum BadReport {
 impl Default for Frontier {
     /// With no seat, finality waits for nobody.
     fn default() -> Self {
-        Self { before: NEVER }
+        Self { before: NEVER, calls_before: NEVER }
     }
 }
 
@@ -75,6 +75,7 @@ impl Frontier {
 
     /// A seat is taken. `allowance` is what its party [left](Reporter::leave) when it last held it.
     pub fn seat(&mut self, params: &GameParams, now: LogTime, allowance: Allowance) -> Reporter {
+        self.calls_before = self.calls_before.min(now);
         // Answers that were claimed in this very millisecond wait again, but their windows are open.
         self.before = self.before.min(now);
         let mut seat =
@@ -84,7 +85,7 @@ impl Frontier {
     }
 
     /// Whether a server that has missed `deadline` stays in play, so that seats can still volunteer. They were
-    /// asked to at `called_at`. A seat may trail by a whole window for nothing, so the wait has its own limit.
+    /// asked to at `called_at`. A seat pays nothing for leaving a call unanswered, so the wait has its own limit.
     pub fn holds_timeout(
         self,
         params: &GameParams,
@@ -92,23 +93,22 @@ impl Frontier {
         called_at: LogTime,
         deadline: LogTime,
     ) -> bool {
-        !self.has_passed(called_at) && now <= deadline.after(params.allowance_ms)
+        called_at >= self.calls_before && now <= deadline.after(params.allowance_ms)
     }
 
     /// Moves on after a report, or after a seat has gone, given the seats that are held. It takes time
     /// in proportion to their number.
-    pub fn advance(&mut self, seats: impl Iterator<Item = Reporter>) {
+    pub fn advance(&mut self, seats: impl Iterator<Item = Reporter> + Clone) {
+        let answered = seats.clone().map(|seat| seat.answered_before).min().unwrap_or(NEVER);
+        self.calls_before = self.calls_before.max(answered);
+
         let reached = seats.map(|seat| seat.checked_before).min().unwrap_or(NEVER);
         self.before = self.before.max(reached);
     }
 
-    /// The frontier for timeouts, if every seat has [answered](Reporter::answered_before) the calls before this time.
-    pub fn for_calls(self, answered_before: LogTime) -> Self {
-        Self { before: self.before.max(answered_before) }
-    }
-
     /// Has the answers whose windows are open wait for a seat, unless it has reported past them. Only an
     /// upgrade calls this: earlier rules passed answers without some seats, and dated others too late.
+    /// They kept the time at which a seat was taken where `answered_before` is now.
     pub fn reopen(&mut self, params: &GameParams, now: LogTime, seat: &mut Reporter) {
         let oldest_open = LogTime(now.after(1).0.saturating_sub(params.challenge_window_ms));
         if seat.checked_before == seat.answered_before && seat.checked_before > oldest_open {
@@ -125,48 +125,40 @@ impl Reporter {
         self.deadline
     }
 
-    /// How far it has reported.
+    /// How far it has reported the answers.
     pub fn checked_before(self) -> LogTime {
         self.checked_before
     }
 
-    /// How far it has reported the calls for volunteers, alone or with the answers.
+    /// How far it has reported the calls for volunteers.
     pub fn answered_before(self) -> LogTime {
-        self.answered_before.max(self.checked_before)
+        self.answered_before
     }
 
-    /// The seat has dealt with the calls before `answered_before`. That moves neither finality nor its deadline.
-    pub fn report_calls(
-        &mut self,
-        now: LogTime,
-        answered_before: LogTime,
-    ) -> Result<(), BadReport> {
-        self.check_report(now, self.answered_before(), answered_before)?;
-        self.answered_before = answered_before;
-        Ok(())
-    }
-
-    fn check_report(self, now: LogTime, from: LogTime, to: LogTime) -> Result<(), BadReport> {
-        if to <= from {
-            return Err(BadReport::Repeated);
-        }
-        if to > now {
-            return Err(BadReport::Early);
-        }
-        if now > self.deadline { Err(BadReport::Late) } else { Ok(()) }
-    }
-
-    /// The seat has dealt with the answers that were claimed before `checked_before`.
+    /// Takes each time of `reach` that is later than the seat has reported. Only the answers' time moves its
+    /// deadline.
     pub fn report(
         &mut self,
         params: &GameParams,
         now: LogTime,
-        checked_before: LogTime,
+        reach: Reach,
     ) -> Result<(), BadReport> {
-        self.check_report(now, self.checked_before, checked_before)?;
-        self.allowance.spend(params, now, self.deadline);
-        self.checked_before = checked_before;
-        self.set_deadline(params, now);
+        let Reach { checked_before, answered_before } = reach;
+        if checked_before <= self.checked_before && answered_before <= self.answered_before {
+            return Err(BadReport::Repeated);
+        }
+        if checked_before.max(answered_before) > now {
+            return Err(BadReport::Early);
+        }
+        if now > self.deadline {
+            return Err(BadReport::Late);
+        }
+        self.answered_before = self.answered_before.max(answered_before);
+        if checked_before > self.checked_before {
+            self.allowance.spend(params, now, self.deadline);
+            self.checked_before = checked_before;
+            self.set_deadline(params, now);
+        }
         Ok(())
     }
 

@@ -141,11 +141,30 @@ impl SeatView {
     }
 }
 
+/// How far a seat has got. The two times are independent, so a backlog of one kind neither holds up the other
+/// nor speaks for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Reach {
+    /// It has checked, or challenged, all that it means to of the answers that were claimed before this.
+    pub checked_before: LogTime,
+    /// It has volunteered for the right answers whose servers were called late before this.
+    pub answered_before: LogTime,
+}
+
+impl Reach {
+    /// Both the answers and the calls before `time` are dealt with.
+    pub fn all_before(time: LogTime) -> Self {
+        Self { checked_before: time, answered_before: time }
+    }
+}
+
 /// Where a seat stands with its [reports](crate::Transaction::Report).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReportView {
     /// Its latest report. Before the first, the time at which the seat was taken.
     pub checked_before: LogTime,
+    /// It has answered the calls for volunteers that were made before this.
+    pub answered_before: LogTime,
     /// The last moment for its next report. The seat's allowance runs from a challenge window after
     /// `checked_before`, and ends here.
     pub deadline: LogTime,

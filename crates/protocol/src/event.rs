@@ -49,7 +49,7 @@ pub enum Event {
         sequence: SequenceNo,
     },
     /// The server has only a replay and half an allowance left. Whoever would defend the answer must
-    /// [volunteer](crate::Transaction::Volunteer) before it misses a deadline. A contest has this once.
+    /// [volunteer](crate::Transaction::Defend) before it misses a deadline. A contest has this once.
     ServerLate {
         /// The answer.
         answer: AnswerNo,

@@ -56,7 +56,7 @@ pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use audit::{
     AuditStatus, AuditView, Entropy, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEAT_LOAD_MS, MOST_SEATS,
-    Permit, ReportView, SeatView, Staffing,
+    Permit, Reach, ReportView, SeatView, Staffing,
 };
 pub use batch::Batch;
 pub use bisection::{Bisection, Interval};

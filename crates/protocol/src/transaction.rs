@@ -9,15 +9,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Admission, AnswerId, AnswerNo, Answers, AssertionNo, Claim, ClusterId, Credits, Economics,
-    Equivocation, LogTime, Manifest, Move, PartyKey, PassProof, Permit, Refusal, Root,
-    SignedDigest, Speed, Tariff,
+    Equivocation, Manifest, Move, PartyKey, PassProof, Permit, Reach, Refusal, Root, SignedDigest,
+    Speed, Tariff,
 };
 
 /// The most that one transaction, and so any one check, may take up.
 pub const MAX_TRANSACTION_BYTES: usize = 4096;
 
 /// One thing for the judge to check and do.
+///
+/// The tags 3, 22 and 30 belonged to transactions of earlier releases. They are never used again, so that an
+/// old program is refused and not misread.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Transaction {
     /// A server files a claim. Its [`Payload`](crate::Payload) goes beside the batch.
     Claim(Box<Claim>),
@@ -32,16 +37,8 @@ pub enum Transaction {
         refunds: bool,
     },
     /// A player of either side replies to an opposing assertion. A server's standby signs for the
-    /// game that it has [volunteered](Self::Volunteer) for, and so may the server.
+    /// game that it has [enrolled](Self::StandBy) for, and so may the server.
     Move(Move),
-    /// A bonded party backs the claim, and will defend it if its server misses a deadline. The
-    /// server's standby may do so with no bond.
-    Volunteer {
-        /// The answer.
-        answer: AnswerNo,
-        /// The claim at the top of the contest, as [`ServerLate`](crate::Event::ServerLate) gives it.
-        contest: AssertionNo,
-    },
     /// Anyone shows what one disputed step really does.
     Prove {
         /// The answer.
@@ -50,7 +47,7 @@ pub enum Transaction {
         assertion: AssertionNo,
         /// The parts of the machine that the step touches.
         proof: Arc<[u8]>,
-    },
+    } = 4,
     /// Anyone shows that a server streamed other tokens than it claimed. That overturns a pending answer.
     /// A final one stays final, and its buyer is refunded if its tokens are still kept.
     Contradict(Box<Equivocation>),
@@ -178,17 +175,6 @@ pub enum Transaction {
         /// amount.
         id: u64,
     },
-    /// A seat says how far it has checked its model's answers. An answer is final only once all its
-    /// seats have reported past it, and until then a seat may challenge it. A server's timeout waits, for an
-    /// allowance at most, until they have reported past the call for volunteers. A seat that misses the
-    /// [deadline](crate::ReportView::deadline) for its next report is left, and keeps its bond.
-    Report {
-        /// The model's root.
-        model: Root,
-        /// It has dealt with the answers that were claimed, and the calls that were made, before this log
-        /// time. That is later than its last report, and not in the future.
-        checked_before: LogTime,
-    },
     /// One of the signer's processes takes the next [number](crate::Processes), or says that it has stopped.
     /// Log time does not wait for the connections of one that has.
     Process {
@@ -196,7 +182,7 @@ pub enum Transaction {
         number: u64,
         /// Whether it is starting.
         is_running: bool,
-    },
+    } = 23,
     /// A seat is drawn for no more audits until it is [taken](Self::Seat) again. It keeps its bond and its
     /// place in the ration, and still owes [reports](Self::Report), so answers go on waiting for it.
     SuspendSeat {
@@ -220,31 +206,33 @@ pub enum Transaction {
     /// The operator lets anyone read every answer's tokens, for good. That is refused once an answer has been
     /// claimed, since its buyer was promised a private market.
     MakePublic,
-    /// A [`Volunteer`](Self::Volunteer) that is taken only from the server's standby, and so never locks
-    /// a bond. A server can drop its standby at any moment, so one that has yet to replay the answer
-    /// must send this.
+    /// A server's standby backs the claim, and will defend it if the server misses a deadline. That locks no
+    /// bond, and is refused unless the server names the signer as its standby.
     StandBy {
         /// The answer.
         answer: AnswerNo,
-        /// As for a volunteer.
+        /// The claim at the top of the contest, as [`ServerLate`](crate::Event::ServerLate) gives it.
         contest: AssertionNo,
     },
-    /// A [`Volunteer`](Self::Volunteer) that always starts a game of the signer's own. Any server can name a
-    /// watcher as its standby, so one that plays no standby's games must send this.
+    /// A bonded party volunteers: it backs the claim, and will defend it if the server misses a deadline.
+    /// That starts a game of the signer's own, even if the server names it as its standby.
     Defend {
         /// The answer.
         answer: AnswerNo,
-        /// As for a volunteer.
+        /// As for a standby.
         contest: AssertionNo,
     },
-    /// A [`Report`](Self::Report) of the calls for volunteers alone. It lets servers time out, and makes no
-    /// answer final.
-    ReportCalls {
+    /// A seat says how far it has got with its model's answers, and with the calls for volunteers.
+    ///
+    /// An answer is final only once all its seats have reported past it, and until then a seat may challenge
+    /// it. A server's timeout waits, for an allowance at most, until they have answered its call. A seat that
+    /// misses the [deadline](crate::ReportView::deadline) for its next report is left, and keeps its bond.
+    Report {
         /// The model's root.
         model: Root,
-        /// The seat has answered the calls before this log time.
-        answered_before: LogTime,
-    },
+        /// One of its times must be later than the seat has reported, and neither may be in the future.
+        reach: Reach,
+    } = 31,
 }
 
 /// One of an account's running totals, which only grow.
@@ -318,12 +306,10 @@ impl Transaction {
     pub fn lane(&self) -> TrafficClass {
         match self {
             Self::Move(_)
-            | Self::Volunteer { .. }
             | Self::StandBy { .. }
             | Self::Defend { .. }
             | Self::Prove { .. }
             | Self::Pass { .. }
-            | Self::ReportCalls { .. }
             | Self::Report { .. } => TrafficClass::Moves,
             Self::Challenge { .. }
             | Self::ChallengeMany { .. }
@@ -359,7 +345,6 @@ impl Transaction {
             | Self::ChallengeAgain { .. }
             | Self::ChallengeMany { .. }
             | Self::Move(_)
-            | Self::Volunteer { .. }
             | Self::StandBy { .. }
             | Self::Defend { .. }
             | Self::Prove { .. }
@@ -376,7 +361,6 @@ impl Transaction {
             | Self::Pass { .. }
             | Self::Seat { .. }
             | Self::SuspendSeat { .. }
-            | Self::ReportCalls { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Admit { .. }
@@ -404,7 +388,6 @@ impl Transaction {
             Self::Challenge { answer, .. }
             | Self::ChallengeAgain { answer, .. }
             | Self::Move(Move { answer, .. })
-            | Self::Volunteer { answer, .. }
             | Self::StandBy { answer, .. }
             | Self::Defend { answer, .. }
             | Self::Pass { answer, .. }
@@ -424,7 +407,6 @@ impl Transaction {
             | Self::Register(_)
             | Self::Seat { .. }
             | Self::SuspendSeat { .. }
-            | Self::ReportCalls { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Admit { .. }
@@ -479,7 +461,6 @@ impl Transaction {
             | Self::ChallengeAgain { .. }
             | Self::ChallengeMany { .. }
             | Self::Move(_)
-            | Self::Volunteer { .. }
             | Self::StandBy { .. }
             | Self::Defend { .. }
             | Self::Prove { .. }
@@ -494,7 +475,6 @@ impl Transaction {
             | Self::Pass { .. }
             | Self::Seat { .. }
             | Self::SuspendSeat { .. }
-            | Self::ReportCalls { .. }
             | Self::Report { .. }
             | Self::Permit { .. }
             | Self::Admit { .. }
@@ -509,5 +489,24 @@ impl Transaction {
 impl From<Claim> for Transaction {
     fn from(claim: Claim) -> Self {
         Self::Claim(Box::new(claim))
+    }
+}
+
+#[test]
+fn transactions_keep_their_tags_and_retired_tags_are_refused() {
+    let (answer, contest, model) = (AnswerNo(0), AssertionNo(0), Root::from([0; 32]));
+    for (tag, transaction) in [
+        (1, Transaction::challenge(answer)),
+        (4, Transaction::Prove { answer, assertion: contest, proof: [].into() }),
+        (20, Transaction::ChallengeAgain { answer, refunds: false, serial: 0 }),
+        (23, Transaction::Process { number: 0, is_running: true }),
+        (29, Transaction::Defend { answer, contest }),
+        (31, Transaction::Report { model, reach: Reach::default() }),
+    ] {
+        let bytes = crate::encode(&transaction);
+        assert_eq!((bytes[0], borsh::from_slice(&bytes).ok()), (tag, Some(transaction)));
+    }
+    for tag in [3, 22, 30] {
+        assert!(Transaction::deserialize(&mut &[&[tag][..], &[0; 64]].concat()[..]).is_err());
     }
 }

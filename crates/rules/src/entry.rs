@@ -141,7 +141,7 @@ impl State {
         Ok(Effect::Backed { assertion: AssertionNo(claim.0 + 1), ahead: 0 })
     }
 
-    /// The signer will defend the answer if its server misses a deadline in this `contest`.
+    /// `party` will defend the answer if its server misses a deadline in this `contest`.
     ///
     /// A volunteer's bond follows from its own speed, since that sets how long it can stall. It is
     /// refused past its cap, as a server's claim is. A standby plays on its server's clock and collateral.
@@ -149,20 +149,6 @@ impl State {
     /// A volunteer must keep as much stake free as all such bonds lock. To be late on right answers costs a
     /// cheater far less than those bonds, so it could otherwise leave every watcher unable to challenge.
     /// A seat that lacks the stake plays on its seat's bond.
-    pub fn volunteer(
-        &mut self,
-        dispute: &mut Dispute,
-        signer: Option<AccountNo>,
-        contest: AssertionNo,
-    ) -> Result<(), Refusal> {
-        let party = self.account_of(signer)?;
-        // Standbys and watchers of earlier releases both enrol in this way. A standby must lock no bond, and a
-        // watcher plays only games of its own.
-        let is_watcher = self.has_seat(party, dispute.answer.model);
-        let is_standby = self.is_standby(&dispute.answer, party) && !is_watcher;
-        self.enrol(dispute, party, contest, is_standby)
-    }
-
     fn enrol(
         &mut self,
         dispute: &mut Dispute,
@@ -226,7 +212,7 @@ impl State {
         }
     }
 
-    /// The same, but only as the server's standby.
+    /// [Enrols](Self::enrol) the signer as the server's standby.
     pub fn stand_by(
         &mut self,
         dispute: &mut Dispute,
@@ -240,7 +226,7 @@ impl State {
         self.enrol(dispute, party, contest, true)
     }
 
-    /// The same, but never as the server's standby.
+    /// [Enrols](Self::enrol) the signer as a volunteer, with a game of its own.
     pub fn defend(
         &mut self,
         dispute: &mut Dispute,

@@ -231,9 +231,6 @@ impl<S: Store> Rules<S> {
                 return self
                     .play(made.answer, observer, |state, d| state.make_move(d, party, made));
             }
-            Transaction::Volunteer { answer, contest } => {
-                self.play(*answer, observer, |state, d| state.volunteer(d, party, *contest))
-            }
             Transaction::Defend { answer, contest } => {
                 self.play(*answer, observer, |state, d| state.defend(d, party, *contest))
             }
@@ -261,12 +258,7 @@ impl<S: Store> Rules<S> {
             Transaction::SuspendSeat { version, model } => {
                 self.state.suspend_seat(party, *version, *model)
             }
-            Transaction::ReportCalls { model, answered_before } => {
-                self.state.report_calls(party, *model, *answered_before)
-            }
-            Transaction::Report { model, checked_before } => {
-                self.state.report(party, *model, *checked_before)
-            }
+            Transaction::Report { model, reach } => self.state.report(party, *model, *reach),
             Transaction::Permit { to, permit } => self.state.permit(signer, *to, *permit),
             Transaction::Admit { to, admission } => self.state.admit(signer, *to, *admission),
             Transaction::Publish { id } => self.run(observer, |state| state.publish(party, *id)),

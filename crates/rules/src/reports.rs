@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::{Allowance, BadReport, Frontier, Reporter};
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{GameParams, LogTime, Refusal, ReportView};
+use tollgate_protocol::{GameParams, LogTime, Reach, Refusal, ReportView};
 
 use crate::numbers::{AccountNo, ModelNo};
 
@@ -81,6 +81,7 @@ impl Frontiers {
         let Reports::Owed(reporter) = reports else { return None };
         Some(ReportView {
             checked_before: reporter.checked_before(),
+            answered_before: reporter.answered_before(),
             deadline: reporter.deadline(),
             frontier: self.position(model, now),
         })
@@ -107,12 +108,14 @@ impl Frontiers {
 
     pub fn report(
         &mut self,
+        params: &GameParams,
+        now: LogTime,
         seat: SeatId,
         reports: &mut Reports,
-        report: impl FnOnce(&mut Reporter) -> Result<(), BadReport>,
+        reach: Reach,
     ) -> Result<(), Refusal> {
         let Reports::Owed(mut reporter) = *reports else { return Err(Refusal::OutOfTurn) };
-        report(&mut reporter).map_err(|bad| match bad {
+        reporter.report(params, now, reach).map_err(|bad| match bad {
             BadReport::Repeated => Refusal::Repeated,
             BadReport::Early => Refusal::Malformed(bad.to_string()),
             BadReport::Late => Refusal::Late,
@@ -170,25 +173,14 @@ impl Frontiers {
         !self.stale.is_empty()
     }
 
-    /// Moves one frontier on, if any may move, and that model's time in `answered_before`. Gives the number of
-    /// seats that it has looked at.
-    pub fn advance_one(
-        &mut self,
-        params: &GameParams,
-        now: LogTime,
-        answered_before: &mut BTreeMap<ModelNo, LogTime>,
-    ) -> Option<usize> {
+    /// Moves one frontier on, if any may move. Gives the number of seats that it has looked at.
+    pub fn advance_one(&mut self, params: &GameParams, now: LogTime) -> Option<usize> {
         let model = self.stale.pop_front()?;
+        let count = self.seats_held(model);
         let frontier = self.by_model.get_mut(&model).expect("a stale model has had a seat");
         let seats = self.reporters.range((model, AccountNo(0))..=(model, AccountNo(u32::MAX)));
         let from = frontier.before();
-        let mut count = 0;
-        let mut answered = now;
-        frontier.advance(seats.map(|(_, &reporter)| reporter).inspect(|reporter| {
-            count += 1;
-            answered = answered.min(reporter.answered_before());
-        }));
-        answered_before.insert(model, answered);
+        frontier.advance(seats.map(|(_, &reporter)| reporter));
         if frontier.before() > from && from.after(params.challenge_window_ms) < now {
             self.late_moves.insert(model, now);
         }

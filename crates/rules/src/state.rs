@@ -85,8 +85,6 @@ pub(crate) struct Finality {
     pub held: BTreeMap<ModelNo, HeldCursor>,
     /// When each model last had a seat end that its party did not give up.
     pub seat_lost_at: BTreeMap<ModelNo, LogTime>,
-    /// For each model, the time before which all its seats have answered the calls for volunteers.
-    pub answered_before: BTreeMap<ModelNo, LogTime>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -53,11 +53,7 @@ impl<S: Store> Rules<S> {
             budget().finish(row, observer, |_, _| self.state.unseat_next_overdue()),
             budget().finish(1, observer, |budget, _| {
                 let State { genesis, finality, .. } = &mut self.state;
-                let seats = finality.frontiers.advance_one(
-                    &genesis.settings,
-                    now,
-                    &mut finality.answered_before,
-                );
+                let seats = finality.frontiers.advance_one(&genesis.settings, now);
                 seats.inspect(|&seats| budget.spend(seats as u32 / 32)).is_some()
             }),
             budget().finish(row / 2, observer, |_, observer| self.pay_next(observer)),
@@ -258,10 +254,7 @@ impl State {
         deadline: LogTime,
     ) -> Option<LogTime> {
         let (settings, now) = (&self.genesis.settings, self.head.now);
-        let model = dispute.answer.model;
-        let answered_before =
-            self.finality.answered_before.get(&model).copied().unwrap_or_default();
-        let frontier = self.finality.frontiers.of(model).for_calls(answered_before);
+        let frontier = self.finality.frontiers.of(dispute.answer.model);
         let waits = dispute.tree.contest()?.server == Some(player)
             && frontier.holds_timeout(settings, now, dispute.called_at, deadline);
         let pause_ms = (now.since(deadline) / 4).max(settings.response_window_ms / 8);

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use serde::Serialize;
 use tollgate_upgrade::{ClusterFile, Converted, Replica, Report, Upgrade};
-use tollgate_wire::{Founding, ReplicaSecrets};
+use tollgate_wire::ReplicaSecrets;
 
 use crate::output::{Output, span};
 use crate::up::Plan;
@@ -37,6 +37,10 @@ pub struct Args {
     /// The interface on which that replica listens, as for `tollgate judge`
     #[arg(long, value_name = "IP", requires = "secrets")]
     bind: Option<IpAddr>,
+
+    /// The operator's key, which replica 0's host needs for the backup [default: operator.key in --dir]
+    #[arg(long, value_name = "FILE")]
+    operator_key: Option<PathBuf>,
 
     /// Go on though the local market is a copy, and give up whatever only the original holds
     #[arg(long, conflicts_with = "data")]
@@ -72,8 +76,18 @@ struct NewClusterFile {
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { dir, old_binary, backup, data, secrets, bind, accept_loss, close_windows, undo } =
-        args;
+    let Args {
+        dir,
+        old_binary,
+        backup,
+        data,
+        secrets,
+        bind,
+        operator_key,
+        accept_loss,
+        close_windows,
+        undo,
+    } = args;
     let mut upgrade = match data {
         Some(data) => {
             let replica = secrets.map(|secrets| {
@@ -106,8 +120,11 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     if undo {
         return output.print(&Undone { undone: upgrade.undo()? });
     }
+    if let Some(operator_key) = operator_key {
+        upgrade = upgrade.with_operator_key(operator_key);
+    }
     if accept_loss {
-        upgrade = upgrade.accept_loss(Founding::operator_path(&dir));
+        upgrade = upgrade.accept_loss();
     }
     if close_windows {
         upgrade = upgrade.close_windows();

@@ -51,10 +51,12 @@ pub struct OldJudge {
 
 impl OldJudge {
     /// Starts `replicas` of `cluster`. Their logs, and all else that they need, are kept in `work`.
+    /// The old binary's commands use the `operator_key`, if they need one.
     pub fn start(
         binary: &Path,
         mut cluster: Cluster,
         replicas: &[Replica],
+        operator_key: &Path,
         work: &Path,
     ) -> anyhow::Result<Self> {
         let folder = work.join("closed");
@@ -62,6 +64,7 @@ impl OldJudge {
             fs::remove_dir_all(&folder)?;
         }
         fs::create_dir_all(&folder)?;
+        symlink(std::path::absolute(operator_key)?, Founding::operator_path(&folder))?;
         close_to_parties(&mut cluster.replicas)?;
         for replica in replicas {
             // The old binary's own `--bind` would open the parties' port too.
@@ -113,9 +116,8 @@ impl OldJudge {
         Ok(self.supervisor.nodes().any(asks_for_salvage))
     }
 
-    /// Has the judge go on from the longest log, at the order of this `operator_key`.
-    pub fn salvage(&mut self, operator_key: &Path) -> anyhow::Result<()> {
-        symlink(std::path::absolute(operator_key)?, Founding::operator_path(&self.folder))?;
+    /// Has the judge go on from the longest log.
+    pub fn salvage(&mut self) -> anyhow::Result<()> {
         let is_done = self.operate(&["salvage", "--accept-loss"])?;
         ensure!(is_done, "the salvage has failed: {}", self.supervisor.last_words(OPERATOR));
         Ok(())

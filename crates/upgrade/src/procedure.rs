@@ -29,6 +29,8 @@ use crate::{receipts, replica};
 
 /// The replica whose host takes the backup. If two hosts took one each, the judge would split.
 const TAKER: ReplicaId = 0;
+/// The data directory's format since which only the operator may take a backup.
+const OPERATORS_BACKUPS_FORMAT: u32 = 8;
 const BACKUP: &str = "judge.backup";
 const SCRATCH: &str = "scratch-disk";
 const TOO_FEW_WHOLE: &str = "fewer than three disks are whole. A copy counts as lost, since it may \
@@ -47,8 +49,9 @@ pub struct Upgrade {
     replicas: Vec<Replica>,
     /// The data directories of those replicas, and of any mirrors.
     directories: Vec<DataDirectory>,
-    /// The operator's key file, if the old judge may be salvaged with it.
-    salvage_key: Option<PathBuf>,
+    operator_key: PathBuf,
+    /// Whether the old judge may be salvaged.
+    accepts_loss: bool,
     closes_windows: bool,
     _lock: File,
     _ports: Option<Ports>,
@@ -110,7 +113,8 @@ impl Upgrade {
             work: work_folder(dir),
             directories: paths.map(|path| DataDirectory { path }).collect(),
             replicas,
-            salvage_key: None,
+            operator_key: Founding::operator_path(dir),
+            accepts_loss: false,
             closes_windows: false,
             _lock: market_lock,
             _ports: Some(ports),
@@ -137,7 +141,8 @@ impl Upgrade {
             work: work_folder(data),
             replicas: replica.into_iter().collect(),
             directories: vec![DataDirectory { path: data.to_owned() }],
-            salvage_key: None,
+            operator_key: Founding::operator_path(dir),
+            accepts_loss: false,
             closes_windows: false,
             _lock: data_lock,
             _ports: None,
@@ -145,8 +150,13 @@ impl Upgrade {
     }
 
     /// Goes on from the longest log if too few disks are whole, as in a copy of a market.
-    pub fn accept_loss(self, operator_key: PathBuf) -> Self {
-        Self { salvage_key: Some(operator_key), ..self }
+    pub fn accept_loss(self) -> Self {
+        Self { accepts_loss: true, ..self }
+    }
+
+    /// Takes the operator's key from this file, and not from the one beside the cluster file.
+    pub fn with_operator_key(self, operator_key: PathBuf) -> Self {
+        Self { operator_key, ..self }
     }
 
     /// Pays for the oldest release's pending answers, though their windows are open.
@@ -393,7 +403,7 @@ impl Upgrade {
 
     /// Whether the new disk of the replica in `data` is to count as whole. Its old files must still be in place.
     fn is_whole(&self, data: &DataDirectory, conversion: &Conversion) -> anyhow::Result<bool> {
-        Ok(self.salvage_key.is_some()
+        Ok(self.accepts_loss
             || replica::is_whole(&data.path, data.old_format()?, conversion.position())?)
     }
 
@@ -447,6 +457,21 @@ impl Upgrade {
         Ok(Conversion::open(path, &self.cluster.genesis)?)
     }
 
+    /// Fails if the release that wrote the `due` directories would refuse this host a backup.
+    fn check_operator_key(&self, due: &[&DataDirectory]) -> anyhow::Result<()> {
+        let needs_key = |data: &&DataDirectory| {
+            data.old_format().is_ok_and(|format| format >= OPERATORS_BACKUPS_FORMAT)
+        };
+        if !due.iter().any(needs_key) {
+            return Ok(());
+        }
+        let advice = "the last backup needs the operator's key. Name its file with --operator-key";
+        let key = tollgate_wire::read_key(&self.operator_key).context(advice)?.key();
+        let file = self.operator_key.display();
+        ensure!(key == self.cluster.genesis.operator, "{advice}; {file} holds another key");
+        Ok(())
+    }
+
     /// Reads the backup at `path`. With an `old_binary`, it first takes one or waits for one, if need be.
     fn obtain_backup(
         &self,
@@ -482,12 +507,17 @@ impl Upgrade {
         if self.is_local_market && self.is_of_oldest_release() {
             self.play_out(old_binary)?;
         }
+        if is_taker {
+            self.check_operator_key(due)?;
+        }
+        let (cluster, replicas) = (self.cluster.clone(), self.old_replicas()?);
         let mut judge =
-            OldJudge::start(old_binary, self.cluster.clone(), &self.old_replicas()?, &self.work)?;
+            OldJudge::start(old_binary, cluster, &replicas, &self.operator_key, &self.work)?;
         if is_taker {
             eprintln!("taking the last backup with {}", old_binary.display());
             if judge.needs_salvage()? {
-                judge.salvage(self.salvage_key.as_deref().context(TOO_FEW_WHOLE)?)?;
+                ensure!(self.accepts_loss, TOO_FEW_WHOLE);
+                judge.salvage()?;
             }
             judge.back_up(path)?;
             drop(judge);

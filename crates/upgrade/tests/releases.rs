@@ -24,9 +24,9 @@ use tollgate_wire::{Cluster, Founding};
 use self::converted::{converted_rules, genesis};
 use self::fixtures::Fixture;
 
-const RELEASES: [&str; 3] = ["630d404a", "4071d756", "b373414"];
+const RELEASES: [&str; 4] = ["89623a48", "630d404a", "4071d756", "b373414"];
 const RELEASES_WITHOUT_REPORTS: [&str; 2] = ["4071d756", "b373414"];
-const LAST_TWO_RELEASES: [&str; 2] = ["630d404a", "4071d756"];
+const LAST_THREE_RELEASES: [&str; 3] = ["89623a48", "630d404a", "4071d756"];
 const LAST_RELEASE: &str = RELEASES[0];
 const NODES: [&str; 6] = ["judge-0", "judge-1", "judge-2", "judge-3", "judge-4", "mirror-0"];
 
@@ -52,7 +52,7 @@ fn assert_money_adds_up(rules: &Rules<MemoryStore>) {
 fn upgrade(fixture: &Fixture, backup: &str) -> Result<Option<Report>, String> {
     let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
     // Every fixture is a copy.
-    let upgrade = upgrade.accept_loss(Founding::operator_path(&fixture.path("market")));
+    let upgrade = upgrade.accept_loss();
     upgrade.run(None, Some(&fixture.path(backup))).map_err(|error| format!("{error:#}"))
 }
 
@@ -130,7 +130,12 @@ fn a_seat_of_a_release_owes_reports_on_every_open_window_with_its_whole_allowanc
         for seat in taken {
             assert_eq!(
                 seat.reports,
-                Some(ReportView { checked_before: since, deadline, frontier: since })
+                Some(ReportView {
+                    checked_before: since,
+                    answered_before: since,
+                    deadline,
+                    frontier: since
+                })
             );
         }
     }
@@ -151,7 +156,7 @@ fn no_answer_that_is_pending_at_an_upgrade_is_behind_the_frontier() {
 
 #[test]
 fn log_time_stands_still_for_one_grace_even_across_a_restart() {
-    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
         let genesis = genesis(&fixture);
         let mut rules = converted_rules(&fixture, "last.backup");
         let stopped_at = rules.now();
@@ -201,7 +206,7 @@ fn an_old_backup_is_restored_as_the_rows_that_an_upgrade_makes_of_it() {
 
 #[test]
 fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
-    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
         let refusal = upgrade(&fixture, "earlier.backup").err().unwrap();
         assert!(refusal.contains("mirror-0: it has followed the judge on"), "{refusal}");
         fs::rename(fixture.path("earlier.backup"), fixture.path("last.backup")).unwrap();
@@ -215,7 +220,7 @@ fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
 
 #[test]
 fn a_copy_of_a_local_market_is_not_converted_by_its_originals_backup_unasked() {
-    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
         let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
         let refusal = upgrade.run(None, Some(&fixture.path("last.backup"))).err().unwrap();
         assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
@@ -227,7 +232,7 @@ fn a_copy_of_a_local_market_is_not_converted_by_its_originals_backup_unasked() {
 fn a_disk_that_the_old_program_has_marked_as_lost_stays_lost_and_no_other_does() {
     // It knows of no replica and no order, and calls its disk blank.
     const RECORD_OF_A_LOST_DISK: &[u8] = &[0; 12];
-    for (release, lost) in [("630d404a", 0), ("630d404a", 3), ("4071d756", 0), ("4071d756", 3)] {
+    for (release, lost) in LAST_THREE_RELEASES.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
         let fixture = Fixture::unpack(release);
         let backup = fixture.path("last.backup");
         let taken_at = Conversion::open(&backup, &genesis(&fixture)).unwrap().position();
@@ -251,7 +256,7 @@ fn a_disk_that_the_old_program_has_marked_as_lost_stays_lost_and_no_other_does()
 
 #[test]
 fn a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can() {
-    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
         let mirror = fixture.path("market/data/mirror-0");
         let upgrade = Upgrade::of_host(&fixture.path("market"), &mirror, None).unwrap();
         let refusal = upgrade.run(None, Some(&fixture.path("earlier.backup"))).err().unwrap();
@@ -272,7 +277,7 @@ fn a_judge_that_the_old_binary_has_founded_on_empty_directories_is_not_converted
 
 #[test]
 fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
-    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
         let (dir, data) = (fixture.path("market"), fixture.path("market/data/judge-0"));
         let probes = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut cluster = Cluster::read(&Founding::cluster_path(&dir)).unwrap();
@@ -296,6 +301,39 @@ fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
     }
 }
 
+#[test]
+fn the_host_that_takes_the_backup_is_asked_for_the_operators_key_before_anything_runs() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let (dir, data) = (fixture.path("market"), fixture.path("market/data/judge-0"));
+    let old_binary = old_binary(&fixture, "echo it has run >&2; exit 1");
+    let refusal = |key: &str| {
+        let secrets = Founding::replica_path(&dir, 0);
+        let replica = Replica { id: 0, secrets, data: data.clone(), bind: None };
+        let upgrade = Upgrade::of_host(&dir, &data, Some(replica)).unwrap();
+        let refusal = upgrade.with_operator_key(dir.join(key)).run(Some(&old_binary), None);
+        format!("{:#}", refusal.err().unwrap())
+    };
+    for key in ["absent.key", "user.key"] {
+        assert!(refusal(key).contains("--operator-key"), "{key}");
+    }
+    assert!(refusal("operator.key").contains("it has run"));
+    assert_all_old(&fixture);
+}
+
+#[test]
+fn a_seat_of_the_last_release_keeps_its_reports_and_its_deadline() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let rules = converted_rules(&fixture, "last.backup");
+    let watcher = tollgate_wire::read_key(&fixture.path("market/watcher-0.key")).unwrap().key();
+    let Reply::Account(Some(account)) = rules.query(&Query::Account(watcher)) else { panic!() };
+    let reports = account.seats[0].reports.unwrap();
+    let claimed_at =
+        |name: &str| answer(&rules, &fixture.facts["answers"][name]["id"]).receipt.claimed_at;
+    assert!((claimed_at("final")..=claimed_at("unchecked")).contains(&reports.checked_before));
+    assert_eq!(reports.frontier, reports.checked_before);
+    assert!(reports.answered_before <= claimed_at("unchecked") && reports.deadline > rules.now());
+}
+
 /// The old binary stands for a replica that takes a snapshot from its peers, just after the backup.
 #[test]
 fn a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_its_peers_send() {
@@ -305,7 +343,7 @@ fn a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_it
     let taken_at =
         Conversion::open(&fixture.path("last.backup"), &genesis(&fixture)).unwrap().position();
     change_log(&sent, |log| log.purge(Position { index: taken_at.index + 1, ..taken_at }));
-    fs::write(sent.join("format-7"), "").unwrap();
+    fs::write(sent.join("format-8"), "").unwrap();
     fs::create_dir(&data).unwrap();
     let script = r#"cd "${0%/*}"; mkdir -p "$7"; mv sent/* "$7"; mv last.backup copied.backup; exec sleep 600"#;
     let old_binary = old_binary(&fixture, script);
@@ -362,7 +400,7 @@ fn an_upgrade_is_not_undone_on_a_replica_that_has_only_a_snapshot_of_what_came_a
 
 #[test]
 fn an_undo_keeps_the_list_of_receipts_only_if_the_old_judge_cannot_outdate_it() {
-    for (release, is_kept) in [("630d404a", true), ("4071d756", false)] {
+    for (release, is_kept) in [("89623a48", true), ("630d404a", true), ("4071d756", false)] {
         let fixture = Fixture::unpack(release);
         let list = upgrade(&fixture, "last.backup").unwrap().unwrap().backup.unwrap().receipts;
         undo(&fixture).unwrap();
@@ -372,7 +410,7 @@ fn an_undo_keeps_the_list_of_receipts_only_if_the_old_judge_cannot_outdate_it() 
 
 #[test]
 fn a_damaged_short_or_foreign_backup_is_refused_and_nothing_changes() {
-    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
         let whole = fs::read(fixture.path("last.backup")).unwrap();
         let flipped = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
         for (bytes, why) in [
@@ -395,7 +433,7 @@ fn a_damaged_short_or_foreign_backup_is_refused_and_nothing_changes() {
 
 #[test]
 fn a_directory_that_is_in_use_or_of_the_other_role_is_refused() {
-    for fixture in LAST_TWO_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
         assert!(upgrade_host(&fixture, "judge-1", None).err().unwrap().contains("--secrets"));
         assert!(upgrade_host(&fixture, "mirror-0", Some(1)).err().unwrap().contains("a mirror's"));
         let running = fs::File::open(fixture.path("market/data/judge-3/state")).unwrap();

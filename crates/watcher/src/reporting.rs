@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::sync::Notify;
 use tollgate_client::{Client, Party};
 use tollgate_player_runtime::{Challenger, PlayerRuntime};
-use tollgate_protocol::{AnswerNo, AnswerRef, LogTime, ReportView, Root, Transaction};
+use tollgate_protocol::{AnswerNo, AnswerRef, LogTime, Reach, ReportView, Root, Transaction};
 
 use crate::reports::ReportPlanner;
 
@@ -82,13 +82,9 @@ pub(crate) async fn run(
         let mut plans = vec![];
         let mut reports = vec![];
         for ((party, planner), seat) in parties.iter().zip(&mut planners).zip(seats) {
-            let plan = planner.plan(now, checked_before.min(answered_before), seat);
-            if let Some(checked_before) = plan.report {
-                reports.push(party.transact(Transaction::Report { model, checked_before }));
-            }
-            let reached = plan.report.or(seat.map(|it| it.checked_before));
-            if reached.is_some_and(|reached| planner.poll_calls(answered_before, reached)) {
-                reports.push(party.transact(Transaction::ReportCalls { model, answered_before }));
+            let plan = planner.plan(now, Reach { checked_before, answered_before }, seat);
+            if let Some(reach) = plan.report {
+                reports.push(party.transact(Transaction::Report { model, reach }));
             }
             plans.push(plan);
         }

@@ -1,15 +1,16 @@
 //! What a seat reports, and when. It does no I/O.
 //!
-//! A seat reports only as far as it has checked, and has answered the calls for volunteers. So a lie waits for
-//! it, and so does a lost server's timeout. But every honest answer waits
+//! A seat reports answers only as far as it has checked, so a lie waits for it. But every honest answer waits
 //! too, and lateness spends the seat's allowance. So a seat that is behind holds its report back for a
 //! limited time, and then reports past what it has not checked:
 //!
 //! - After an absence, for three quarters of the allowance that it has left.
 //! - If it is merely slower than the market, for a quarter. It may never catch up, and it needs the rest for
 //!   an outage. It holds nothing back again until it has caught up, or has been away.
+//!
+//! It never reports past a call for volunteers that it has not answered. The judge limits that wait itself.
 
-use tollgate_protocol::{GameParams, LogTime, ReportView};
+use tollgate_protocol::{GameParams, LogTime, Reach, ReportView};
 
 /// However long the window, so that a machine that was suspended soon finds out how late it is.
 const LONGEST_WAIT_MS: u64 = 60_000;
@@ -19,7 +20,6 @@ pub(crate) struct ReportPlanner {
     params: GameParams,
     planned_at: Option<LogTime>,
     pace: Pace,
-    calls_reported_before: LogTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +36,7 @@ enum Pace {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Plan {
     /// The report to send, if there is anything new to say.
-    pub report: Option<LogTime>,
+    pub report: Option<Reach>,
     /// Answers that were claimed before this are given up once their windows have closed.
     pub passed_before: LogTime,
     /// When to plan again.
@@ -45,7 +45,7 @@ pub(crate) struct Plan {
 
 impl ReportPlanner {
     pub fn new(params: GameParams) -> Self {
-        Self { params, planned_at: None, pace: Pace::OnTime, calls_reported_before: LogTime(0) }
+        Self { params, planned_at: None, pace: Pace::OnTime }
     }
 
     fn usual_wait_ms(&self) -> u64 {
@@ -54,25 +54,9 @@ impl ReportPlanner {
         (self.params.challenge_window_ms / 4).min(for_calls_ms).min(LONGEST_WAIT_MS)
     }
 
-    /// Whether to report alone that the calls before `answered_before` are dealt with, since the seat's reports
-    /// of answers have only `reached` so far. Timeouts would otherwise wait, and with them the seat's own stake.
-    pub fn poll_calls(&mut self, answered_before: LogTime, reached: LogTime) -> bool {
-        let is_due = answered_before.since(reached.max(self.calls_reported_before))
-            > self.usual_wait_ms() / 2;
-        if is_due {
-            self.calls_reported_before = answered_before;
-        }
-        is_due
-    }
-
-    /// The watcher has dealt with the answers that were claimed before `checked_before`, and the judge has
-    /// answered its challenge of each wrong one. `seat` is none if the party has no seat.
-    pub fn plan(
-        &mut self,
-        now: LogTime,
-        checked_before: LogTime,
-        seat: Option<ReportView>,
-    ) -> Plan {
+    /// The watcher has got as far as `done`, and the judge has answered its challenge of each wrong answer up to
+    /// there. `seat` is none if the party has no seat.
+    pub fn plan(&mut self, now: LogTime, done: Reach, seat: Option<ReportView>) -> Plan {
         let GameParams { challenge_window_ms: window_ms, response_window_ms, .. } = self.params;
         let was_away = self.planned_at.replace(now).is_none_or(|at| now.since(at) > window_ms / 2);
         let usual_wait_ms = self.usual_wait_ms();
@@ -85,7 +69,7 @@ impl ReportPlanner {
         let half_window_ago = LogTime(now.0.saturating_sub(window_ms / 2));
         let allowance_ms = seat.deadline.since(seat.checked_before.after(window_ms).max(now));
         self.pace = match self.pace {
-            _ if checked_before >= half_window_ago => Pace::OnTime,
+            _ if done.checked_before >= half_window_ago => Pace::OnTime,
             _ if was_away => Pace::Holding { reserve_ms: allowance_ms / 4 },
             Pace::OnTime => Pace::Holding { reserve_ms: allowance_ms - allowance_ms / 4 },
             pace @ (Pace::Holding { .. } | Pace::Yielding) => pace,
@@ -98,15 +82,18 @@ impl ReportPlanner {
             self.pace = Pace::Yielding;
         }
 
-        let (reach, wait_ms) = match self.pace {
-            Pace::OnTime => (checked_before, usual_wait_ms),
-            Pace::Holding { .. } => (checked_before, delivery_ms.div_ceil(4)),
+        let (checked_before, wait_ms) = match self.pace {
+            Pace::OnTime => (done.checked_before, usual_wait_ms),
+            Pace::Holding { .. } => (done.checked_before, delivery_ms.div_ceil(4)),
             Pace::Yielding => (half_window_ago, usual_wait_ms),
         };
+        let reach = Reach { checked_before, answered_before: done.answered_before };
+        let is_news = reach.checked_before > seat.checked_before
+            || reach.answered_before > seat.answered_before;
         Plan {
-            report: (reach > seat.checked_before).then_some(reach),
+            report: is_news.then_some(reach),
             // A new seat counts as having reported up to its start, but may challenge what others still hold.
-            passed_before: reach.max(seat.frontier),
+            passed_before: checked_before.max(seat.frontier),
             wait_ms,
         }
     }
@@ -143,12 +130,17 @@ mod tests {
 
         /// Follows one plan, whose report the judge must accept, and waits for the next.
         fn step(&mut self, checked_before: LogTime) {
+            self.step_with(Reach { checked_before, answered_before: self.now });
+        }
+
+        fn step_with(&mut self, done: Reach) {
             let view = ReportView {
                 checked_before: self.reporter.checked_before(),
+                answered_before: self.reporter.answered_before(),
                 deadline: self.reporter.deadline(),
                 frontier: self.reporter.checked_before(),
             };
-            let plan = self.planner.plan(self.now, checked_before, Some(view));
+            let plan = self.planner.plan(self.now, done, Some(view));
             if let Some(report) = plan.report {
                 self.reporter.report(&self.planner.params, self.now, report).unwrap();
                 self.reports += 1;
@@ -221,29 +213,47 @@ mod tests {
         let frontier = LogTime(1000);
         let seat = ReportView {
             checked_before: now,
+            answered_before: now,
             deadline: now.after(WINDOW_MS + ALLOWANCE_MS),
             frontier,
         };
-        let plan = Seat::new(ALLOWANCE_MS).planner.plan(now, frontier, Some(seat));
+        let plan =
+            Seat::new(ALLOWANCE_MS).planner.plan(now, Reach::all_before(frontier), Some(seat));
         assert_eq!((plan.report, plan.passed_before), (None, frontier));
     }
 
     #[test]
-    fn calls_are_reported_alone_only_while_the_reports_of_answers_trail() {
-        let mut planner = Seat::new(ALLOWANCE_MS).planner;
-        let now = LogTime(WINDOW_MS);
-        assert!(!planner.poll_calls(now, LogTime(now.0 - 100)));
-        assert!(planner.poll_calls(now, LogTime(0)));
-        assert!(!planner.poll_calls(now.after(100), LogTime(0)));
-        assert!(planner.poll_calls(now.after(planner.usual_wait_ms()), LogTime(0)));
+    fn a_seat_that_gives_up_its_backlog_reports_past_no_call_that_it_has_not_answered() {
+        let mut seat = Seat::new(ALLOWANCE_MS);
+        while seat.now.0 < 2 * ALLOWANCE_MS {
+            seat.step_with(Reach::all_before(LogTime(0)));
+        }
+        assert!(seat.now.since(seat.reporter.checked_before()) < WINDOW_MS);
+        assert_eq!(seat.reporter.answered_before(), LogTime(0));
+    }
+
+    #[test]
+    fn a_backlog_of_one_kind_does_not_hold_up_the_report_of_the_other() {
+        let (start, now) = (LogTime(0), LogTime(WINDOW_MS));
+        for (checked_before, answered_before) in [(start, now), (now, start)] {
+            let mut seat = Seat { now, ..Seat::new(ALLOWANCE_MS) };
+            seat.step_with(Reach { checked_before, answered_before });
+            assert_eq!(seat.reporter.checked_before(), checked_before);
+            assert_eq!(seat.reporter.answered_before(), answered_before);
+        }
     }
 
     #[test]
     fn answers_that_other_seats_have_passed_are_not_waited_for() {
         let mut planner = Seat::new(ALLOWANCE_MS).planner;
         let frontier = LogTime(20_000);
-        let seat = ReportView { checked_before: LogTime(0), deadline: LogTime(80_000), frontier };
-        let plan = planner.plan(LogTime(30_000), LogTime(0), Some(seat));
+        let seat = ReportView {
+            checked_before: LogTime(0),
+            answered_before: LogTime(0),
+            deadline: LogTime(80_000),
+            frontier,
+        };
+        let plan = planner.plan(LogTime(30_000), Reach::default(), Some(seat));
         assert_eq!((plan.report, plan.passed_before), (None, frontier));
     }
 }

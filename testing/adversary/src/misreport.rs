@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tollgate_client::Party;
-use tollgate_protocol::{LogTime, ReportView, Root, Transaction};
+use tollgate_protocol::{LogTime, Reach, ReportView, Root, Transaction};
 
 use crate::tamperer::margin_ms;
 
@@ -33,7 +33,10 @@ impl Misreport {
             let seat = seats.into_iter().flatten().find(|seat| seat.model == model);
             if let Some(reports) = seat.and_then(|seat| seat.reports) {
                 let times = self.times(reports, client.now(), margin_ms).into_iter();
-                let report = |checked_before| Transaction::Report { model, checked_before };
+                let report = |checked_before| Transaction::Report {
+                    model,
+                    reach: Reach::all_before(checked_before),
+                };
                 party.transact_all(times.map(report).collect()).await;
             }
             tokio::time::sleep(Duration::from_millis(margin_ms / 2)).await;

@@ -37,7 +37,6 @@ impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Tamperer<F> {
                 !matches!(
                     transaction,
                     Transaction::Challenge { .. }
-                        | Transaction::Volunteer { .. }
                         | Transaction::StandBy { .. }
                         | Transaction::Defend { .. }
                 )

@@ -7,7 +7,7 @@ use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::auditing::pass;
 use tollgate_fuzz::harness::*;
 use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
-use tollgate_protocol::{
+use tollgate_protocol::{Reach, 
     Admission, AnswerNo, AssertionNo, Batch, Credits, Economics, Equivocation, GameParams, LogTime,
     Offer, Refusal, SignedTokens, Total, Transaction, encode,
 };
@@ -79,7 +79,8 @@ fn seeds() -> Vec<Vec<u8>> {
         ),
         (SERVER, Transaction::Offer { version: 1, offer: Some(Box::new(offer)) }),
         (SERVER, Transaction::NameStandby { version: 1, standby: Some(RIVAL.key()) }),
-        (RIVAL, Transaction::Volunteer { answer: AnswerNo(0), contest: AssertionNo(0) }),
+        (RIVAL, Transaction::StandBy { answer: AnswerNo(0), contest: AssertionNo(0) }),
+        (RIVAL, Transaction::Defend { answer: AnswerNo(0), contest: AssertionNo(0) }),
         (RIVAL, Transaction::ChallengeAgain { answer: AnswerNo(0), refunds: true, serial: 1 }),
         (SERVER, Transaction::Process { number: 1, is_running: true }),
         (OPERATOR, Transaction::Issue { to: STRANGER.key(), total: Credits(5) }),
@@ -98,7 +99,7 @@ fn seeds() -> Vec<Vec<u8>> {
         (WATCHER, room().seat_transaction(WATCHER, true)),
         (SERVER, room().audited_claim(&honest)),
         (WATCHER, pass(AnswerNo(0), &honest)),
-        (WATCHER, Transaction::Report { model: order.model, checked_before: LogTime(1) }),
+        (WATCHER, Transaction::Report { model: order.model, reach: Reach::all_before(LogTime(1)) }),
     ];
     scripts.extend([won, lost, audited[1..].to_vec(), audited]);
     let line = |(party, transaction): (Party, Transaction)| {

@@ -90,16 +90,11 @@ impl Entry<'_> {
                 }
                 return;
             }
-            Transaction::Volunteer { answer, contest }
-            | Transaction::StandBy { answer, contest }
-            | Transaction::Defend { answer, contest } => {
+            Transaction::StandBy { answer, contest } | Transaction::Defend { answer, contest } => {
                 let challenge = AssertionNo(contest.0 + 1);
                 let standby_for = match transaction {
                     // The server may have dropped it later in this entry.
                     Transaction::StandBy { .. } => self.answer(answer).map(|it| it.server),
-                    Transaction::Volunteer { .. } if !self.has_seat(answer, signer) => {
-                        self.server_of_standby(answer, signer)
-                    }
                     _ => None,
                 };
                 let (party, serial) = match standby_for {
@@ -139,13 +134,6 @@ impl Entry<'_> {
 
     fn answer(&self, answer: AnswerNo) -> Option<AnswerView> {
         state::answer(self.state, answer, Query::NO_GAMES)
-    }
-
-    /// Whether `party` holds a seat for the answer's model.
-    fn has_seat(&self, answer: AnswerNo, party: PartyKey) -> bool {
-        let model = self.answer(answer).map(|it| it.model);
-        let mut seats = state::account(self.state, party).into_iter().flat_map(|it| it.seats);
-        seats.any(|seat| seat.is_held() && Some(seat.model) == model)
     }
 
     /// The answer's server, if `signer` is its standby.

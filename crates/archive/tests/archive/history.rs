@@ -130,7 +130,7 @@ fn it_follows_volunteers_and_a_standby_that_win_lose_or_are_excused() {
 #[test]
 fn a_contest_may_end_and_the_next_gain_volunteers_in_one_entry() {
     let script = Script::with_volunteers();
-    let enrols = |it: &Entry| matches!(it, Entry::Transaction(_, Transaction::Volunteer { .. }));
+    let enrols = |it: &Entry| matches!(it, Entry::Transaction(_, Transaction::StandBy { .. }));
     let mut mirror = Mirror::new(&script);
     mirror.run_as_one(script.entries.iter().rposition(enrols).unwrap() + 1);
     mirror.assert_agrees();

@@ -168,9 +168,10 @@ impl Script {
             let contest = AssertionNo(script.room.pending_moves(SERVER, answer)[0].assertion.0 - 1);
             script.round(answer, &honest, (challenger, &lie));
             let defenders = [(FOLLOWER, &other_lie), (VOLUNTEER, &honest), (STANDBY, &honest)];
-            for (party, _) in defenders {
-                script.transact(party, Transaction::Volunteer { answer, contest });
+            for party in [FOLLOWER, VOLUNTEER] {
+                script.transact(party, Transaction::Defend { answer, contest });
             }
+            script.transact(STANDBY, Transaction::StandBy { answer, contest });
             script.time_out(SERVER, answer);
             script.play_out(answer, &[defenders[0], (challenger, &lie)]);
             script.play_out(answer, &[defenders[1], defenders[2], (challenger, &lie)]);
@@ -190,7 +191,7 @@ impl Script {
             |version, is_taken| Transaction::Seat { version, model: TOY.manifest.root(), is_taken };
         if has_seat {
             script.transact(STANDBY, seat(1, true));
-            script.transact(STANDBY, Transaction::Volunteer { answer, contest });
+            script.transact(STANDBY, Transaction::Defend { answer, contest });
             script.transact(STANDBY, seat(2, false));
         } else {
             script.transact(STANDBY, Transaction::Defend { answer, contest });
@@ -204,7 +205,7 @@ impl Script {
     pub fn with_an_excused_volunteer() -> Self {
         let lie = Run::lying(9, 20);
         let (mut script, answer) = Self::challenged(&lie);
-        script.transact(VOLUNTEER, Transaction::Volunteer { answer, contest: AssertionNo(0) });
+        script.transact(VOLUNTEER, Transaction::Defend { answer, contest: AssertionNo(0) });
         while script.round(answer, &lie, (RIVAL, &Run::honest())) {}
         assert!(script.room.answer(answer).games.items.iter().any(|game| game.is_excused));
         script

@@ -9,7 +9,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, Model, Property};
 use tollgate_game_tree::{Allowance, BadReport, Frontier, Reporter};
-use tollgate_protocol::{GameParams, LogTime};
+use tollgate_protocol::{GameParams, LogTime, Reach};
 
 const WINDOW: u64 = 2;
 const ALLOWANCE: u64 = 2;
@@ -185,7 +185,7 @@ impl Model for Market {
             Action::Challenge => state.is_challenged = true,
             Action::Report { seat, checked_before } => {
                 let reporter = state.seats[seat].reporter.as_mut()?;
-                match reporter.report(params, now, LogTime(checked_before)) {
+                match reporter.report(params, now, Reach::all_before(LogTime(checked_before))) {
                     Err(BadReport::Late) if self.is_honest(seat) => {
                         state.has_lost_an_honest_seat = true
                     }
@@ -315,7 +315,7 @@ fn one_dead_seat_of_two_hundred_holds_the_frontier() {
         let mut frontier = Frontier::default();
         let mut seats = [frontier.seat(&params(), LogTime(0), Allowance::default()); 200];
         for seat in &mut seats[dead..] {
-            seat.report(&params(), LogTime(1), LogTime(1)).unwrap();
+            seat.report(&params(), LogTime(1), Reach::all_before(LogTime(1))).unwrap();
         }
         frontier.advance(seats.into_iter());
         assert_eq!(frontier.has_passed(LogTime(0)), has_passed, "{dead} dead");
@@ -326,11 +326,28 @@ fn one_dead_seat_of_two_hundred_holds_the_frontier() {
 fn a_report_that_is_repeated_early_or_late_changes_nothing() {
     let before = Frontier::default().seat(&params(), LogTime(1), Allowance::default());
     let late = before.deadline().0 + 1;
-    for (now, checked_before, why) in
-        [(2, 1, BadReport::Repeated), (2, 3, BadReport::Early), (late, 2, BadReport::Late)]
-    {
+    for (now, times, why) in [
+        (2, [1, 1], BadReport::Repeated),
+        (2, [3, 2], BadReport::Early),
+        (2, [2, 3], BadReport::Early),
+        (late, [2, 1], BadReport::Late),
+        (late, [1, 2], BadReport::Late),
+    ] {
         let mut seat = before;
-        assert_eq!(seat.report(&params(), LogTime(now), LogTime(checked_before)), Err(why));
+        let [checked_before, answered_before] = times.map(LogTime);
+        let reach = Reach { checked_before, answered_before };
+        assert_eq!(seat.report(&params(), LogTime(now), reach), Err(why));
         assert_eq!(seat, before);
     }
+}
+
+#[test]
+fn a_restarted_seat_that_reports_less_of_one_kind_takes_nothing_back() {
+    let mut seat = Frontier::default().seat(&params(), LogTime(0), Allowance::default());
+    for times in [[1, 2], [2, 0], [0, 3]] {
+        let [checked_before, answered_before] = times.map(LogTime);
+        seat.report(&params(), LogTime(3), Reach { checked_before, answered_before }).unwrap();
+        assert!(seat.checked_before() >= LogTime(1) && seat.answered_before() >= LogTime(2));
+    }
+    assert_eq!([seat.checked_before(), seat.answered_before()], [2, 3].map(LogTime));
 }

@@ -1,8 +1,10 @@
 //! A model check of the wait before a lost server's timeout, with one honest seat and one hostile seat.
+//!
+//! The honest seat reports the answers up to any time, as one does that is behind or gives its backlog up.
 
 use stateright::{Model, Property};
 use tollgate_game_tree::{Allowance, Frontier, Reporter};
-use tollgate_protocol::{GameParams, LogTime};
+use tollgate_protocol::{GameParams, LogTime, Reach};
 
 use crate::{ALLOWANCE, check, params};
 
@@ -15,7 +17,6 @@ struct State {
     now: LogTime,
     frontier: Frontier,
     seats: [Option<Reporter>; 2],
-    answered_before: LogTime,
     called_at: Option<LogTime>,
     has_volunteer: bool,
     /// The ticks in which the honest seat has left a call unanswered or a report unsent.
@@ -28,11 +29,7 @@ enum Action {
     Volunteer,
     Report {
         seat: usize,
-        checked_before: u64,
-    },
-    ReportCalls {
-        seat: usize,
-        answered_before: LogTime,
+        reach: Reach,
     },
     /// The hostile seat is left, or is taken by a new key.
     Swap,
@@ -46,10 +43,7 @@ impl Orphan {
     fn lateness(&self, state: &State) -> (u64, bool) {
         let Some(called_at) = state.called_at else { return (0, false) };
         let deadline = called_at.after(ALLOWANCE / 2);
-        let is_held = state
-            .frontier
-            .for_calls(state.answered_before)
-            .holds_timeout(&self.0, state.now, called_at, deadline);
+        let is_held = state.frontier.holds_timeout(&self.0, state.now, called_at, deadline);
         (state.now.since(deadline), state.now > deadline && !is_held)
     }
 }
@@ -62,15 +56,7 @@ impl Model for Orphan {
         let now = LogTime(0);
         let mut frontier = Frontier::default();
         let seats = [Some(frontier.seat(&self.0, now, Allowance::default())); 2];
-        vec![State {
-            now,
-            frontier,
-            seats,
-            answered_before: now,
-            called_at: None,
-            has_volunteer: false,
-            away: 0,
-        }]
+        vec![State { now, frontier, seats, called_at: None, has_volunteer: false, away: 0 }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -82,19 +68,18 @@ impl Model for Orphan {
         actions
             .extend((state.called_at.is_some() || state.now.0 < LAST_CALL).then_some(Action::Tick));
         let unanswered = state.called_at.filter(|_| !state.has_volunteer);
-        actions.push(Action::Report {
-            seat: HONEST,
-            checked_before: unanswered.unwrap_or(state.now).0,
-        });
-        actions.push(Action::ReportCalls {
-            seat: HONEST,
-            answered_before: unanswered.unwrap_or(state.now),
-        });
-        actions.push(Action::ReportCalls { seat: HOSTILE, answered_before: state.now });
-        actions.extend(
-            (1..=state.now.0)
-                .map(|checked_before| Action::Report { seat: HOSTILE, checked_before }),
-        );
+        let honest = unanswered.unwrap_or(state.now);
+        for checked_before in (0..=state.now.0).map(LogTime) {
+            for (seat, answered_before) in [
+                (HONEST, honest),
+                (HOSTILE, LogTime(0)),
+                (HOSTILE, checked_before),
+                (HOSTILE, state.now),
+            ] {
+                let reach = Reach { checked_before, answered_before };
+                actions.push(Action::Report { seat, reach });
+            }
+        }
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
@@ -103,11 +88,8 @@ impl Model for Orphan {
         match action {
             Action::Call => state.called_at = Some(now),
             Action::Volunteer => state.has_volunteer = true,
-            Action::Report { seat, checked_before } => {
-                state.seats[seat].as_mut()?.report(&self.0, now, LogTime(checked_before)).ok()?;
-            }
-            Action::ReportCalls { seat, answered_before } => {
-                state.seats[seat].as_mut()?.report_calls(now, answered_before).ok()?;
+            Action::Report { seat, reach } => {
+                state.seats[seat].as_mut()?.report(&self.0, now, reach).ok()?;
             }
             Action::Swap => {
                 if state.seats[HOSTILE].take().is_none() {
@@ -117,7 +99,8 @@ impl Model for Orphan {
             }
             Action::Tick => {
                 let has_work = (state.called_at.is_some() && !state.has_volunteer)
-                    || state.seats[HONEST].is_none_or(|seat| seat.checked_before() < now);
+                    || state.seats[HONEST]
+                        .is_none_or(|seat| seat.checked_before().min(seat.answered_before()) < now);
                 state.away += u64::from(has_work);
                 state.now = now.after(1);
                 for seat in &mut state.seats {
@@ -126,8 +109,6 @@ impl Model for Orphan {
             }
         }
         state.frontier.advance(state.seats.into_iter().flatten());
-        let answered = state.seats.into_iter().flatten().map(Reporter::answered_before).min();
-        state.answered_before = state.answered_before.max(answered.unwrap_or_default());
         (state.away <= ALLOWANCE).then_some(state)
     }
 
@@ -149,6 +130,13 @@ impl Model for Orphan {
                 "a seat that holds answers back holds no timeout",
                 |model: &Self, state: &State| {
                     model.lateness(state) == (1, true) && state.frontier.before() == LogTime(0)
+                },
+            ),
+            Property::sometimes(
+                "a seat that has given up its backlog holds a timeout",
+                |model: &Self, state: &State| {
+                    let (late, is_out) = model.lateness(state);
+                    late > 0 && !is_out && state.frontier.before() >= state.now
                 },
             ),
             Property::sometimes("only the wait saves the answer", |model: &Self, state: &State| {

@@ -89,9 +89,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::ChallengeMany { .. }
         | Transaction::ChallengeAgain { .. } => "a challenge",
         Transaction::Move(_) => "a move",
-        Transaction::Volunteer { .. }
-        | Transaction::StandBy { .. }
-        | Transaction::Defend { .. } => "a volunteer's enrolment",
+        Transaction::StandBy { .. } | Transaction::Defend { .. } => "a volunteer's enrolment",
         Transaction::Prove { .. } => "a step proof",
         Transaction::Contradict(_) => "a contradiction",
         Transaction::Stake { .. }
@@ -105,7 +103,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         Transaction::Publish { .. } => "a publication",
         Transaction::Pass { .. } => "a pass",
         Transaction::Seat { .. } | Transaction::SuspendSeat { .. } => "a change of seat",
-        Transaction::Report { .. } | Transaction::ReportCalls { .. } => "a seat's report",
+        Transaction::Report { .. } => "a seat's report",
         Transaction::Issue { .. }
         | Transaction::Register(_)
         | Transaction::Amend { .. }

@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    Batch, Outcome, Refusal, SignedBatch, SignedDigest, TrafficClass, Transaction, all_valid,
-    encoded_len,
+    Batch, Outcome, RULES_VERSION, Refusal, SignedBatch, SignedDigest, TrafficClass, Transaction,
+    all_valid, encoded_len,
 };
 use tollgate_rules::Entry;
 use tollgate_wire::PayloadList;
@@ -57,6 +57,11 @@ impl Received {
         let signed = Batch::decode(batch).map_err(|refusal| match refusal {
             // Its claims had another encoding.
             Refusal::Malformed(_) if rules_version < FIRST_VERSION_OF_THE_GAME => outdated(),
+            Refusal::Malformed(why) if rules_version < RULES_VERSION => {
+                Refusal::Malformed(format!(
+                    "{why}; the judge's rules are version {RULES_VERSION}, so upgrade this program"
+                ))
+            }
             refusal => refusal,
         })?;
         check_version(&signed.body, rules_version)?;

@@ -80,7 +80,6 @@ impl BarredReaders {
             let is_barred = match transaction {
                 Transaction::Challenge { answer, .. }
                 | Transaction::ChallengeAgain { answer, .. }
-                | Transaction::Volunteer { answer, .. }
                 | Transaction::Defend { answer, .. } => {
                     needs_admission(key, vec![*answer], machine).await?
                 }
@@ -88,7 +87,7 @@ impl BarredReaders {
                     needs_admission(key, answers.iter().collect(), machine).await?
                 }
                 Transaction::Seat { is_taken, .. } => *is_taken,
-                Transaction::Report { .. } | Transaction::ReportCalls { .. } => true,
+                Transaction::Report { .. } => true,
                 _ => false,
             };
             barred.extend(is_barred.then_some(place));

@@ -304,9 +304,7 @@ impl GameTracker {
             | Transaction::Prove { answer, assertion: at, .. } => {
                 self.moved(party, answer, at, outcome)
             }
-            Transaction::Volunteer { answer, contest }
-            | Transaction::StandBy { answer, contest }
-            | Transaction::Defend { answer, contest } => {
+            Transaction::StandBy { answer, contest } | Transaction::Defend { answer, contest } => {
                 self.enrolled(party, answer, contest, outcome)
             }
             Transaction::Pass { answer, .. } => self.passed(party, answer, outcome),

@@ -64,7 +64,7 @@ impl GameTracker {
         LateServer { answer, server, contest }: LateServer,
         is_fresh: bool,
     ) {
-        // A seat's reports wait meanwhile, and must not hold up payments.
+        // A seat's report of the calls waits meanwhile, and with it other servers' timeouts.
         let most_ms = (self.params.late_warning_ms() / 2).min(self.params.challenge_window_ms / 4);
         let delay_ms = match &self.role {
             Role::Standby(servers) if servers.contains(&server) => 0,

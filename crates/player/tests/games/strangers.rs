@@ -11,7 +11,7 @@ fn with_an_unwilling_standby(world: &mut World, is_right: bool) -> AnswerNo {
     let answer = world.sell(is_right, false);
     world.must(RIVAL, Transaction::challenge(answer));
     world.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(key(STANDBY)) });
-    world.must(STANDBY, Transaction::Volunteer { answer, contest: AssertionNo(0) });
+    world.must(STANDBY, Transaction::StandBy { answer, contest: AssertionNo(0) });
     world.must(SERVER, Transaction::NameStandby { version: 2, standby: Some(key(WATCHER)) });
     answer
 }

@@ -14,10 +14,9 @@
 //! A seat that the operator bars ends the same way. Its bond is *withheld* until its games are over, or to
 //! be barred would make false challenges free.
 
-use tollgate_game_tree::{BadReport, Reporter};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    Credits, Fund, LogTime, MOST_SEAT_LOAD_MS, MOST_SEATS, PartyKey, Permit, Refusal, Root,
+    Credits, Fund, LogTime, MOST_SEAT_LOAD_MS, MOST_SEATS, PartyKey, Permit, Reach, Refusal, Root,
     SeatView, SequenceNo, Staffing,
 };
 
@@ -104,33 +103,19 @@ impl State {
         &mut self,
         signer: Option<AccountNo>,
         model: Root,
-        checked_before: LogTime,
-    ) -> Result<(), Refusal> {
-        let settings = self.genesis.settings;
-        let now = self.head.now;
-        self.take_report(signer, model, |seat| seat.report(&settings, now, checked_before))
-    }
-
-    pub fn report_calls(
-        &mut self,
-        signer: Option<AccountNo>,
-        model: Root,
-        answered_before: LogTime,
-    ) -> Result<(), Refusal> {
-        let now = self.head.now;
-        self.take_report(signer, model, |seat| seat.report_calls(now, answered_before))
-    }
-
-    fn take_report(
-        &mut self,
-        signer: Option<AccountNo>,
-        model: Root,
-        report: impl FnOnce(&mut Reporter) -> Result<(), BadReport>,
+        reach: Reach,
     ) -> Result<(), Refusal> {
         let model = self.find_model(model)?;
         let party = signer.ok_or(Refusal::OutOfTurn)?;
         let mut reports = self.seat(party, model).reports;
-        self.finality.frontiers.report((model, party), &mut reports, report)?;
+        let State { genesis, head, finality, .. } = self;
+        finality.frontiers.report(
+            &genesis.settings,
+            head.now,
+            (model, party),
+            &mut reports,
+            reach,
+        )?;
         self.seat_mut(party, model).reports = reports;
         Ok(())
     }

@@ -50,7 +50,7 @@ fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
         7 => (party, reply(stated)),
         8 => (party, Transaction::Prove { answer, assertion, proof: [0xff; 3000].into() }),
         9 => (SERVER, reply(if d == 0 { Dissection::Named(stated.hash()) } else { stated })),
-        13 => (party, Transaction::Volunteer { answer, contest: assertion }),
+        13 => (party, Transaction::Defend { answer, contest: assertion }),
         14 => (party, Transaction::ChallengeAgain { answer, refunds: false, serial: b as u32 }),
         10 => return room.wait(a.min(45_000)),
         _ => {

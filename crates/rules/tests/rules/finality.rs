@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use tollgate_protocol::{
-    AnswerNo, By, Effect, LogTime, Manifest, Order, Refusal, ReportView, Root, Scope, Status,
-    Transaction,
+    AnswerNo, By, Effect, LogTime, Manifest, Order, Reach, Refusal, ReportView, Root, Scope,
+    Status, Transaction,
 };
 use tollgate_vm::Image;
 
@@ -27,7 +27,7 @@ fn watched_by(seats: &[Party]) -> Harness {
 }
 
 fn report(checked_before: LogTime) -> Transaction {
-    Transaction::Report { model: TOY.manifest.root(), checked_before }
+    Transaction::Report { model: TOY.manifest.root(), reach: Reach::all_before(checked_before) }
 }
 
 impl Harness {
@@ -246,7 +246,8 @@ fn a_bad_report_is_refused_and_changes_nothing() {
     for seatless in [RIVAL, THIRD, SERVER, STRANGER] {
         assert_eq!(room.refusal(seatless, &report(LogTime(9))), Refusal::OutOfTurn);
     }
-    let unknown = Transaction::Report { model: Root::from([9; 32]), checked_before: LogTime(9) };
+    let unknown =
+        Transaction::Report { model: Root::from([9; 32]), reach: Reach::all_before(LogTime(9)) };
     assert_eq!(room.refusal(WATCHER, &unknown), Refusal::UnknownModel);
 }
 

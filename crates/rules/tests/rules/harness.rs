@@ -3,8 +3,8 @@
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, Bisection, ClusterId, Credits, Economics, Effect,
     Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, Overview, PartyKey,
-    PendingMove, Query, Refusal, Reply, Root, Scope, Status, Tariff, Task, Token, Transaction,
-    Turn, Verdict,
+    PendingMove, Query, Reach, Refusal, Reply, Root, Scope, Status, Tariff, Task, Token,
+    Transaction, Turn, Verdict,
 };
 use tollgate_rules::{MemoryStore, Quote, Rules, Store};
 
@@ -204,7 +204,10 @@ impl<S: Store> Harness<S> {
         let checked_before = self.rules.now();
         self.reported_at = checked_before;
         for &(party, model) in &self.reporting {
-            _ = self.rules.transact(party.key(), &Transaction::Report { model, checked_before });
+            _ = self.rules.transact(
+                party.key(),
+                &Transaction::Report { model, reach: Reach::all_before(checked_before) },
+            );
         }
     }
 

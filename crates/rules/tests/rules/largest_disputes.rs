@@ -125,7 +125,7 @@ fn a_thousand_volunteers_that_differ_demand_only_a_few_moves_of_each_of_50_000_c
         siege.make(party, Transaction::challenge(ANSWER));
     }
     for party in VOLUNTEERS.map(Party) {
-        siege.make(party, Transaction::Volunteer { answer: ANSWER, contest: AssertionNo(0) });
+        siege.make(party, Transaction::Defend { answer: ANSWER, contest: AssertionNo(0) });
     }
     while siege.room.account(Party(VOLUNTEERS.start)).owed_moves == 0 {
         siege.tick(u64::MAX);

@@ -81,7 +81,7 @@ impl World {
             }
             Step::Volunteer(party, no) => {
                 let contest = AssertionNo(0);
-                _ = room.transact(party, &Transaction::Volunteer { answer: AnswerNo(no), contest });
+                _ = room.transact(party, &Transaction::Defend { answer: AnswerNo(no), contest });
             }
             Step::Wait(ms) => room.wait(ms),
             Step::Tick => room.rules.tick(7),

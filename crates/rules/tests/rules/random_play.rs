@@ -261,7 +261,9 @@ impl RandomPlay {
         }
         let started = match (&transaction, &outcome) {
             (
-                Transaction::Challenge { answer, .. } | Transaction::Volunteer { answer, .. },
+                Transaction::Challenge { answer, .. }
+                | Transaction::Defend { answer, .. }
+                | Transaction::StandBy { answer, .. },
                 Ok(_),
             ) => vec![*answer],
             (Transaction::ChallengeMany { answers, .. }, Ok(Effect::Each(each))) => {
@@ -563,7 +565,7 @@ impl RandomPlay {
         };
         if party != server {
             let contest = self.sold[no.0 as usize].contest;
-            _ = self.transact(party, Transaction::Volunteer { answer: no, contest });
+            _ = self.enrol(party, no, contest);
         }
         for pending_move in self.pending_moves(server, no) {
             if pending_move.side == Side::Server
@@ -646,15 +648,33 @@ impl RandomPlay {
         let (answer, party) = (self.answer(), self.rogue());
         let contest = self.sold.get(answer.0 as usize).map_or(0, |it| it.contest.0);
         let contest = AssertionNo(self.mostly(contest.into()) as u32);
-        _ = self.transact(party, Transaction::Volunteer { answer, contest });
+        _ = self.enrol(party, answer, contest);
+    }
+
+    /// Enrols `party` as the server's standby if it is named, and otherwise as a volunteer.
+    fn enrol(
+        &mut self,
+        party: u32,
+        answer: AnswerNo,
+        contest: AssertionNo,
+    ) -> Result<Effect, Refusal> {
+        match self.transact(party, Transaction::StandBy { answer, contest }) {
+            Err(Refusal::NotStandby) => {
+                self.transact(party, Transaction::Defend { answer, contest })
+            }
+            outcome => outcome,
+        }
     }
 
     fn report(&mut self) {
         let party = if self.rng.random_ratio(1, 8) { AUDITOR } else { self.rogue() };
         let model = self.models[usize::from(self.rng.random_ratio(1, 3))].root();
-        let age_ms = self.rng.random_range(0..2 * self.genesis.settings.challenge_window_ms);
-        let checked_before = LogTime(self.mostly(self.steady.now().0.saturating_sub(age_ms)));
-        _ = self.transact(party, Transaction::Report { model, checked_before });
+        let [checked_before, answered_before] = [(); 2].map(|()| {
+            let age_ms = self.rng.random_range(0..2 * self.genesis.settings.challenge_window_ms);
+            LogTime(self.mostly(self.steady.now().0.saturating_sub(age_ms)))
+        });
+        let reach = Reach { checked_before, answered_before };
+        _ = self.transact(party, Transaction::Report { model, reach });
     }
 
     fn raise(&mut self) {
@@ -842,7 +862,7 @@ impl RandomPlay {
                     let mut signer = party;
                     if party == SERVER && self.is_server_lost {
                         let contest = self.sold[no.0 as usize].contest;
-                        _ = self.transact(STANDBY, Transaction::Volunteer { answer: no, contest });
+                        _ = self.enrol(STANDBY, no, contest);
                         signer = STANDBY;
                         pending_move.standby_for = Some(key(SERVER));
                     }

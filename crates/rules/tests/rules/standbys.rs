@@ -17,12 +17,16 @@ fn name(version: u64, standby: Option<Party>) -> Transaction {
     Transaction::NameStandby { version, standby: standby.map(Party::key) }
 }
 
+fn stand_by(answer: AnswerNo) -> Transaction {
+    Transaction::StandBy { answer, contest: AssertionNo(0) }
+}
+
 /// A challenged answer whose standby has no stake, and has volunteered.
 fn covered(run: &Run) -> (Harness, AnswerNo) {
     let (mut room, answer) = challenged(run);
     room.must(STANDBY, Transaction::Unstake { total: STAKE });
     room.must(SERVER, name(1, Some(STANDBY)));
-    room.must(STANDBY, volunteer(answer));
+    room.must(STANDBY, stand_by(answer));
     (room, answer)
 }
 
@@ -30,7 +34,7 @@ fn covered(run: &Run) -> (Harness, AnswerNo) {
 fn a_lost_servers_answer_waits_out_one_deadline_and_then_its_standby_wins_the_bond_for_it() {
     let (honest, liar) = (Run::honest(), Run::lying(9, 20));
     let (mut room, answer) = covered(&honest);
-    assert_eq!(room.refusal(STANDBY, &volunteer(answer)), Refusal::Repeated);
+    assert_eq!(room.refusal(STANDBY, &stand_by(answer)), Refusal::Repeated);
     room.restart();
     miss_deadline(&mut room, SERVER, answer);
     assert_eq!((room.account(SERVER).allowance_ms, room.account(SERVER).owed_moves), (0, 1));
@@ -110,7 +114,7 @@ fn a_standby_that_does_not_volunteer_in_time_saves_nothing() {
     room.must(SERVER, name(1, Some(STANDBY)));
     miss_deadline(&mut room, SERVER, answer);
     let fallen = Refusal::Settled(Status::Overturned(By::Timeout));
-    assert_eq!(room.refusal(STANDBY, &volunteer(answer)), fallen);
+    assert_eq!(room.refusal(STANDBY, &stand_by(answer)), fallen);
     assert_eq!(room.account(STANDBY).funds.locked, Credits::ZERO);
 }
 
@@ -123,7 +127,7 @@ fn a_cheater_that_stalls_by_itself_and_then_through_its_standby_takes_no_longer_
     let answers = Vec::from_iter((0..LIES).map(|_| room.sell(&lie)));
     for &answer in &answers {
         room.challenge(WATCHER, answer);
-        room.must(STANDBY, volunteer(answer));
+        room.must(STANDBY, stand_by(answer));
     }
     let last_move = u32::from(room.bisection().move_bound(LENGTHS)) - 1;
     loop {

@@ -1,7 +1,9 @@
 //! A timeout proves nothing. So a server's waits for the seats, and a challenger's costs its bond only if
 //! the answer stands.
 
-use tollgate_protocol::{AnswerNo, By, Credits, Refusal, Status, Transaction};
+use tollgate_protocol::{
+    AnswerNo, By, Credits, LogTime, Reach, Refusal, ReportView, Status, Transaction,
+};
 use tollgate_rules::Outlook;
 
 use crate::auditing::permit;
@@ -53,8 +55,10 @@ fn a_silent_cheater_falls_soon_after_the_last_seat_has_reported() {
     let (mut room, answer) = beside_an_absent_seat(&Run::lying(9, 20));
     miss_deadline(&mut room, SERVER, answer);
     assert_eq!(room.status(answer), Status::Pending);
-    let report =
-        Transaction::Report { model: TOY.manifest.root(), checked_before: room.rules.now() };
+    let report = Transaction::Report {
+        model: TOY.manifest.root(),
+        reach: Reach::all_before(room.rules.now()),
+    };
     room.must(WATCHER, report);
     room.wait(SETTINGS.response_window_ms / 4);
     assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
@@ -66,21 +70,42 @@ fn a_seat_that_reports_calls_alone_lets_a_silent_cheater_fall_and_no_lie_become_
     let (mut room, answer) = beside_an_absent_seat(&lie);
     let unchallenged = room.sell(&lie);
     miss_deadline(&mut room, SERVER, answer);
-    let report =
-        |answered_before| Transaction::ReportCalls { model: TOY.manifest.root(), answered_before };
+    let report = |answered_before| Transaction::Report {
+        model: TOY.manifest.root(),
+        reach: Reach { checked_before: LogTime(0), answered_before },
+    };
     let now = room.rules.now();
     assert!(matches!(room.refusal(WATCHER, &report(now.after(1))), Refusal::Malformed(_)));
     assert_eq!(room.refusal(RIVAL, &report(now)), Refusal::OutOfTurn);
-    let reports = room.seat(WATCHER).unwrap().reports;
+    let reports = room.seat(WATCHER).unwrap().reports.unwrap();
     room.must(WATCHER, report(now));
     assert_eq!(room.refusal(WATCHER, &report(now)), Refusal::Repeated);
     room.wait(0);
     room.restart();
     room.wait(SETTINGS.response_window_ms / 4);
     assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
-    assert_eq!(room.seat(WATCHER).unwrap().reports, reports);
+    assert_eq!(
+        room.seat(WATCHER).unwrap().reports,
+        Some(ReportView { answered_before: now, ..reports })
+    );
     room.wait_until(room.answer(unchallenged).receipt.window_closes_at.after(1));
     assert_eq!(room.status(unchallenged), Status::Pending);
+}
+
+#[test]
+fn a_seat_that_reports_past_every_answer_can_still_save_one_whose_call_it_has_not_answered() {
+    let (honest, liar) = (Run::honest(), Run::lying(9, 20));
+    let (mut room, answer) = beside_an_absent_seat(&honest);
+    miss_deadline(&mut room, SERVER, answer);
+    let reach = Reach { checked_before: room.rules.now(), answered_before: LogTime(0) };
+    room.must(WATCHER, Transaction::Report { model: TOY.manifest.root(), reach });
+    room.wait(SETTINGS.response_window_ms);
+    room.must(WATCHER, volunteer(answer));
+    let reach = Reach::all_before(room.rules.now());
+    room.must(WATCHER, Transaction::Report { model: TOY.manifest.root(), reach });
+    room.wait(SETTINGS.response_window_ms);
+    room.play_out(answer, &[(WATCHER, &honest), (RIVAL, &liar)]);
+    assert_eq!(room.verdict(RIVAL, answer).unwrap().by, By::Step);
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Siege {
                     self.owed.insert(sequence, Demand { answer, assertion, deadline, server_at });
                 }
                 Event::ServerLate { answer, contest, .. } => {
-                    self.asked.push(Transaction::Volunteer { answer, contest });
+                    self.asked.push(Transaction::Defend { answer, contest });
                 }
                 Event::Dismissed { answer, side: Side::Server, .. } => {
                     assert!(self.orphans.insert(answer), "the helper has lost on {answer}");

@@ -17,7 +17,7 @@ const LONG_WINDOW: GameParams = GameParams { challenge_window_ms: 1_000_000, ..S
 
 /// For an answer's first contest.
 pub fn volunteer(answer: AnswerNo) -> Transaction {
-    Transaction::Volunteer { answer, contest: AssertionNo(0) }
+    Transaction::Defend { answer, contest: AssertionNo(0) }
 }
 
 /// An answer that [`RIVAL`] has just challenged.
@@ -138,7 +138,7 @@ fn enrolment_ends_when_the_server_is_out_and_opens_with_a_whole_allowance_in_the
     assert_eq!(room.refusal(OTHER, &volunteer(answer)), Refusal::Moot);
     room.wait_until(room.deadline(SERVER, answer));
     let contest = late_servers(&room)[0].contest;
-    room.must(VOLUNTEER, Transaction::Volunteer { answer, contest });
+    room.must(VOLUNTEER, Transaction::Defend { answer, contest });
     room.wait(1);
     room.play_out(answer, &[(VOLUNTEER, &honest), (WATCHER, &Run::lying(3, 3))]);
     assert_all_is_cleared_away(&mut room);
@@ -460,15 +460,4 @@ fn volunteers_keep_their_verdict_while_a_later_contest_buries_their_release() {
         room.verdict(VOLUNTEER, answer),
         Some(Verdict { winner: Side::Server, by: By::Step })
     );
-}
-
-#[test]
-fn an_admitted_standby_of_an_earlier_release_locks_no_bond() {
-    let (mut room, answer) = challenged(&Run::honest());
-    let admission = Admission { version: 1, is_admitted: true };
-    room.must(OPERATOR, Transaction::Admit { to: VOLUNTEER.key(), admission });
-    room.must(SERVER, Transaction::NameStandby { version: 1, standby: Some(VOLUNTEER.key()) });
-    room.must(VOLUNTEER, volunteer(answer));
-    assert_eq!(room.account(VOLUNTEER).funds.locked, Credits::ZERO);
-    assert_eq!(room.pending_moves(VOLUNTEER, answer)[0].standby_for, Some(SERVER.key()));
 }

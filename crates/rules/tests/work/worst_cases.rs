@@ -5,7 +5,7 @@ use std::ops::Range;
 use tollgate_protocol::{
     Admission, AnswerNo, AssertionNo, Batch, Bisection, Credits, Dissection, Economics, Effect,
     Entropy, Equivocation, Filing, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, PassLock,
-    Permit, Root, SignedTokens, Status, StopRule, StopText, Task, TokenKind, Transaction,
+    Permit, Reach, Root, SignedTokens, Status, StopRule, StopText, Task, TokenKind, Transaction,
     Transcript, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
@@ -288,7 +288,10 @@ impl WorstCases<'_> {
         for parties in seated.chunks(200) {
             for &party in parties {
                 let checked_before = since.after(1 + u64::from(party.0).pow(2) % 37);
-                let report = Transaction::Report { model: TOY.manifest.root(), checked_before };
+                let report = Transaction::Report {
+                    model: TOY.manifest.root(),
+                    reach: Reach::all_before(checked_before),
+                };
                 self.transact("report", party, report);
             }
             let rules = &mut self.room.rules;
@@ -409,7 +412,7 @@ impl WorstCases<'_> {
         let answer = AnswerNo(self.sell(1, &Run::honest()).start);
         self.transact("challenge", WATCHER, Transaction::challenge(answer));
         for party in self.mob.clone().map(Party) {
-            let volunteer = Transaction::Volunteer { answer, contest: AssertionNo(0) };
+            let volunteer = Transaction::Defend { answer, contest: AssertionNo(0) };
             self.transact("volunteer in a crowd", party, volunteer);
         }
     }

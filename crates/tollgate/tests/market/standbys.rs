@@ -113,7 +113,7 @@ fn a_standby_and_a_watcher_that_has_volunteered_report_half_an_allowance() {
     let answer = Hand::join(&local).challenge(&local.buy(SERVER)).wait_for_turn().answer;
     let Hand { party, runtime, .. } = Hand::join(&local);
     let watcher = party.client().party(read_key(&Layout::key_path(dir, "watcher-0")).unwrap());
-    let volunteer = Transaction::Volunteer { answer, contest: AssertionNo(0) };
+    let volunteer = Transaction::Defend { answer, contest: AssertionNo(0) };
     runtime.block_on(watcher.transact_once(volunteer)).unwrap();
     eventually("it shows half an allowance", || watcher_shows(3600.0));
     let log = standby.stop();
@@ -131,7 +131,7 @@ fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up()
     let (challenger, id) = (Hand::join(&local), local.buy(SERVER));
     let mut game = challenger.challenge(&id);
     let mut pending_move = game.wait_for_turn();
-    let volunteer = Transaction::Volunteer { answer: pending_move.answer, contest: AssertionNo(0) };
+    let volunteer = Transaction::StandBy { answer: pending_move.answer, contest: AssertionNo(0) };
     runtime.block_on(liar.transact_once(volunteer)).unwrap();
     let mut lies = 0;
     while pending_move.turn != Turn::Prove {

@@ -2,7 +2,8 @@
 //!
 //! To add a step, name its module after the version that it reads, and list it in [`STEPS`]. A step
 //! decodes rows with its own frozen copies of the types that have changed, and passes all other rows on.
-//! A step that leads to this release may write rows through the rules themselves.
+//! A step that leads to this release may write rows through the rules themselves. It first takes
+//! the old rows to the last release's form, and then through that release's step.
 //! It must be deterministic, since every replica and mirror runs it and must get the same rows. It must
 //! also stream, since a state may be far larger than memory.
 
@@ -12,6 +13,7 @@ pub mod rules_10;
 mod rules_30;
 mod rules_35;
 mod rules_38;
+mod rules_39;
 mod scratch;
 mod spill;
 
@@ -37,11 +39,12 @@ struct Step {
 }
 
 /// In order. Each leads to [`FORMAT`], or to where a later one begins.
-const STEPS: [Step; 4] = [
+const STEPS: [Step; 5] = [
     Step { from: 10, to: 30, convert: rules_10::convert },
     Step { from: 30, to: 35, convert: rules_30::convert },
     Step { from: 35, to: FORMAT, convert: rules_35::convert },
-    Step { from: 38, to: 39, convert: rules_38::convert },
+    Step { from: 38, to: FORMAT, convert: rules_38::convert },
+    Step { from: 39, to: FORMAT, convert: rules_39::convert },
 ];
 
 /// Each answer's number with its payload's id and stored form, in ascending order.

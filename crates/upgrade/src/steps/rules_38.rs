@@ -9,18 +9,17 @@ use std::io;
 use bytes::Bytes;
 use itertools::Itertools;
 use tollgate_protocol::{Genesis, LogTime, encode};
-use tollgate_rules::{FORMAT, GENESIS, Rules, Table};
+use tollgate_rules::{GENESIS, Rules, Table};
 use tollgate_wire::Row;
 
-use super::State;
 use super::scratch::Scratch;
+use super::{State, rules_39};
 
 const ACCOUNTS: u8 = Table::Accounts as u8;
 
 pub fn convert(mut state: State) -> io::Result<State> {
-    let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.take(GENESIS)?)?;
-    state.put(GENESIS, encode(&(FORMAT, &genesis)));
-    if let Some(finality) = state.singles.get_mut(&b"finality"[..]) {
+    let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.singles[GENESIS])?;
+    if let Some(finality) = state.singles.get_mut(rules_39::FINALITY) {
         // No model is known to have lost a seat, and no seat has reported calls alone.
         *finality = with_end(finality, &encode(&[0_u32; 2]));
     }
@@ -28,7 +27,7 @@ pub fn convert(mut state: State) -> io::Result<State> {
     let mut store = Scratch::default();
     for row in state.rows()? {
         match row? {
-            row @ Row { table: ..=ACCOUNTS, .. } => store.insert(row),
+            row @ Row { table: ..=ACCOUNTS, .. } => store.insert(rules_39::convert_row(row)?),
             _ => break,
         }
     }
@@ -41,7 +40,7 @@ pub fn convert(mut state: State) -> io::Result<State> {
     let old = state.others;
     let others = move || {
         let rest = old()?.filter_ok(|row| row.table > ACCOUNTS);
-        let rest = rest.map_ok(move |row| convert_dispute(row, now));
+        let rest = rest.map(move |row| rules_39::convert_row(convert_dispute(row?, now)));
         Ok(Box::new(accounts.clone().into_iter().map(Ok).chain(rest)) as _)
     };
     Ok(State { singles, others: Box::new(others), payloads: state.payloads })

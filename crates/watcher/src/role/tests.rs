@@ -432,6 +432,7 @@ impl Replacement {
         self.judge.transactions.lock().unwrap().clear();
         let reports = ReportView {
             checked_before: self.judge.now,
+            answered_before: self.judge.now,
             deadline: LogTime(u64::MAX / 8),
             frontier: LogTime(0),
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tollgate_game_tree::{Allowance, Frontier};
-use tollgate_protocol::{AnswerId, By, PartyKey, ReportView};
+use tollgate_protocol::{AnswerId, By, PartyKey, Reach, ReportView};
 
 use super::*;
 use crate::reports::ReportPlanner;
@@ -302,10 +302,11 @@ fn a_watcher_with_too_little_processor_time_in_a_window_finds_every_lie() {
         let reported = reporter.checked_before();
         let seat = ReportView {
             checked_before: reported,
+            answered_before: reporter.answered_before(),
             deadline: reporter.deadline(),
             frontier: reported,
         };
-        let plan = planner.plan(market.now, checked_before, Some(seat));
+        let plan = planner.plan(market.now, Reach::all_before(checked_before), Some(seat));
         if let Some(report) = plan.report {
             reporter.report(&params, market.now, report).unwrap();
         }
@@ -327,8 +328,13 @@ fn checked_by_a_dozing_seat(period_s: u64, pace: usize) -> usize {
     let mut planner = ReportPlanner::new(params);
     while market.now <= reporter.deadline() && market.worklist.backlog() > 0 {
         let (checked_before, deadline) = (reporter.checked_before(), reporter.deadline());
-        let seat = ReportView { checked_before, deadline, frontier: checked_before };
-        let plan = planner.plan(market.now, LogTime(0), Some(seat));
+        let seat = ReportView {
+            checked_before,
+            answered_before: LogTime(0),
+            deadline,
+            frontier: checked_before,
+        };
+        let plan = planner.plan(market.now, Reach::default(), Some(seat));
         if let Some(report) = plan.report {
             reporter.report(&params, market.now, report).unwrap();
         }

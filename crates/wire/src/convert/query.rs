@@ -88,7 +88,7 @@ messages! {
     }
     Staffing => Staffing { model, seats, waiting, seat_bond, frontier, only_seat }
     SeatView => SeatView { model, version, is_taken, bond, audits, reports }
-    ReportView => ReportView { checked_before, deadline, frontier }
+    ReportView => ReportView { checked_before, answered_before, deadline, frontier }
     Permit => Permit { version, is_granted }
     Access => Access { is_public, admission }
     Admission => Admission { version, is_admitted }

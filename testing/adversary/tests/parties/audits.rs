@@ -9,7 +9,7 @@ use tollgate_model::Engine;
 use tollgate_player::Honest;
 use tollgate_player_runtime::{Notice, PlayerRuntime, Setup};
 use tollgate_protocol::{
-    AuditStatus, By, Economics, GameParams, MILLION, Permit, Refusal, Status, Transaction,
+    AuditStatus, By, Economics, GameParams, MILLION, Permit, Reach, Refusal, Status, Transaction,
     Transcript,
 };
 
@@ -51,8 +51,10 @@ async fn an_auditor_that_starts_late_finds_its_audits_and_judges_them_after_thei
         .await;
 
     // From here on, only the audits keep the lies from becoming final.
-    let report =
-        tollgate_protocol::Transaction::Report { model: TINY.root(), checked_before: closes_at };
+    let report = tollgate_protocol::Transaction::Report {
+        model: TINY.root(),
+        reach: Reach::all_before(closes_at),
+    };
     _ = auditor.transact(report).await;
     let _server = test_market.defend(setup());
     let _auditor = PlayerRuntime::prosecute(&test_market.client, vec![auditor], setup());

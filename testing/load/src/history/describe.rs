@@ -72,9 +72,7 @@ fn transaction(transaction: &Transaction) -> Value {
         Transaction::ChallengeAgain { answer, refunds, serial } => {
             json!({ "act": "challenge", "answer": answer, "refunds": refunds, "serial": serial })
         }
-        Transaction::Volunteer { answer, contest }
-        | Transaction::StandBy { answer, contest }
-        | Transaction::Defend { answer, contest } => {
+        Transaction::StandBy { answer, contest } | Transaction::Defend { answer, contest } => {
             json!({ "act": "volunteer", "answer": answer, "contest": contest.0 })
         }
         Transaction::Move(Move { answer, reply_to, segment, dissection }) => json!({
@@ -85,8 +83,8 @@ fn transaction(transaction: &Transaction) -> Value {
             json!({ "act": "prove", "answer": answer, "assertion": assertion.0 })
         }
         Transaction::Seat { is_taken, .. } => json!({ "act": "seat", "taken": is_taken }),
-        Transaction::Report { checked_before, .. } => {
-            json!({ "act": "report", "checked_before_ms": checked_before })
+        Transaction::Report { reach, .. } => {
+            json!({ "act": "report", "checked_before_ms": reach.checked_before })
         }
         Transaction::Pass { answer, .. } => json!({ "act": "pass", "answer": answer }),
         Transaction::Contradict(evidence) => {
@@ -108,7 +106,6 @@ fn transaction(transaction: &Transaction) -> Value {
         | Transaction::Admit { .. }
         | Transaction::Publish { .. }
         | Transaction::MakePublic
-        | Transaction::ReportCalls { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),
     };

@@ -44,8 +44,7 @@ impl Actor {
                     Event::Asserted { answer, assertion, .. }
                         if assertion.dissection.is_empty() =>
                     {
-                        let enrolment =
-                            Transaction::Volunteer { answer, contest: assertion.parent };
+                        let enrolment = Transaction::StandBy { answer, contest: assertion.parent };
                         let party = party.clone();
                         tokio::spawn(async move { party.transact(enrolment).await });
                     }

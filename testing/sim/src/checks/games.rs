@@ -44,12 +44,9 @@ impl Games {
         let is_new = match (transaction, outcome) {
             (Transaction::Challenge { .. }, Ok(_)) => enter(Side::Challenger, 0),
             (Transaction::ChallengeAgain { serial, .. }, Ok(_)) => enter(Side::Challenger, *serial),
-            (
-                Transaction::Volunteer { contest, .. }
-                | Transaction::StandBy { contest, .. }
-                | Transaction::Defend { contest, .. },
-                Ok(_),
-            ) => enter(Side::Server, contest.0),
+            (Transaction::StandBy { contest, .. } | Transaction::Defend { contest, .. }, Ok(_)) => {
+                enter(Side::Server, contest.0)
+            }
             (Transaction::Move(made), &Ok(Effect::Backed { assertion, .. })) => {
                 self.learn_reply(assertion, (made.reply_to, made.segment, made.dissection.hash()))?;
                 let backed = self.replies.entry((by, made.reply_to)).or_default();

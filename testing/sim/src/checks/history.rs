@@ -293,9 +293,9 @@ impl History {
         let (deed, tally) = match transaction {
             Transaction::Challenge { .. } => ("challenged", "challenges"),
             Transaction::ChallengeAgain { .. } => ("again challenged", "second games"),
-            Transaction::Volunteer { .. }
-            | Transaction::StandBy { .. }
-            | Transaction::Defend { .. } => ("volunteered for", "volunteers"),
+            Transaction::StandBy { .. } | Transaction::Defend { .. } => {
+                ("volunteered for", "volunteers")
+            }
             Transaction::Move(_) if party == Node::STANDBY => {
                 return story.count("standby's moves");
             }

@@ -17,22 +17,21 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tollgate_judge_state::host::Rows;
-use tollgate_protocol::{Genesis, PartyKey, Query, Reply, encode};
-use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, FORMAT, GENESIS, Rules, Store, Table};
+use tollgate_protocol::{Genesis, PartyKey, Query, Reply};
+use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, GENESIS, Rules, Store, Table};
 use tollgate_wire::Row;
 
 use self::disputes::Disputes;
-use super::State;
 use super::scratch::Scratch;
 use super::spill::{Source, Spill};
+use super::{State, rules_39};
 
 const ACCOUNTS: u8 = 1;
 /// The tables of games are the last, and this is the first of them.
 const LIVE_DISPUTES: u8 = 6;
 
 pub fn convert(mut state: State) -> io::Result<State> {
-    let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.take(GENESIS)?)?;
-    state.put(GENESIS, encode(&(FORMAT, &genesis)));
+    let (_, genesis): (u32, Genesis) = borsh::from_slice(&state.singles[GENESIS])?;
     let first_games = state.singles.get(FIRST_GAMES).cloned().unwrap_or_default();
     let first_tokens = state.singles.get(FIRST_TOKENS).cloned().unwrap_or_default();
     // Claims of which some pieces had come. None had a receipt.
@@ -42,7 +41,9 @@ pub fn convert(mut state: State) -> io::Result<State> {
     let mut old_games = BTreeMap::new();
     for row in state.rows()? {
         match row? {
-            row @ Row { table: ..=ACCOUNTS, .. } => store.insert(fields::convert(row)?),
+            row @ Row { table: ..=ACCOUNTS, .. } => {
+                store.insert(rules_39::convert_row(fields::convert(row)?)?)
+            }
             row @ Row { table: LIVE_DISPUTES.., .. } if row.key >= first_games => {
                 spill(&mut old_games, &row)?;
             }
@@ -91,7 +92,8 @@ fn spill(tables: &mut BTreeMap<u8, Spill>, row: &Row) -> io::Result<()> {
 
 fn between_accounts_and_games(rows: Rows) -> Rows {
     let rows = rows.take_while(|row| !matches!(row, Ok(Row { table: LIVE_DISPUTES.., .. })));
-    Box::new(rows.filter_ok(|row| row.table > ACCOUNTS).filter_map_ok(tokens::remove_from))
+    let rows = rows.filter_ok(|row| row.table > ACCOUNTS).filter_map_ok(tokens::remove_from);
+    Box::new(rows.map(|row| rules_39::convert_row(row?)))
 }
 
 /// An error comes before any row.

@@ -1,0 +1,64 @@
+//! From version 39 of the rules to this release's.
+//!
+//! Each row is converted by itself, in [`convert_row`]. The steps from 35 and 38 pass their rows through that
+//! too, before the rules see them. So a change to a row of this release's needs one more arm there, and no
+//! change to another step.
+
+use std::io;
+
+use tollgate_protocol::LogTime;
+use tollgate_rules::{FORMAT, GENESIS};
+use tollgate_wire::Row;
+
+use super::rewriter::Rewriter;
+use super::{SINGLES, State};
+
+/// The single value that says what answers and timeouts wait for.
+pub const FINALITY: &[u8] = b"finality";
+
+/// The frontier of a model that has no seat.
+const NEVER: LogTime = LogTime(u64::MAX);
+
+pub fn convert(state: State) -> io::Result<State> {
+    let singles = state.singles.into_iter().map(|(key, value)| {
+        convert_row(Row { table: SINGLES, key, value }).map(|row| (row.key, row.value))
+    });
+    let old = state.others;
+    let others = move || Ok(Box::new(old()?.map(|row| convert_row(row?))) as _);
+    Ok(State {
+        singles: singles.collect::<io::Result<_>>()?,
+        others: Box::new(others),
+        payloads: state.payloads,
+    })
+}
+
+/// What a row of version 39 is in this release.
+pub fn convert_row(row: Row) -> io::Result<Row> {
+    let walk = match (row.table, &row.key[..]) {
+        (SINGLES, GENESIS) => genesis,
+        (SINGLES, FINALITY) => finality,
+        _ => return Ok(row),
+    };
+    Ok(Row { value: Rewriter::row(&row.value, walk)?.into(), ..row })
+}
+
+fn genesis(row: &mut Rewriter) -> io::Result<()> {
+    row.take::<u32>()?;
+    row.add(FORMAT)?;
+    row.keep_rest()
+}
+
+/// Each model's frontier gains a time of its own for the calls for volunteers.
+///
+/// An old report of answers also passed the calls before it, answered or not. So no call counts as passed
+/// until the seats' own times, which only a report of calls has moved, say so.
+fn finality(row: &mut Rewriter) -> io::Result<()> {
+    type TimeByModel = Vec<(u32, LogTime)>;
+    row.each(|frontier| {
+        let (_model, before) = frontier.keep::<(u32, LogTime)>()?;
+        frontier.add(if before == NEVER { NEVER } else { LogTime(0) })
+    })?;
+    // The frontiers' late moves, the stale models, the held payments, and when seats were lost.
+    row.keep::<(TimeByModel, Vec<u32>, Vec<(u32, [u64; 2])>, TimeByModel)>()?;
+    row.take::<TimeByModel>().map(drop)
+}
