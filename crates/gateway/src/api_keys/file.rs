@@ -11,10 +11,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
-use serde::de::{MapAccess, Visitor};
+use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use tollgate_protocol::Credits;
+use unicode_normalization::is_nfc;
 
 const EXAMPLE: &str = r#"{"sk-secret": "user.key"}"#;
 const MAX_NAME_BYTES: usize = 128;
@@ -39,14 +40,6 @@ pub struct Entry {
 pub struct Parsed {
     pub entries: Vec<Entry>,
     pub problems: Vec<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Fields {
-    key_file: PathBuf,
-    name: Option<String>,
-    limit: Option<u64>,
 }
 
 /// An object's members in order. A map would keep only the last of two with one name.
@@ -113,22 +106,66 @@ fn entry(api_key: String, value: &RawValue, line: usize) -> Result<Entry, String
             "no client could send this API key; use ASCII, with no space at either end".into()
         );
     }
-    let plain = |key_file| Fields { key_file, name: None, limit: None };
-    let fields = match value.get().starts_with('{') {
-        true => serde_json::from_str(value.get()),
-        false => serde_json::from_str(value.get()).map(plain),
-    };
-    let Fields { key_file, name, limit } = fields.map_err(|_| {
-        let fields = r#"{"key_file": PATH, "name": TEXT, "limit": CREDITS}"#;
-        format!("the API key {} needs the path of a key file, or {fields}", abbreviate(&api_key))
-    })?;
-    let is_unfit = |name: &String| {
-        !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control)
-    };
-    if name.as_ref().is_some_and(is_unfit) {
-        return Err(format!("a name is one line of 1 to {MAX_NAME_BYTES} bytes"));
+    let mut entry = Entry { api_key, key_file: PathBuf::new(), name: None, limit: None, line };
+    let members = serde_json::from_str(value.get());
+    let Members(members) = members.unwrap_or_else(|_| Members(vec![("key_file".into(), value)]));
+    let read = read_fields(&mut entry, &members);
+    read.map_err(|why| format!("the API key {} {why}", abbreviate(&entry.api_key)))?;
+    Ok(entry)
+}
+
+fn read_fields(entry: &mut Entry, members: &[(String, &RawValue)]) -> Result<(), String> {
+    fn read<T: DeserializeOwned>(value: &RawValue, expected: &str) -> Result<T, String> {
+        serde_json::from_str(value.get()).map_err(|_| format!("needs {expected}"))
     }
-    Ok(Entry { api_key, key_file, name, limit: limit.map(Credits), line })
+    const KEY_FILE: &str =
+        r#"the path of a key file, or {"key_file": PATH, "name": TEXT, "limit": CREDITS}"#;
+    let mut is_name_exact = false;
+    for (index, (field, value)) in members.iter().enumerate() {
+        match field.as_str() {
+            _ if members[..index].iter().any(|(earlier, _)| earlier == field) => {
+                return Err(format!("has `{field}` twice; remove one"));
+            }
+            "key_file" => entry.key_file = read(value, KEY_FILE)?,
+            "name" => entry.name = read(value, "a `name` in quotes")?,
+            "limit" => {
+                entry.limit =
+                    read(value, "a `limit` that is a whole number, with no quotes, point or sign")?
+            }
+            "exact_name" => is_name_exact = read(value, "an `exact_name` of true or false")?,
+            _ => {
+                // Anything but a short word may be an API key in the wrong place.
+                let is_word = field.len() <= 16
+                    && field.chars().all(|it| it.is_alphabetic() || "_ ".contains(it));
+                let shown = if is_word { format!("`{field}`") } else { abbreviate(field) };
+                return Err(format!("has the unknown field {shown}; it needs {KEY_FILE}"));
+            }
+        }
+    }
+    if entry.key_file.as_os_str().is_empty() {
+        return Err(format!("needs {KEY_FILE}"));
+    }
+    entry.name.as_deref().map_or(Ok(()), |name| check_name(name, is_name_exact))
+}
+
+/// A name that only looks like another is an account of its own, with its whole limit. It is refused and never
+/// mended, since the books may already have spending under this very spelling.
+fn check_name(name: &str, is_exact: bool) -> Result<(), String> {
+    if !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {
+        return Err(format!(
+            "has an unfit name; a name is one line of 1 to {MAX_NAME_BYTES} bytes"
+        ));
+    }
+    // That is how Rust shows a character that has no picture.
+    let has_hidden_character = name.escape_debug().to_string().contains(r"\u{");
+    if is_exact || !(has_hidden_character || name.split(' ').any(str::is_empty) || !is_nfc(name)) {
+        return Ok(());
+    }
+    Err(format!(
+        "has the name \"{}\", whose stray space, hidden character or loose accent makes it look like another; \
+         type it again, or, to keep what it has spent under this spelling, add \"exact_name\": true",
+        name.escape_default()
+    ))
 }
 
 /// Enough to find a key by, and at most half of it.

@@ -178,3 +178,40 @@ fn a_file_that_cannot_work_is_refused_with_its_line_and_without_its_secrets() {
         .write(Vec::from_iter(format!("\u{feff}{BOTH}").encode_utf16().flat_map(u16::to_le_bytes)));
     assert!(utf16.refusal().contains("save it as UTF-8"));
 }
+
+#[test]
+fn a_faulty_field_is_named_and_no_api_key_is_quoted() {
+    for (fields, cause) in [
+        (r#""limit": 50000.0"#, "`limit` that is a whole number"),
+        (r#""limit": "50000""#, "`limit` that is a whole number"),
+        (r#""limit": 1, "limit": 2"#, "`limit` twice"),
+        (r#""name": 7"#, "`name` in quotes"),
+        (r#""comment": "Ours""#, "unknown field `comment`"),
+        (r#""sk-bob-1234567890": "bob.key""#, "unknown field `sk-b...7890`"),
+    ] {
+        let refusal =
+            Folder::new(&format!(r#"{{"{ANN}": {{"key_file": "ann.key", {fields}}}}}"#)).refusal();
+        assert!(refusal.contains(cause) && !refusal.contains("-123"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_name_that_looks_like_another_is_refused_unless_it_is_meant_exactly() {
+    let folder = |name, is_exact| {
+        let entry =
+            serde_json::json!({"key_file": "ann.key", "name": name, "exact_name": is_exact});
+        Folder::new(&serde_json::json!({ANN: entry}).to_string())
+    };
+    let alike =
+        ["ci ", " ci", "c  i", "c\u{a0}i", "ci\u{200b}", "\u{feff}ci", "c\u{ad}i", "cafe\u{301}"];
+    for name in alike {
+        assert!(folder(name, false).refusal().contains("exact_name"), "{name:?}");
+    }
+    let plain = ["c i", "café", "टीम हिंदी", "团队"].map(|name| (name, false));
+    for (name, is_exact) in alike.map(|name| (name, true)).into_iter().chain(plain) {
+        assert_eq!(
+            ApiKeys::open(&folder(name, is_exact).path()).unwrap().find(ANN).unwrap().name,
+            name
+        );
+    }
+}
