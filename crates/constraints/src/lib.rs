@@ -21,16 +21,16 @@ use tollgate_model::spec::automaton::{DEAD, START, SYMBOL_BITS};
 use tollgate_model::spec::steering::{MAX_BIASES, Settings, Steering};
 use tollgate_vm::Token;
 
-pub use self::calls::{Calls, Otherwise, REASONING_TAGS};
+pub use self::calls::{Calls, Otherwise, REASONING_TAGS, is_name_byte};
 use self::error::Deadline;
 pub use self::error::Error;
 use self::json::Limits;
 pub use self::nfa::Grammar;
 use self::nfa::{Nfa, State};
 
-/// Ends an automaton that earlier releases may have compiled otherwise, so that a retry can tell theirs from
-/// that of another request. It is an entry for no symbol, so it changes no output.
-const EDITION: u32 = 1 << SYMBOL_BITS;
+/// An automaton that earlier releases compiled otherwise ends in its edition, so that a retry can tell theirs from
+/// that of another request. These are the words for the editions. Each is an entry for no symbol, and changes no output.
+const EDITIONS: [u32; 2] = [1 << SYMBOL_BITS, 2 << SYMBOL_BITS];
 
 /// What a user asks for besides the temperature and `top_p`, with vLLM's names and meanings.
 #[derive(Clone, Debug, PartialEq)]
@@ -110,7 +110,7 @@ fn first_that_fits<L: Copy>(
         let start = write(nfa, limits)?;
         let words = automaton::words(nfa.finish(start)?, &nfa.marks, deadline)?;
         let mut words = words.ok_or_else(|| Error::schema("conditions that no value fits"))?;
-        words.extend(nfa.is_revised.then_some(EDITION));
+        words.extend(nfa.is_revised.then_some(EDITIONS[nfa.edition]));
         let has_room = words.len() + size_of::<Settings>() / 4 <= tollgate_vm::MAX_STEERING;
         if has_room { Ok(words) } else { Err(Error::TooLarge) }
     };
@@ -218,7 +218,8 @@ pub fn fits(steering: &[u32], text: impl IntoIterator<Item = u8>) -> bool {
 
 /// Whether an earlier release made other words than `now` of the same preferences, and `then` may be those.
 pub fn may_predate(then: &[u32], now: &[u32]) -> bool {
-    now.last() == Some(&EDITION) && then.last() != Some(&EDITION)
+    let edition = |words: &[u32]| EDITIONS.iter().position(|word| words.last() == Some(word));
+    edition(then) < edition(now)
 }
 
 /// Whether an earlier steering and a later one differ at most in their automata, and both allow `text` as

@@ -48,6 +48,8 @@ pub struct Nfa {
     pub misses_counter: bool,
     /// Whether earlier releases may have made another automaton of the same constraint.
     pub is_revised: bool,
+    /// Which of the [editions](crate::EDITIONS) has last revised it.
+    pub edition: usize,
     /// What each pattern after the first stands for; see [`mark`](Self::mark).
     pub marks: Vec<Lengths>,
     mark_states: HashMap<Lengths, State>,
@@ -71,6 +73,7 @@ impl Nfa {
             has_counter,
             misses_counter: false,
             is_revised: false,
+            edition: 0,
             marks,
             mark_states,
         })

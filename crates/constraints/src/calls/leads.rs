@@ -2,7 +2,8 @@
 //!
 //! A call's *lead* is the format's opening, a tool's name, the format's middle and the brace of the arguments.
 //! White space within it is ignored, but in the opening's first word. The gateway reads an answer by the same
-//! rule, so a call is held exactly if it will be delivered as one.
+//! rule, so a call is held exactly if it will be delivered as one. A lead with any other name begins free
+//! arguments, in which no call begins.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +14,6 @@ use crate::nfa::State;
 /// whole row, and the leads of many tools do not fit an order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Watch {
-    /// Every tool's whole lead. Then a lead within free arguments is known to begin no call.
-    AllCalls,
     /// The whole leads of the tools that have schemas.
     HeldCalls,
     /// Enough of such a tool's name to tell it from the others, and then the other bytes of its lead in any
@@ -70,15 +69,37 @@ impl Leads {
 
         let tail = |(name, _): &(String, _)| compact(&format!("{name}{}", calls.middle));
         let tails = Vec::from_iter(calls.tools.iter().map(tail));
-        for (((_, schema), tail), &state) in calls.tools.iter().zip(&tails).zip(arguments) {
+        let mut in_names = Vec::new();
+        let other_names = calls.follows_free_calls().then(|| leads.add_other_names(calls));
+        for (((name, schema), tail), &state) in calls.tools.iter().zip(&tails).zip(arguments) {
             let exact = if watch == Watch::Initials { initials(tail, &tails) } else { tail.len() };
             if schema.is_some() {
-                leads.add_tail(trie, tail.split_at(exact), Target::Held(state));
-            } else if watch == Watch::AllCalls {
-                leads.add_tail(trie, tail.split_at(exact), Target::Free);
+                let path = leads.add_tail(trie, tail.split_at(exact), Target::Held(state));
+                in_names.extend(path.into_iter().take(name.len() + 1));
+            }
+        }
+        for node in in_names {
+            for (&byte, &target) in other_names.iter().flatten() {
+                leads.nodes[node].edges.entry(byte).or_insert(target);
             }
         }
         leads
+    }
+
+    /// One way to free arguments for every name that no schema holds, so that its size does not grow with the tools.
+    /// Gives the edges by which a name takes it, once that has left the names of the held tools.
+    fn add_other_names(&mut self, calls: &Calls) -> BTreeMap<u8, Target> {
+        let name = self.add_node(true);
+        let in_name = (0..=u8::MAX).filter(|&byte| is_name_byte(byte));
+        self.nodes[name].edges.extend(in_name.map(|byte| (byte, Target::Node(name))));
+        let mut node = name;
+        for byte in compact(&calls.middle) {
+            let next = self.add_node(true);
+            self.nodes[node].edges.insert(byte, Target::Node(next));
+            node = next;
+        }
+        self.nodes[node].edges.insert(b'{', Target::Free);
+        self.nodes[name].edges.clone()
     }
 
     fn add_node(&mut self, skips_space: bool) -> usize {
@@ -98,9 +119,16 @@ impl Leads {
         }
     }
 
-    /// The `exact` bytes, then any of the `others`, and then a brace.
-    fn add_tail(&mut self, mut node: usize, (exact, others): (&[u8], &[u8]), end: Target) {
+    /// The `exact` bytes, then any of the `others`, and then a brace. Gives the node before each exact byte.
+    fn add_tail(
+        &mut self,
+        mut node: usize,
+        (exact, others): (&[u8], &[u8]),
+        end: Target,
+    ) -> Vec<usize> {
+        let mut path = Vec::new();
         for &byte in exact {
+            path.push(node);
             let next = match self.nodes[node].edges.get(&byte) {
                 Some(&Target::Node(known)) => known,
                 _ => self.add_node(true),
@@ -110,6 +138,7 @@ impl Leads {
         }
         let loops = others.iter().map(|&byte| (byte, Target::Node(node)));
         self.nodes[node].edges.extend(loops.chain([(b'{', end)]));
+        path
     }
 
     /// Where `byte` takes the leads that have `reached` these nodes, and those that it begins.
@@ -120,6 +149,11 @@ impl Leads {
             edges.get(&byte).copied().or(stays.then_some(Target::Node(index)))
         })
     }
+}
+
+/// Whether a tool's name may have this byte.
+pub fn is_name_byte(byte: u8) -> bool {
+    !byte.is_ascii() || byte.is_ascii_alphanumeric() || b"_-.:/".contains(&byte)
 }
 
 /// What opens a further call, unless that ends as a first call begins.

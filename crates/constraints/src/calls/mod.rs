@@ -8,6 +8,7 @@ mod unlike;
 use serde_json::{Value, json};
 
 use self::free_text::{FreeText, Spot};
+pub use self::leads::is_name_byte;
 use self::leads::{Leads, Watch};
 use self::unlike::unlike_calls;
 use crate::error::{Deadline, Error};
@@ -54,19 +55,29 @@ pub enum Otherwise {
 impl Calls {
     /// What to try until the automaton fits an order, from the most exact to the smallest.
     pub(crate) fn ladder(&self, grammar: Grammar) -> Vec<(Limits, Watch)> {
-        let has_free_arguments = self.tools.iter().any(|(_, schema)| schema.is_none());
-        let has_free_text = has_free_arguments || matches!(self.otherwise, Otherwise::Text { .. });
-        let (exact, smallest): (&[_], _) = if !has_free_text {
+        let (exact, smallest): (&[_], _) = if !self.has_free_arguments() && !self.is_among_text() {
             (&[], Watch::HeldCalls)
         } else if self.is_tagged() {
             (&[Watch::HeldCalls], Watch::Opening)
-        } else if has_free_arguments {
-            (&[Watch::AllCalls, Watch::HeldCalls], Watch::Initials)
         } else {
             (&[Watch::HeldCalls], Watch::Initials)
         };
         let exact = exact.iter().map(|&watch| (Limits::LADDER[0], watch));
         exact.chain(Limits::ladder(grammar).into_iter().map(|limits| (limits, smallest))).collect()
+    }
+
+    fn has_free_arguments(&self) -> bool {
+        self.tools.iter().any(|(_, schema)| schema.is_none())
+    }
+
+    fn is_among_text(&self) -> bool {
+        matches!(self.otherwise, Otherwise::Text { .. })
+    }
+
+    /// Whether free calls must be found in the text, so that a call which their arguments quote is not held. A quoted
+    /// tag is in a string, where the escapes keep it from beginning a call.
+    fn follows_free_calls(&self) -> bool {
+        self.has_free_arguments() && self.is_among_text() && !self.is_tagged()
     }
 
     /// Whether every call opens with a tag such as `<tool_call>` or `[TOOL_CALLS]`, and so is unlike any JSON.
@@ -91,11 +102,12 @@ impl Calls {
         deadline: Deadline,
     ) -> Result<State, Error> {
         nfa.is_revised = true;
+        nfa.edition = usize::from(self.has_free_arguments() && !self.is_tagged());
         let names = nfa.junction()?;
         let arguments = self.tools.iter().map(|_| nfa.junction()).collect::<Result<Vec<_>, _>>()?;
         let rest = self.rest(nfa, names)?;
         let leads = Leads::new(self, watch, names, &arguments);
-        let is_among_text = matches!(self.otherwise, Otherwise::Text { .. });
+        let is_among_text = self.is_among_text();
         let mut free = FreeText::new(leads, (!is_among_text).then_some(rest));
         // Each byte of a name takes a whole row, so the smallest automaton leaves free calls to the schema if it can.
         let leaves_free_calls = watch == Watch::Initials && self.is_every_call_an_answer();

@@ -94,11 +94,23 @@ pub enum NoRoute {
     Ambiguous(String),
 }
 
+/// Which servers a request wants first, among those of the best standing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ranking {
+    /// Names or keys, the most wanted first. One that does not name a single listed server is passed over.
+    pub order: Arc<[String]>,
+    /// Whether the other servers come in the order of their prices.
+    pub is_by_price: bool,
+}
+
 /// One purchase's [`Route`]. Each server is drawn when it is needed, on what is known by then.
 #[derive(Debug)]
 pub struct Lottery {
     directory: Directory,
     named: Option<Vec<PartyKey>>,
+    /// The place of each server that its request has [ranked](Ranking).
+    ranks: BTreeMap<PartyKey, usize>,
+    is_by_price: bool,
     shunned: Vec<PartyKey>,
     lengths: Lengths,
     /// No server that could ask more is drawn.
@@ -145,6 +157,8 @@ impl Directory {
         Ok(Lottery {
             directory: self.clone(),
             named,
+            ranks: BTreeMap::new(),
+            is_by_price: false,
             shunned,
             lengths,
             budget: None,
@@ -163,6 +177,8 @@ impl Directory {
         Lottery {
             directory: self.clone(),
             named,
+            ranks: BTreeMap::new(),
+            is_by_price: false,
             shunned,
             lengths,
             budget: None,
@@ -362,6 +378,8 @@ impl State {
         }
         let best = ranked.iter().map(|(standing, _)| *standing).min();
         ranked.retain(|(standing, _)| Some(*standing) == best);
+        let first = ranked.iter().map(|(_, entry)| lottery.rank(entry)).min();
+        ranked.retain(|(_, entry)| Some(lottery.rank(entry)) == first);
         if self.in_flight >= CRUSH {
             let least = ranked.iter().map(|(_, it)| it.reputation.backlog()).min_by(f64::total_cmp);
             ranked.retain(|(_, entry)| Some(entry.reputation.backlog()) == least);
@@ -388,6 +406,21 @@ impl Lottery {
     pub fn highest_price(&self) -> Option<Credits> {
         let state = self.directory.state.lock();
         state.candidates_of(self).map(|entry| entry.listing.tariff.price(self.lengths)).max()
+    }
+
+    /// The same route, on which servers come in the order of `ranking`.
+    pub fn ranked(self, ranking: &Ranking) -> Self {
+        let state = self.directory.state.lock();
+        let found = ranking.order.iter().enumerate().rev();
+        let ranks =
+            found.filter_map(|(place, name)| Some((state.find(name).ok()?, place))).collect();
+        drop(state);
+        Self { ranks, is_by_price: ranking.is_by_price, ..self }
+    }
+
+    fn rank(&self, Entry { listing, .. }: &Entry) -> (usize, Option<Credits>) {
+        let place = self.ranks.get(&listing.server).copied().unwrap_or(usize::MAX);
+        (place, self.is_by_price.then(|| listing.tariff.price(self.lengths)))
     }
 
     /// The same route, without the servers that ask more than `budget`.

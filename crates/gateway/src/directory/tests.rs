@@ -100,6 +100,24 @@ fn assert_about(share: f64, expected: f64) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_ranked_route_takes_the_named_servers_first_and_then_the_cheapest() {
+    let directory =
+        market([9, 3, 2, 1].into_iter().enumerate().map(|(no, price)| server(no, price, STAKE)));
+    share_from(&directory, 0);
+    let ranking = Ranking { order: ["absent", "1"].map(String::from).into(), is_by_price: true };
+    for _ in 0..20 {
+        let route = directory.route(None, LENGTHS).unwrap().ranked(&ranking);
+        let mut tried = vec![];
+        for expected in [1, 3, 2] {
+            let listing = route.next(&tried).unwrap();
+            assert_eq!(number(&listing), expected);
+            route.ended(listing.server, Service::Sold, Duration::ZERO);
+            tried.push(listing.server);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn purchases_spread_over_equal_servers() {
     let directory = market((0..400).map(|number| server(number, 2, STAKE)));
     let mut sales = [0; 400];

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
-use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
 
@@ -13,24 +12,26 @@ use crate::api_keys::{ApiKey, ApiKeys, Denial};
 
 /// Holds a request until the keys are those of their file.
 pub async fn refresh_keys(State(keys): State<ApiKeys>, request: Request, next: Next) -> Response {
-    if secret(request.headers()).is_some() {
+    if secrets(request.headers()).next().is_some() {
         keys.refresh().await;
     }
     next.run(request).await
 }
 
 pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiError> {
-    let found = secret(headers).map_or(Err(Denial::Unknown), |secret| keys.find(secret));
-    Ok(found?)
+    let mut found = secrets(headers).map(|secret| keys.find(secret));
+    Ok(found.find(|it| !matches!(it, Err(Denial::Unknown))).unwrap_or(Err(Denial::Unknown))?)
 }
 
 /// The key of a request that is denied only until the file is mended.
 pub fn suspended_key(keys: &ApiKeys, headers: &HeaderMap) -> Option<Arc<ApiKey>> {
-    keys.last_known(secret(headers)?)
+    secrets(headers).find_map(|secret| keys.last_known(secret))
 }
 
-fn secret(headers: &HeaderMap) -> Option<&str> {
-    let credentials = headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+/// The bearer token, and then the header that Anthropic's clients send. Either may be meant for a proxy instead.
+fn secrets(headers: &HeaderMap) -> impl Iterator<Item = &str> {
+    let text = |name| headers.get(name)?.to_str().ok();
+    let credentials = text("authorization").and_then(|it| it.split_once(' '));
     let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    bearer.map(|(_, secret)| secret.trim())
+    bearer.map(|(_, secret)| secret).into_iter().chain(text("x-api-key")).map(str::trim)
 }

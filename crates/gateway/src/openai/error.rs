@@ -117,7 +117,8 @@ impl ApiError {
 
     /// The same error, for what may be a retry of the purchase of answer `id`.
     pub fn of_retry(self, id: AnswerId) -> Self {
-        let earlier = format!("an earlier try's order may yet be claimed, as answer {id}");
+        let earlier =
+            format!("if an earlier try has placed an order, it may yet be claimed as answer {id}");
         Self {
             message: format!("{} (nothing was ordered now, but {earlier})", self.message),
             ..self

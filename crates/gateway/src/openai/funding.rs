@@ -53,7 +53,8 @@ impl<'a> Pricing<'a> {
 
     pub fn quote(&self, lengths: Lengths) -> Result<Quote, ApiError> {
         let Model { buyer, directory, .. } = self.model;
-        let servers = directory.route(self.request.only.as_deref(), lengths)?;
+        let servers =
+            directory.route(self.request.only.as_deref(), lengths)?.ranked(&self.request.ranking);
         let audit = self.terms.map(|it| tollgate_rules::audit_price(it, buyer.manifest(), lengths));
         let audit = audit.unwrap_or_default();
         let [least, most] = [servers.lowest_live_price(), servers.highest_price()]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tollgate_constraints::{REASONING_TAGS, Revision};
-use tollgate_model_import::{CallFormat, Conversation, TextError, Tokenizer};
+use tollgate_model_import::{ChatPrompt, Conversation, TextError, Tokenizer};
 use tollgate_protocol::{Lengths, MAX_TOKENS, Token};
 
 use super::error::ApiError;
@@ -89,7 +89,7 @@ impl Prepared {
         for (_, tokens, _) in &prompts {
             check_input(request.endpoint, tokens.len(), steering.len())?;
         }
-        request.shed_schemas();
+        request.shed_schemas(&steering);
         Ok(Self { request, prompts, steering, overflow })
     }
 
@@ -165,41 +165,23 @@ fn chat_tokens(
     request: &mut Request,
     tokenizer: &Tokenizer,
 ) -> Result<Vec<Token>, TextError> {
-    let is_constrained = request.needs_automaton();
-    let (tokens, format) = encode_chat(chat, request.endpoint, is_constrained, tokenizer)?;
-    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer, is_constrained)?;
+    let ChatPrompt { tokens, format, unchecked } =
+        encode_chat(chat, request.endpoint, request.needs_automaton(), tokenizer)?;
+    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer)?;
+    request.earlier_prompts = Vec::from_iter(unchecked.map(Arc::from));
     if let Some(format) = format {
         request.use_format(format);
     }
     Ok(tokens)
 }
 
-/// The prompt, and how the model writes calls if the chat speaks of tools.
 pub fn encode_chat(
     chat: &Conversation,
     endpoint: Endpoint,
     is_constrained: bool,
     tokenizer: &Tokenizer,
-) -> Result<(Vec<Token>, Option<CallFormat>), TextError> {
-    let joined = joined(chat, endpoint);
-    let chat = joined.as_ref().unwrap_or(chat);
-    let encode = |chat: &Conversation, is_plain| {
-        let adapted = chat.speaks_of_tools().then(|| tokenizer.adapt_tools(chat.clone(), is_plain));
-        let (adapted, format) = adapted.transpose()?.unzip();
-        Ok((tokenizer.encode_conversation(adapted.as_ref().unwrap_or(chat))?, format))
-    };
-    let is_refused = |encoded: &Result<_, _>| {
-        matches!(encoded, Err(TextError::Refused(_) | TextError::TemplateFailed(_)))
-    };
-    let mut encoded = encode(chat, is_constrained);
-    // A template that refuses some order of calls and results may take them as plain turns.
-    if is_refused(&encoded) && !is_constrained && chat.speaks_of_tools() {
-        encoded = encode(chat, true);
-    }
-    if is_refused(&encoded) && chat.messages.iter().any(|it| it.tool_calls.len() > 1) {
-        encoded = encode(&chat.with_one_call_a_turn(), is_constrained);
-    }
-    encoded
+) -> Result<ChatPrompt, TextError> {
+    tokenizer.fit(joined(chat, endpoint).as_ref().unwrap_or(chat), is_constrained)
 }
 
 /// Only `/v1/responses` gives the parts of one turn as items of their own.
@@ -207,22 +189,16 @@ fn joined(chat: &Conversation, endpoint: Endpoint) -> Option<Conversation> {
     (endpoint == Endpoint::Responses).then(|| with_turns_joined(chat))?
 }
 
-/// An output that `is_constrained` can have no control token, so it could never close a tag that is one.
-fn opens_reasoning(
-    prompt: &[Token],
-    tokenizer: &Tokenizer,
-    is_constrained: bool,
-) -> Result<bool, TextError> {
+fn opens_reasoning(prompt: &[Token], tokenizer: &Tokenizer) -> Result<bool, TextError> {
     let end = &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..];
-    let opens = |text: String| text.trim_end().ends_with(REASONING_TAGS[0]);
     let spelt = tokenizer.spell_out(end)?;
     // Mistral's tags are known only as control tokens.
     let other = OTHER_REASONING_TAGS[0];
     let is_other = |&token: &Token| {
         matches!(tokenizer.piece(token), Ok([])) && tokenizer.literal(token) == Some(other)
     };
-    let is_open = spelt.trim_end().ends_with(other) && end.iter().any(is_other) || opens(spelt);
-    Ok(is_open && (!is_constrained || opens(tokenizer.decode(end)?)))
+    let spelt = spelt.trim_end();
+    Ok(spelt.ends_with(REASONING_TAGS[0]) || spelt.ends_with(other) && end.iter().any(is_other))
 }
 
 /// Gives `request` what it needs to know a purchase that an earlier try has made with another `prompt`.
@@ -235,13 +211,15 @@ fn note_other_prompts(
     if !request.has_date && tokenizer.tells_date() {
         request.undated_chat = Some(serde_json::to_string(chat).expect("it came from JSON").into());
     } else {
-        request.earlier_prompt = earlier_prompt(chat, request.endpoint, prompt, tokenizer)
-            .map_err(|error| ApiError::unavailable("overloaded", error))?;
+        let unchecked = request.earlier_prompts.first().map_or(prompt, |it| it);
+        let earlier = earlier_prompt(chat, request.endpoint, unchecked, tokenizer);
+        let earlier = earlier.map_err(|error| ApiError::unavailable("overloaded", error))?;
+        request.earlier_prompts.extend(earlier);
     }
     Ok(())
 }
 
-/// The prompt that earlier releases made of `chat`, unless it is `prompt` or they refused the chat.
+/// The prompt that the first releases made of `chat`, unless they refused it or made the [unchecked](ChatPrompt) `prompt`.
 pub fn earlier_prompt(
     chat: &Conversation,
     endpoint: Endpoint,

@@ -40,7 +40,7 @@ use std::time::Duration;
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use axum::middleware::{from_fn, from_fn_with_state, map_request};
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
@@ -227,7 +227,6 @@ impl Gateway {
             })
             .fallback(async |method, uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
             .layer(from_fn_with_state(self.api_keys.clone(), auth::refresh_keys))
-            .layer(map_request(utility::accept_x_api_key))
             .layer(from_fn(headers::add))
             .with_state(self)
     }

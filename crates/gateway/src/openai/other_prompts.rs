@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use jiff::{Timestamp, ToSpan};
 use tollgate_listener::Owner;
-use tollgate_model_import::{Conversation, Date, TextError, Tokenizer};
+use tollgate_model_import::{ChatPrompt, Conversation, Date, TextError, Tokenizer};
 use tollgate_protocol::{PartyKey, Token};
 use tollgate_wire::Backoff;
 
@@ -31,7 +31,8 @@ pub fn of(
     user: PartyKey,
 ) -> Option<Arc<dyn OtherPrompts>> {
     let Some(chat) = UndatedChat::of(request, tokenizer) else {
-        return Some(Arc::new(OfEarlierRelease(request.earlier_prompt.clone()?)));
+        let prompts = request.earlier_prompts.clone();
+        return (!prompts.is_empty()).then(|| Arc::new(OfEarlierReleases(prompts)) as _);
     };
     Some(Arc::new(OfOtherDays { gateway: gateway.clone(), user, chat }))
 }
@@ -63,11 +64,11 @@ pub fn unchanged_since_s(request: &Request) -> i64 {
     if request.undated_chat.is_some() { midnight_s + READING_S } else { 0 }
 }
 
-struct OfEarlierRelease(Arc<[Token]>);
+struct OfEarlierReleases(Vec<Arc<[Token]>>);
 
-impl OtherPrompts for OfEarlierRelease {
+impl OtherPrompts for OfEarlierReleases {
     fn include<'a>(&'a self, bought: &'a [Token], _age: Duration) -> BoxFuture<'a, bool> {
-        async { *self.0 == *bought }.boxed()
+        async { self.0.iter().any(|prompt| **prompt == *bought) }.boxed()
     }
 }
 
@@ -116,15 +117,27 @@ impl UndatedChat {
     }
 
     fn prompt_of(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
-        encode_chat(chat, self.endpoint, self.is_constrained, &self.tokenizer).map(|it| it.0)
+        encode_chat(chat, self.endpoint, self.is_constrained, &self.tokenizer).map(|it| it.tokens)
     }
 
     /// Whether its prompt was `bought` when a claim of this `age` was ordered.
     fn was(&self, bought: &[Token], age: Duration) -> Result<bool, TextError> {
-        let &Self { endpoint, ref tokenizer, .. } = self;
+        Ok(self.was_as(|it| it.tokens, bought, age)?
+            || self.was_as(|it| it.unchecked.unwrap_or(it.tokens), bought, age)?)
+    }
+
+    /// The same, for the one of its prompts that `pick` takes.
+    fn was_as(
+        &self,
+        pick: fn(ChatPrompt) -> Vec<Token>,
+        bought: &[Token],
+        age: Duration,
+    ) -> Result<bool, TextError> {
+        let &Self { endpoint, is_constrained, ref tokenizer, .. } = self;
         let chat = self.parse();
         let on = |date| Conversation { date, ..chat.clone() };
-        let prompt_on = |date| self.prompt_of(&on(date));
+        let prompt_on =
+            |date| encode_chat(&on(date), endpoint, is_constrained, tokenizer).map(pick);
         let likeliest_day = day_before_now(age);
         let likeliest = prompt_on(likeliest_day)?;
         if likeliest == bought {

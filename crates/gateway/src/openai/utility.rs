@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::body::Body;
-use axum::extract::{Request as HttpRequest, State};
-use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tollgate_listener::Owner;
+use tollgate_protocol::Lengths;
 
 use super::error::ApiError;
 use super::input::prompt_tokens;
@@ -26,15 +26,6 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/tokenize", post(tokenize))
         .route("/detokenize", post(detokenize))
         .route("/v1/messages/count_tokens", post(count_tokens))
-}
-
-/// Anthropic's clients send their key in a header of its own.
-pub async fn accept_x_api_key(mut request: HttpRequest) -> HttpRequest {
-    let key = request.headers().get("x-api-key").map(HeaderValue::as_bytes);
-    if let Some(Ok(bearer)) = key.map(|key| HeaderValue::from_bytes(&[b"Bearer ", key].concat())) {
-        request.headers_mut().entry(AUTHORIZATION).or_insert(bearer);
-    }
-    request
 }
 
 /// It needs no key, so that a load balancer can ask.
@@ -84,7 +75,12 @@ async fn count_tokens(
     answer(&gateway, &headers, body, |gateway, body| {
         let mut request = Request::parse(Endpoint::Messages, body)?;
         let model = gateway.models.named(&request.model)?;
-        Ok(json!({"input_tokens": prompt_tokens(&request.prompt.clone(), &mut request, &model.tokenizer)?.len()}))
+        let prompt = prompt_tokens(&request.prompt.clone(), &mut request, &model.tokenizer)?;
+        let steering =
+            request.steering(&gateway.steering, model.manifest().vocabulary, model.revision)?;
+        let lengths =
+            Lengths { prompt: prompt.len() as u32, steering: steering.len() as u32, output: 0 };
+        Ok(json!({"input_tokens": lengths.input_tokens()}))
     })
     .await
 }

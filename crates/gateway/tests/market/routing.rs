@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
+use serde_json::json;
 use tollgate_gateway::buyer::{Bought, Failure, Listing, Purchase, Route, Service};
 use tollgate_gateway::directory::Directory;
 use tollgate_protocol::{
@@ -14,6 +15,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::market::Seller;
 
+use crate::api::{gateway, post};
 use crate::resent::TransactOnce;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase};
 
@@ -193,4 +195,22 @@ async fn only_the_server_that_lets_a_purchase_down_is_blamed() {
     let stream = Some(tokio::sync::mpsc::unbounded_channel().0);
     let diverging = Purchase { stream, ..purchase(&user, &[&liar, &honest]) };
     assert_eq!(heard(diverging, false).await, [Failed, Excused]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_goes_to_the_first_server_of_its_order() {
+    let square = Square::open().await;
+    for name in ["first", "second", "third"] {
+        square.server(name, |_| {}).await;
+    }
+    let api = gateway(&square, &square.party(PLENTY).await).await;
+    let seller = async |provider| {
+        post(api.clone(), None, json!({"provider": provider})).await.parts[0]["provider"].take()
+    };
+    for name in ["first", "second", "third"] {
+        assert_eq!(seller(json!({"only": [name]})).await, name);
+    }
+    for _ in 0..10 {
+        assert_eq!(seller(json!({"order": ["second", "first"]})).await, "second");
+    }
 }

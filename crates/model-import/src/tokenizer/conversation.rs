@@ -17,6 +17,8 @@ pub struct Conversation {
     pub messages: Vec<Message>,
     /// What the assistant may call, each as `{"type": "function", "function": {"name": ...}}`.
     pub tools: Vec<Json>,
+    /// Inputs that show how to call a tool, by its name.
+    pub examples: BTreeMap<String, Json>,
     /// What a template that asks for today's date is told.
     #[serde(with = "date_as_text")]
     pub date: Date,
@@ -24,6 +26,8 @@ pub struct Conversation {
     pub settings: BTreeMap<String, Json>,
     /// Whether the model is to continue the last message, which is then the assistant's.
     pub is_continued: bool,
+    /// Whether a constraint holds the answer from its first byte, which leaves no room for reasoning.
+    pub is_answer_held: bool,
     /// Whether fractions are printed as earlier releases printed them.
     pub has_plain_fractions: bool,
 }
@@ -43,6 +47,8 @@ pub struct Message {
     pub tool_calls: Vec<ToolCall>,
     /// The call that a tool answers.
     pub tool_call_id: Option<String>,
+    /// Whether it was meant for an earlier turn only, so that the model is no longer to see it.
+    pub is_cleared: bool,
 }
 
 /// An assistant's call of a function.
@@ -72,37 +78,16 @@ impl Conversation {
         "raise_exception",
     ];
 
-    /// The same with a turn for each call, and each result after its call. Some templates take no other.
-    pub fn with_one_call_a_turn(&self) -> Self {
-        let mut messages = Vec::new();
-        for exchange in self.messages.chunk_by(|_, next| next.role == "tool") {
-            let mut turn = exchange[0].clone();
-            let calls = std::mem::take(&mut turn.tool_calls);
-            let places = BTreeMap::from_iter(calls.iter().map(|call| call.id.clone()).zip(0..));
-            let place = |result: &Message| places.get(result.tool_call_id.as_ref()?).copied();
-            let mut placed = Vec::from_iter(calls.is_empty().then(|| (0, turn.clone())));
-            for (place, call) in calls.into_iter().enumerate() {
-                let words = std::mem::replace(&mut turn, Message::new("assistant", ""));
-                placed.push((place, Message { tool_calls: vec![call], ..words }));
-            }
-            placed.extend(
-                exchange[1..].iter().map(|it| (place(it).unwrap_or(usize::MAX), it.clone())),
-            );
-            placed.sort_by_key(|&(place, _)| place);
-            messages.extend(placed.into_iter().map(|(_, message)| message));
-        }
-        Self { messages, ..self.clone() }
-    }
-
     /// These turns, with no tools, on the default date.
     pub fn new(messages: Vec<Message>) -> Self {
-        let (tools, settings) = Default::default();
         Self {
             messages,
-            tools,
+            tools: Vec::new(),
+            examples: BTreeMap::new(),
             date: Self::DEFAULT_DATE,
-            settings,
+            settings: BTreeMap::new(),
             is_continued: false,
+            is_answer_held: false,
             has_plain_fractions: false,
         }
     }
@@ -143,13 +128,14 @@ impl Message {
             reasoning: String::new(),
             tool_calls: Vec::new(),
             tool_call_id: None,
+            is_cleared: false,
         }
     }
 
     /// Templates ask whether a key is there, so one with nothing to say is left out. `called` has the
     /// function of each call in the latest turn that is no result.
     fn value(&self, called: &BTreeMap<&String, &String>) -> Value {
-        let Self { role, name, content, reasoning, tool_calls, tool_call_id } = self;
+        let Self { role, name, content, reasoning, tool_calls, tool_call_id, .. } = self;
         let mut fields = vec![("role", role.clone().into()), ("content", content.clone().into())];
         if !reasoning.is_empty() {
             fields.extend(
@@ -191,24 +177,4 @@ mod date_as_text {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Date, D::Error> {
         String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
     }
-}
-
-#[test]
-fn a_turn_of_two_calls_can_be_written_as_two_turns_that_each_have_their_result() {
-    let calls = |words, ids: &[&str]| {
-        let call = |id: &&str| ToolCall {
-            id: id.to_string(),
-            name: "f".into(),
-            arguments: serde_json::from_str("{}").unwrap(),
-        };
-        Message { tool_calls: ids.iter().map(call).collect(), ..Message::new("assistant", words) }
-    };
-    let result = |id: &str| Message { tool_call_id: Some(id.into()), ..Message::new("tool", id) };
-    let user = || Message::new("user", "Go");
-    let chat =
-        Conversation::new(vec![user(), calls("So", &["a", "b"]), result("b"), result("a"), user()]);
-    assert_eq!(
-        chat.with_one_call_a_turn().messages,
-        [user(), calls("So", &["a"]), result("a"), calls("", &["b"]), result("b"), user()]
-    );
 }

@@ -36,6 +36,14 @@ impl Json {
         for_template(&self.0)
     }
 
+    /// Adds `text` to the description of the tool that this is. Any other value stays as it is.
+    pub(super) fn add_to_description(&mut self, text: &str) {
+        if let Some(function) = self.0.get_mut("function").filter(|it| it.is_object()) {
+            let description = function["description"].as_str().unwrap_or_default();
+            function["description"] = format!("{description}{text}").trim_start().into();
+        }
+    }
+
     /// Rounds its long integers, as `serde_json` would have. Says whether it then has a float.
     pub(super) fn round(&mut self) -> bool {
         let mut has_float = false;

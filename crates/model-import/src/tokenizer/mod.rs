@@ -8,6 +8,7 @@ mod decoder;
 mod digest;
 mod earlier;
 mod escaping;
+mod fitting;
 mod foreign;
 mod forgery;
 mod from_folder;
@@ -16,11 +17,13 @@ mod json;
 mod merge;
 mod prefill;
 mod printing;
+mod rearranging;
 #[cfg(test)]
 mod references;
 mod scheme;
 mod seeded;
 mod tools;
+mod tracing;
 mod trained;
 mod vocabulary;
 mod words;
@@ -35,6 +38,7 @@ use self::chat::ChatTemplate;
 pub use self::conversation::{Conversation, Date, Message, ToolCall};
 pub use self::decoder::Decoder;
 use self::digest::Digest;
+pub use self::fitting::ChatPrompt;
 use self::foreign::ForeignTemplate;
 pub use self::foreign::isolate_templates;
 pub(crate) use self::from_folder::check_declared_tokens;
@@ -68,6 +72,11 @@ pub enum TextError {
     /// The chat template rejected the conversation.
     #[error("the model's chat template refused the messages ({0}); check their roles and order")]
     Refused(String),
+    /// The chat template leaves this part of the conversation out, however that is arranged.
+    #[error(
+        "the model's chat template would leave {0} out of the prompt; remove it, or use another model"
+    )]
+    LeftOut(String),
     /// The chat template broke down on a conversation that it did not reject.
     #[error("the model's chat template failed ({0}); send raw text, or use another model")]
     TemplateFailed(String),
@@ -250,11 +259,21 @@ impl Tokenizer {
     /// that is spelt out anywhere in the conversation stays text, and one that the template would
     /// make out of its parts is refused.
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
+        self.encode_with_ending(chat, &|_| String::new())
+    }
+
+    /// The same, followed by the `ending` for what the template has written.
+    fn encode_with_ending(
+        &self,
+        chat: &Conversation,
+        ending: &dyn Fn(&str) -> String,
+    ) -> Result<Vec<Token>, TextError> {
         let (escaped, escape) = self.escape(chat)?.unzip();
         let chat = escaped.as_ref().unwrap_or(chat);
         let (layout, prompt) = Layout::choose(&|chat| self.render(chat), chat)?;
         self.refuse_forgery(chat, layout, &prompt, escape)?;
-        let tokens = self.encode_escaped(&prompt, escape)?;
+        let ending = ending(&prompt);
+        let tokens = self.encode_escaped(&(prompt + &ending), escape)?;
         Ok(if self.starts_chats { self.with_start(tokens) } else { tokens })
     }
 

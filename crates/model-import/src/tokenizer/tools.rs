@@ -8,49 +8,44 @@ use super::conversation::{Conversation, Message};
 
 /// How a model's prompts tell it of tools.
 #[derive(Clone, Debug)]
-pub(super) enum ToolSupport {
-    /// Its template does, and calls have this format.
-    Template(CallFormat),
-    /// Tools, calls and results are written into ordinary messages.
-    Text {
-        has_system_role: bool,
-        /// The template's own format, if only its control tokens mark a call. It serves free outputs.
-        marked: Option<CallFormat>,
-    },
+pub(super) struct ToolSupport {
+    /// The format of calls, if the template has a place for tools.
+    own: Option<CallFormat>,
+    /// Whether only control tokens mark a call in that format. It then serves only free outputs.
+    is_marked: bool,
+    has_system_role: bool,
 }
 
 impl ToolSupport {
     pub fn learn(render: Render, as_text: &dyn Fn(&str) -> String) -> Result<Self, TextError> {
         const RULES: &str = "Probe rules";
-        let own = CallFormat::learn(render)?;
-        if let Some(format) = own.as_ref().and_then(|own| own.shown_by(as_text)) {
-            return Ok(Self::Template(format));
-        }
+        let learnt = CallFormat::learn(render)?;
+        let in_text = learnt.as_ref().and_then(|it| it.shown_by(as_text));
+        let marked =
+            learnt.filter(|_| in_text.is_none()).and_then(|it| it.shown_by(&str::to_owned));
         let messages = vec![Message::new("system", RULES), Message::new("user", "First")];
         let prompt = unless_refused(render(&Conversation::new(messages)))?;
-        Ok(Self::Text {
+        Ok(Self {
+            is_marked: marked.is_some(),
+            own: in_text.or(marked),
             has_system_role: prompt.is_some_and(|prompt| prompt.contains(RULES)),
-            marked: own.and_then(|own| own.shown_by(&str::to_owned)),
         })
     }
 
     pub fn needs_control_tokens(&self) -> bool {
-        matches!(self, Self::Text { marked: Some(_), .. })
+        self.is_marked
     }
 
     /// `chat` as the template should be given it, and the format in which the model will call.
-    pub fn adapt(
-        &self,
-        mut chat: Conversation,
-        is_constrained: bool,
-    ) -> (Conversation, CallFormat) {
-        let has_system_role = match self {
-            Self::Template(format) => return (chat, format.clone()),
-            Self::Text { marked: Some(format), .. } if !is_constrained => {
-                return (chat, format.clone());
-            }
-            Self::Text { has_system_role, .. } => *has_system_role,
-        };
+    pub fn adapt(&self, chat: Conversation, is_constrained: bool) -> (Conversation, CallFormat) {
+        match &self.own {
+            Some(format) if !(self.is_marked && is_constrained) => (chat, format.clone()),
+            _ => self.as_text(chat),
+        }
+    }
+
+    /// The same, with tools, calls and results written into ordinary messages.
+    pub fn as_text(&self, mut chat: Conversation) -> (Conversation, CallFormat) {
         let format = CallFormat::fallback();
         chat.messages = as_plain_turns(chat.messages, &format);
         let tools = std::mem::take(&mut chat.tools);
@@ -67,7 +62,9 @@ impl ToolSupport {
         );
         match chat.messages.first_mut() {
             Some(first) if first.role == "system" => first.content += &format!("\n\n{guide}"),
-            Some(first) if !has_system_role => first.content.insert_str(0, &format!("{guide}\n\n")),
+            Some(first) if !self.has_system_role => {
+                first.content.insert_str(0, &format!("{guide}\n\n"))
+            }
             _ => chat.messages.insert(0, Message::new("system", guide)),
         }
         (chat, format)

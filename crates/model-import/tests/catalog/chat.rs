@@ -215,3 +215,20 @@ fn a_folders_chat_has_a_start_token_only_if_its_template_writes_one() {
         assert_eq!(tokenizer.encode("hi").unwrap(), [1, 7]);
     }
 }
+
+#[test]
+fn a_chat_is_refused_if_its_template_leaves_a_part_out_however_it_is_arranged() {
+    let messages = [("user", "a"), ("assistant", "b"), ("user", "c")];
+    let chat = Conversation::new(messages.map(|(role, it)| Message::new(role, it)).into());
+    // Both prompts have the letter of the missing message by chance.
+    for (template, part) in [
+        ("banana: {{ messages[-1].content }}", "message 1"),
+        (
+            "{% for it in messages if it.role == 'user' %}ab{{ it.content }}{% endfor %}",
+            "message 2",
+        ),
+    ] {
+        let refusal = open(with_template(template)).fit(&chat, false).unwrap_err();
+        assert!(refusal.to_string().contains(part) && !refusal.is_the_models_fault(), "{refusal}");
+    }
+}

@@ -57,7 +57,7 @@ impl Blocks {
         let calls = request.tools.as_ref().zip(request.call_format.as_ref());
         let parser = calls.map(|(tools, format)| {
             let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
-            let parser = CallParser::new(format, &names, tools.is_parallel);
+            let parser = CallParser::new(format, &names, tools.is_parallel, tools.steering.clone());
             let has_free_text = !request.is_constrained || request.has_free_text;
             let strict = tools.callable.iter().filter(|tool| tool.is_strict);
             let strict = Vec::from_iter(strict.map(|tool| tool.name.as_str()));

@@ -4,8 +4,12 @@
 //! Until then the text is held back, and if it turns out otherwise it stays text.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
+use tollgate_constraints::{REASONING_TAGS, is_name_byte};
 use tollgate_model_import::CallFormat;
+
+use super::varied;
 
 /// A part of an answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,11 +26,15 @@ type Lead = (String, String);
 
 /// White space within the format is ignored, since a model that no automaton holds may vary it.
 pub struct CallParser {
+    format: CallFormat,
+    steering: Arc<[u32]>,
     marker: String,
     /// Where there is no free text, the leads of strict tools as the automaton writes them. It holds no other spelling.
     strict_leads: Vec<String>,
     first_leads: Vec<Lead>,
     later_leads: Vec<Lead>,
+    /// What follows a name up to the brace of the arguments, and the format's close, with no white space.
+    middle: String,
     close: String,
     is_parallel: bool,
     state: State,
@@ -35,6 +43,10 @@ pub struct CallParser {
     /// The text that may yet be part of the format, and the same with no white space.
     held: String,
     compact: String,
+    /// How much of `middle` the held text ends in, while that may be a lead with any name.
+    middle_read: Option<usize>,
+    /// So many more characters were part of an object that was no varied call, and so begin none.
+    unvaried: usize,
     pieces: Vec<Piece>,
 }
 
@@ -47,11 +59,11 @@ enum State {
     Text,
     /// The marker has been read.
     Lead,
-    Arguments {
-        depth: usize,
-        is_in_string: bool,
-        is_escaped: bool,
-    },
+    Arguments(Nesting),
+    /// In the arguments of a call of no known tool. They stay text, with any call that they quote.
+    UnknownCall(Nesting),
+    /// In an object that may be a [varied] call. It is held to its end.
+    Varied(Nesting),
     /// Another call may follow, or the format's close.
     AfterCall,
     /// The one call that was allowed has ended.
@@ -61,8 +73,41 @@ enum State {
     },
 }
 
+/// Where in a JSON object the text is.
+#[derive(Clone, Copy)]
+struct Nesting {
+    depth: usize,
+    is_in_string: bool,
+    is_escaped: bool,
+}
+
+impl Nesting {
+    const OPENED: Self = Self { depth: 1, is_in_string: false, is_escaped: false };
+
+    /// None if `character` ends the object.
+    fn after(self, character: char) -> Option<Self> {
+        let Self { depth, is_in_string, is_escaped } = self;
+        let depth = match character {
+            '{' | '[' if !is_in_string => depth + 1,
+            '}' | ']' if !is_in_string => depth - 1,
+            _ => depth,
+        };
+        (depth > 0).then_some(Self {
+            depth,
+            is_in_string: is_in_string != (character == '"' && !is_escaped),
+            is_escaped: is_in_string && character == '\\' && !is_escaped,
+        })
+    }
+}
+
 impl CallParser {
-    pub fn new(format: &CallFormat, names: &[&str], is_parallel: bool) -> Self {
+    /// `steering` is the order's.
+    pub fn new(
+        format: &CallFormat,
+        names: &[&str],
+        is_parallel: bool,
+        steering: Arc<[u32]>,
+    ) -> Self {
         let leads = |start: &String| {
             let lead = |&name: &&str| {
                 (compact(&format!("{start}{name}{}{{", format.middle)), name.to_owned())
@@ -70,16 +115,21 @@ impl CallParser {
             Vec::from_iter(names.iter().map(lead))
         };
         Self {
+            format: format.clone(),
+            steering,
             marker: format.marker().to_owned(),
             strict_leads: Vec::new(),
             first_leads: leads(&format.open),
             later_leads: format.between.as_ref().map(leads).unwrap_or_default(),
+            middle: compact(&format.middle) + "{",
             close: compact(&format.close),
             is_parallel,
             state: State::Text,
             outside_calls: State::Text,
             held: String::new(),
             compact: String::new(),
+            middle_read: None,
+            unvaried: 0,
             pieces: Vec::new(),
         }
     }
@@ -104,9 +154,14 @@ impl CallParser {
         }
     }
 
-    /// Whether the text has ended before any whole marker that might begin a call.
+    /// Whether the text has ended before any whole marker that might begin a call of a known tool.
     pub fn is_in_text(&self) -> bool {
-        matches!(self.state, State::Text)
+        match self.state {
+            State::Lead => {
+                !self.first_leads.iter().any(|(lead, _)| lead.starts_with(&self.compact))
+            }
+            state => matches!(state, State::Text | State::Varied(_)),
+        }
     }
 
     /// Whether the one call that was allowed has ended.
@@ -138,22 +193,26 @@ impl CallParser {
                     _ => return self.give_up(),
                 }
             }
-            State::Arguments { depth, is_in_string, is_escaped } => {
+            State::Arguments(nesting) => {
                 self.emit(Piece::Arguments, character);
-                let depth = match character {
-                    '{' | '[' if !is_in_string => depth + 1,
-                    '}' | ']' if !is_in_string => depth - 1,
-                    _ => depth,
+                self.state = nesting.after(character).map_or(self.after_call(), State::Arguments);
+            }
+            State::UnknownCall(nesting) => {
+                self.emit(Piece::Text, character);
+                self.state = nesting.after(character).map_or(State::Text, State::UnknownCall);
+            }
+            State::Varied(nesting) => {
+                let may_be_call = match nesting {
+                    Nesting { is_in_string: true, .. } => character != '\n',
+                    Nesting { depth: 1, .. } => varied::may_go_on(&self.held, character),
+                    _ => true,
                 };
-                self.state = match depth {
-                    0 if self.is_parallel => State::AfterCall,
-                    0 => State::Done { after: 0 },
-                    _ => State::Arguments {
-                        depth,
-                        is_in_string: is_in_string != (character == '"' && !is_escaped),
-                        is_escaped: is_in_string && character == '\\' && !is_escaped,
-                    },
-                };
+                self.held.push(character);
+                match nesting.after(character) {
+                    Some(next) if may_be_call => self.state = State::Varied(next),
+                    None if self.take_varied_call().is_some() => return "}".to_owned(),
+                    _ => return self.give_up(),
+                }
             }
             State::Text => {
                 self.held.push(character);
@@ -167,16 +226,30 @@ impl CallParser {
             State::Lead | State::AfterCall => {
                 self.held.push(character);
                 if !character.is_ascii_whitespace() {
-                    self.compact.push(character);
-                    return self.match_lead();
+                    return self.match_lead(character);
                 }
             }
         }
         String::new()
     }
 
-    fn match_lead(&mut self) -> String {
+    fn after_call(&self) -> State {
+        if self.is_parallel { State::AfterCall } else { State::Done { after: 0 } }
+    }
+
+    /// Takes the next `character` of a lead that is no white space.
+    fn match_lead(&mut self, character: char) -> String {
         let is_after_call = matches!(self.state, State::AfterCall);
+        let opening =
+            if is_after_call { self.format.between.as_ref() } else { Some(&self.format.open) };
+        let is_opened = opening.is_some_and(|it| compact(it) == self.compact);
+        self.compact.push(character);
+        let middle_read = if is_opened { Some(0) } else { self.middle_read };
+        self.middle_read = middle_read.and_then(|read| {
+            let is_next = self.middle[read..].starts_with(character);
+            let is_in_name = read == 0 && u8::try_from(character).map_or(true, is_name_byte);
+            if is_next { Some(read + character.len_utf8()) } else { is_in_name.then_some(0) }
+        });
         let leads = if is_after_call { &self.later_leads } else { &self.first_leads };
         match leads.iter().find(|(lead, _)| lead.starts_with(&self.compact)) {
             Some((lead, name)) if *lead == self.compact => {
@@ -185,22 +258,65 @@ impl CallParser {
                     return self.give_up();
                 }
                 self.pieces.extend([Piece::Call(name.clone()), Piece::Arguments("{".to_owned())]);
-                self.state = State::Arguments { depth: 1, is_in_string: false, is_escaped: false };
-                self.held.clear();
-                self.compact.clear();
+                self.state = State::Arguments(Nesting::OPENED);
+                self.take_held();
             }
             Some(_) => {}
             None if is_after_call && self.close.starts_with(&self.compact) => {}
+            None if !matches!(self.outside_calls, State::Text) => return self.give_up(),
+            None if self.middle_read == Some(self.middle.len()) => {
+                let lead = if is_after_call { self.give_up() } else { self.take_held() };
+                lead.chars().for_each(|character| self.emit(Piece::Text, character));
+                self.state = State::UnknownCall(Nesting::OPENED);
+            }
+            None if self.middle_read.is_some() => {}
             None => return self.give_up(),
         }
         String::new()
     }
 
-    /// The held text begins no call. Returns the part of it in which another might begin.
+    /// Delivers the held object as a call, if it is one. No automaton has held it, so it must be one that the
+    /// automaton would have allowed in the format's own spelling.
+    fn take_varied_call(&mut self) -> Option<()> {
+        let (name, arguments) = varied::read(&self.held[self.held.find('{')?..])?;
+        self.first_leads.iter().find(|(_, known)| *known == name)?;
+        let CallFormat { open, middle, close, .. } = &self.format;
+        let respelt = [REASONING_TAGS[1], open, &name, middle, arguments, close].concat();
+        tollgate_constraints::fits(&self.steering, respelt.bytes()).then_some(())?;
+        self.pieces.extend([Piece::Call(name), Piece::Arguments(arguments.to_owned())]);
+        self.state = self.after_call();
+        self.take_held();
+        Some(())
+    }
+
+    /// Where the held text goes on after the brace of an object that may be a [varied] call.
+    fn start_of_varied_call(&self) -> Option<usize> {
+        let is_in_text =
+            matches!((self.state, self.outside_calls), (State::Text | State::Lead, State::Text));
+        let (before, _) = self.held.split_once('{').filter(|_| is_in_text && self.unvaried == 0)?;
+        let (tag, _) = self.format.open.split_once('{').filter(|_| self.close.starts_with('}'))?;
+        (before.trim_end() == tag.trim_end()).then_some(before.len() + 1)
+    }
+
+    fn take_held(&mut self) -> String {
+        self.compact.clear();
+        self.middle_read = None;
+        std::mem::take(&mut self.held)
+    }
+
+    /// The held text begins no call in the way that it was read. Returns the part of it that must be read again.
     fn give_up(&mut self) -> String {
-        let held = std::mem::take(&mut self.held);
+        if let Some(start) = self.start_of_varied_call() {
+            self.state = State::Varied(Nesting::OPENED);
+            self.held = self.take_held();
+            return self.held.split_off(start);
+        }
         let compact = std::mem::take(&mut self.compact);
+        let held = self.take_held();
         let mut rest = held.chars();
+        if let State::Varied(_) = self.state {
+            self.unvaried = held.chars().count() - 1;
+        }
         if let State::AfterCall = std::mem::replace(&mut self.state, self.outside_calls) {
             // A model may leave out the closing tag, and write only the brackets before it.
             let is_closed = compact.starts_with(&self.close) || self.close.starts_with(&compact);
@@ -215,6 +331,7 @@ impl CallParser {
     }
 
     fn emit(&mut self, kind: fn(String) -> Piece, character: char) {
+        self.unvaried = self.unvaried.saturating_sub(1);
         match (self.pieces.last_mut(), kind(character.into())) {
             (Some(Piece::Text(text)), Piece::Text(more))
             | (Some(Piece::Arguments(text)), Piece::Arguments(more)) => *text += &more,
@@ -235,7 +352,7 @@ mod tests {
 
     /// The pieces of `text` in one string, with a call as `«NAME»` and then its arguments.
     fn parse(format: &CallFormat, is_parallel: bool, parts: &[&str]) -> String {
-        let mut parser = CallParser::new(format, &["f", "ff"], is_parallel);
+        let mut parser = CallParser::new(format, &["f", "ff"], is_parallel, Arc::default());
         let mut pieces = Vec::from_iter(parts.iter().flat_map(|part| parser.push(part, false)));
         pieces.extend(parser.push("", true));
         let show = |piece| match piece {
@@ -267,6 +384,33 @@ mod tests {
     }
 
     #[test]
+    fn a_call_may_have_other_keys_than_its_format_and_other_objects_stay_text() {
+        let [open, middle, close] =
+            [r#"{"name": ""#, r#"", "parameters": "#, "}"].map(str::to_owned);
+        let bare = CallFormat { open, middle, between: None, close };
+        for (object, is_call) in [
+            (r#"{"type": "function", "name": "f", "parameters": {"a": 1}}"#, true),
+            (r#"{"name": "f", "args": {"a": 1}}"#, true),
+            (r#"{"name": "f", "arguments": {"a": 1}}"#, true),
+            ("{\n  \"arguments\": {\"a\": 1},\n  \"name\": \"f\"\n}", true),
+            (r#"{"type": "function", "function": {"name": "f", "arguments": {"a": 1}}}"#, true),
+            (r#"{"function": "f", "parameters": {"a": 1}}"#, true),
+            (r#"{"type": "function", "name": "g", "parameters": {"a": 1}}"#, false),
+            (r#"{"function": {"name": "f", "description": "", "parameters": {"a": 1}}}"#, false),
+            (r#"{"name": "f"}"#, false),
+            (r#"{"type": "function", "name": "f", "parameters": {"a": 1"#, false),
+            (r#"{"type": "object", "properties": {}}"#, false),
+        ] {
+            let tagged = format!("<tool_call>\n{object}\n</tool_call>");
+            for (format, call) in [(&bare, object), (&CallFormat::fallback(), &tagged)] {
+                let text = format!("So {call} and {call}");
+                let shown = if is_call { r#"So «f»{"a": 1} and «f»{"a": 1}"# } else { &text };
+                assert_eq!(parse(format, true, &[&text]), shown);
+            }
+        }
+    }
+
+    #[test]
     fn without_parallel_calls_the_first_ends_the_answer() {
         assert_eq!(parse(&CallFormat::fallback(), false, &[F, F]), SHOWN_F);
     }
@@ -281,7 +425,7 @@ mod tests {
     proptest! {
         #[test]
         fn the_split_of_a_text_does_not_matter(
-            parts in prop::collection::vec((prop::sample::select(vec![F, FF, "<tool", " ", "}"]), 0..99_usize), 0..6),
+            parts in prop::collection::vec((prop::sample::select(vec![F, FF, r#"<tool_call>{"args": {}, "tool": "f"}"#, "<tool", " ", "}"]), 0..99_usize), 0..6),
         ) {
             let parts = Vec::from_iter(parts.iter().map(|(part, most)| &part[..part.len().min(*most)]));
             let whole = parts.concat();

@@ -12,6 +12,7 @@ mod marks;
 mod reasoning;
 mod responses;
 mod surplus;
+mod varied;
 
 use std::time::SystemTime;
 

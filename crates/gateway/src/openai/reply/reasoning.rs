@@ -154,7 +154,7 @@ mod tests {
             let mut request = Request::to_tokenize("m", body.to_string().as_bytes()).unwrap();
             request.starts_in_reasoning = true;
             request.use_format(CallFormat::fallback());
-            request.shed_schemas();
+            request.shed_schemas(&[]);
             assert_eq!(Section::first(&request), expected, "{body}");
         }
     }

@@ -56,7 +56,7 @@ impl Asked {
         request.starts_in_reasoning = is_reasoning;
         request.use_format(format.clone());
         let steering = request.steering(&SteeringCache::new(), 288, Revision::LATEST).unwrap();
-        request.shed_schemas();
+        request.shed_schemas(&steering);
         Self { request, steering }
     }
 
@@ -214,12 +214,42 @@ fn assert_json_and_calls_are_told_apart(more_tools: usize) {
 }
 
 #[test]
-#[should_panic(expected = "the quoted call is held")]
 fn among_many_strict_tools_a_call_may_be_quoted_in_free_arguments() {
     let quoting = format!(r#"{{"quoted": {}}}"#, call(&bare(), "drop", "{}"));
     let text = call(&bare(), "drop_in", &quoting);
     assert!(Asked::plainly(&bare()).allows(&text));
     assert!(Asked::new(&bare(), 40, false, json!({})).allows(&text), "the quoted call is held");
+    assert!(Asked::plainly(&bare()).strict_calls(Section::Start, &text).is_empty());
+}
+
+#[test]
+fn any_number_of_free_tools_fit_beside_a_strict_one_and_may_quote_its_call() {
+    let tool =
+        |name, strict| json!({"type": "function", "function": {"name": name, "strict": strict}});
+    let free = (0..127).map(|no| tool(format!("{no}_tool_{no}"), false));
+    let tools = Vec::from_iter(free.chain([tool("drop".to_owned(), true)]));
+    let asked = Asked::new(&bare(), 0, false, json!({"tools": tools}));
+    let invalid = call(&bare(), "drop", VALID);
+    assert!(!asked.allows(&invalid));
+    // The last is no tool's name, so its call stays text.
+    for name in ["7_tool_7", "dropped"] {
+        let text = call(&bare(), name, &format!(r#"{{"quoted": {invalid}}}"#));
+        assert!(asked.allows(&text) && asked.strict_calls(Section::Start, &text).is_empty());
+    }
+}
+
+#[test]
+fn a_strict_call_with_other_keys_is_delivered_only_if_it_fits_its_schema() {
+    for first in [Section::Start, Section::Reasoning] {
+        let asked = Asked::new(&bare(), 0, first == Section::Reasoning, json!({}));
+        let calls = |arguments| {
+            let text = format!(
+                r#"</think>{{"type": "function", "name": "drop", "parameters": {arguments}}}"#
+            );
+            asked.strict_calls(first, &text)
+        };
+        assert_eq!([calls(VALID), calls(DEEP)], [vec![VALID], vec![]]);
+    }
 }
 
 #[test]

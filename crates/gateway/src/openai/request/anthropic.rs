@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::fields::Fields;
-use super::messages::take_text;
+use super::messages::{IS_CLEARED, finish_reasoning, take_text};
 use crate::openai::error::ApiError;
 
 pub fn rewrite(fields: &mut Fields) -> Result<(), ApiError> {
@@ -12,8 +12,11 @@ pub fn rewrite(fields: &mut Fields) -> Result<(), ApiError> {
     if !system.is_empty() {
         messages.push(json!({"role": "system", "content": system}));
     }
-    for message in fields.list("messages")? {
-        add_message(&mut messages, message)?;
+    let given = fields.list("messages")?;
+    let last_of_user =
+        given.iter().rposition(|it| it.peek("role").is_some_and(|role| role == "user"));
+    for (place, message) in given.into_iter().enumerate() {
+        add_message(&mut messages, message, Some(place) < last_of_user)?;
     }
     if messages.last().is_some_and(|last| last["role"] == "assistant") {
         fields.put("continue_final_message", true.into())?;
@@ -26,6 +29,7 @@ pub fn rewrite(fields: &mut Fields) -> Result<(), ApiError> {
     if let Some(mut thinking) = fields.object("thinking")? {
         let is_enabled = thinking.require::<String>("type", "enabled or disabled")? != "disabled";
         fields.put("reasoning", json!({"enabled": is_enabled}))?;
+        finish_reasoning(thinking)?;
     }
     let mut format = fields.object("output_format")?;
     if let Some(mut config) = fields.object("output_config")? {
@@ -35,6 +39,7 @@ pub fn rewrite(fields: &mut Fields) -> Result<(), ApiError> {
     }
     if let Some(mut format) = format {
         let schema: Value = format.require("schema", "a JSON schema")?;
+        format.finish_item()?;
         fields.put(
             "response_format",
             json!({"type": "json_schema", "json_schema": {"schema": schema}}),
@@ -43,9 +48,14 @@ pub fn rewrite(fields: &mut Fields) -> Result<(), ApiError> {
     Ok(())
 }
 
-fn add_message(messages: &mut Vec<Value>, mut message: Fields) -> Result<(), ApiError> {
+fn add_message(
+    messages: &mut Vec<Value>,
+    mut message: Fields,
+    is_before_user: bool,
+) -> Result<(), ApiError> {
     const ROLES: &str = "user, assistant or system";
     const TYPES: &str = "text, thinking, the assistant's tool_use or the user's tool_result";
+    const CLEARINGS: &str = "never, or next_user_message in a system message";
     let role: String = message.require("role", ROLES)?;
     if !["user", "assistant", "system"].contains(&role.as_str()) {
         return Err(message.invalid("role", ROLES));
@@ -69,20 +79,31 @@ fn add_message(messages: &mut Vec<Value>, mut message: Fields) -> Result<(), Api
             ("tool_result", "user") => {
                 let id: String = block.require("tool_use_id", "the id of a call")?;
                 let mark = if block.flag("is_error")? { "Error: " } else { "" };
+                if block.peek("status").is_some_and(|status| status != "completed") {
+                    return Err(
+                        block.invalid("status", "completed; mark a failure with `is_error`")
+                    );
+                }
                 let content = mark.to_owned() + &take_text(&mut block, "content")?;
                 messages.push(json!({"role": "tool", "tool_call_id": id, "content": content}));
             }
             ("thinking", _) => thoughts.extend(block.take::<String>("thinking", "a string")?),
             // Only Anthropic can read it.
-            ("redacted_thinking", _) => {}
+            ("redacted_thinking", _) => continue,
             _ => return Err(block.invalid("type", TYPES)),
         }
+        block.finish_item()?;
     }
+    let is_cleared = match message.take::<String>("clear_at", CLEARINGS)?.as_deref() {
+        None | Some("never") => false,
+        Some("next_user_message") if role == "system" => is_before_user,
+        _ => return Err(message.invalid("clear_at", CLEARINGS)),
+    };
     if !texts.is_empty() || messages.len() == before {
         messages.push(json!({"role": role, "content": texts.join("\n"),
-            "reasoning": thoughts.join("\n"), "tool_calls": calls}));
+            "reasoning": thoughts.join("\n"), "tool_calls": calls, IS_CLEARED: is_cleared}));
     }
-    Ok(())
+    message.finish_item()
 }
 
 fn tool(mut tool: Fields) -> Result<Value, ApiError> {

@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
-use super::leftovers::{is_empty, objection};
+use super::leftovers::{is_empty, objection, objection_in_item};
 use crate::openai::error::ApiError;
 
 /// The fields of a JSON object that have not been read yet.
@@ -120,6 +120,18 @@ impl Fields {
 
     /// Fails if a field that is left over would have changed the answer.
     pub fn finish(self) -> Result<(), ApiError> {
+        self.finish_by(objection)
+    }
+
+    /// The same for a message, a call, a tool or a part of one.
+    pub fn finish_item(self) -> Result<(), ApiError> {
+        self.finish_by(objection_in_item)
+    }
+
+    fn finish_by(
+        self,
+        objection: fn(&str, &Value) -> Option<&'static str>,
+    ) -> Result<(), ApiError> {
         for (name, value) in &self.unread {
             if let Some(why) = objection(name, value) {
                 let param = self.param(&format!("{name:.64}"));
@@ -128,11 +140,5 @@ impl Fields {
             }
         }
         Ok(())
-    }
-
-    /// The same, where only the fields with these `names` could change it.
-    pub fn finish_only(mut self, names: &[&str]) -> Result<(), ApiError> {
-        self.unread.retain(|name, _| names.contains(&name.as_str()));
-        self.finish()
     }
 }

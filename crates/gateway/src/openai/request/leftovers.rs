@@ -10,7 +10,19 @@ const HARMLESS: &str = "user metadata safety_identifier prompt_cache_key prompt_
     timings_per_token id_slot early_stopping length_penalty mirostat_tau mirostat_eta \
     dynatemp_exponent xtc_threshold dry_base dry_allowed_length dry_penalty_last_n \
     dry_sequence_breakers spaces_between_special_tokens guided_decoding_backend disable_fallback \
-    disable_any_whitespace sort require_parameters quantizations eager_input_streaming";
+    disable_any_whitespace require_parameters client_metadata";
+
+/// The same in messages, calls and tools. Clients send a response's message back with all that they have added to it.
+/// Earlier reasoning is among these, since a template may leave it out in any case.
+const HARMLESS_IN_ITEMS: &str = "id type index status phase title metadata cache_control \
+    prompt_cache_breakpoint annotations citations logprobs token_ids parsed parsed_arguments \
+    parsed_output caller allowed_callers eager_input_streaming output_schema finish_reason \
+    provider_specific_fields provider_data extra_content reasoning reasoning_content \
+    reasoning_details reasoning_items thinking_blocks signature";
+
+/// And in `reasoning` and `thinking`. Only `max_tokens` limits reasoning, and it is always shown whole.
+pub const HARMLESS_IN_REASONING: &str =
+    "max_tokens budget_tokens summary generate_summary exclude display context block_binding";
 
 const NO_SUCH_SAMPLER: &str =
     "an order has no such step in its sampling, so no server could be held to it";
@@ -77,6 +89,12 @@ pub fn objection(name: &str, value: &Value) -> Option<&'static str> {
         ),
         "data_collection" => (json!("allow"), "servers and watchers read every prompt"),
         "zdr" => (json!(false), "servers and watchers read every prompt"),
+        "quantizations" => {
+            let allows = |it: &str| value.as_array().is_some_and(|all| all.contains(&it.into()));
+            let neutral =
+                if allows("int8") && allows("int4") { value.clone() } else { Value::Null };
+            (neutral, "a model's name fixes its weights, of 8 or 4 bits; allow both int8 and int4")
+        }
         "ignore" | "max_price" => {
             (Value::Null, "use `provider.only`, or the gateway's --max-price")
         }
@@ -87,6 +105,18 @@ pub fn objection(name: &str, value: &Value) -> Option<&'static str> {
     let is_neutral = *value == neutral || neutral.is_number() && value.as_f64() == neutral.as_f64();
     let is_off = name == "function_call" && value == "none";
     (!is_neutral && !is_off && !is_empty(value)).then_some(why)
+}
+
+/// The same for a field of a message, a call, a tool or a part of one.
+pub fn objection_in_item(name: &str, value: &Value) -> Option<&'static str> {
+    let is_harmless = HARMLESS_IN_ITEMS.split(' ').any(|harmless| harmless == name);
+    let is_off = value.is_null() || *value == false || is_empty(value);
+    let why = match name {
+        "audio" | "images" => ONLY_TEXT,
+        "function_call" => return objection(name, value),
+        _ => "the gateway has no way to tell the model of it",
+    };
+    (!is_harmless && !is_off).then_some(why)
 }
 
 pub fn is_empty(value: &Value) -> bool {

@@ -10,10 +10,13 @@ use tollgate_model_import::{Conversation, Date, Json, Message, ToolCall};
 
 use super::body::{Room, with_exact_integers};
 use super::fields::Fields;
+use super::leftovers::HARMLESS_IN_REASONING;
 use super::tools::MAX_NAME_BYTES;
 use crate::openai::error::ApiError;
 
 const CONTENT: &str = "a string, or a list of text parts; the model reads only text";
+/// Marks a system message whose `clear_at` has come, in a chat that was rewritten from Anthropic's API.
+pub const IS_CLEARED: &str = "is_cleared";
 
 /// The conversation, but for its tools.
 pub fn conversation(fields: &mut Fields) -> Result<Conversation, ApiError> {
@@ -35,7 +38,6 @@ pub fn conversation(fields: &mut Fields) -> Result<Conversation, ApiError> {
         date,
         settings: settings(fields)?,
         is_continued,
-        has_plain_fractions: false,
         ..Conversation::new(messages)
     })
 }
@@ -61,6 +63,7 @@ fn settings(fields: &mut Fields) -> Result<BTreeMap<String, Json>, ApiError> {
     if let Some(mut reasoning) = fields.object("reasoning")? {
         effort = reasoning.take("effort", "a string")?.or(effort);
         is_enabled = reasoning.take::<bool>("enabled", "true or false")?;
+        finish_reasoning(reasoning)?;
     }
     let is_enabled = is_enabled.or(effort.as_ref().map(|effort| effort != "none"));
     let mut settings = Map::new();
@@ -75,8 +78,6 @@ fn settings(fields: &mut Fields) -> Result<BTreeMap<String, Json>, ApiError> {
     Ok(settings.into_iter().map(|(name, value)| (name, value.into())).collect())
 }
 
-/// Clients send a response's message back with all that they have added to it, such as `parsed`. Of
-/// such fields templates read only the reasoning, so the others are passed over.
 fn message(mut fields: Fields, room: &mut Room) -> Result<Message, ApiError> {
     const ROLES: &str = "system, developer, user, assistant or tool";
     let role = match fields.require::<String>("role", ROLES)?.as_str() {
@@ -86,11 +87,10 @@ fn message(mut fields: Fields, room: &mut Room) -> Result<Message, ApiError> {
         "tool" => "tool",
         _ => return Err(fields.invalid("role", ROLES)),
     };
-    let content = match role {
-        "assistant" => fields.take("content", CONTENT)?.unwrap_or(json!("")),
-        _ => fields.require("content", CONTENT)?,
-    };
-    let content = text_of(content).ok_or_else(|| fields.invalid("content", CONTENT))?;
+    if role != "assistant" && fields.peek("content").is_none() {
+        fields.require::<Value>("content", CONTENT)?;
+    }
+    let content = take_text(&mut fields, "content")?;
     let name = fields.take_filled("name", "a string")?;
     let mut message = Message { name, ..Message::new(role, content) };
     if role == "tool" {
@@ -102,29 +102,39 @@ fn message(mut fields: Fields, room: &mut Room) -> Result<Message, ApiError> {
             ["reasoning", "reasoning_content"].into_iter().find_map(|it| fields.peek(it)?.as_str());
         message.reasoning = reasoning.unwrap_or_default().to_owned();
     }
-    fields.finish_only(&["audio", "function_call"]).map(|()| message)
+    message.is_cleared = role == "system" && fields.flag(IS_CLEARED)?;
+    fields.finish_item().map(|()| message)
 }
 
-/// A string, or the text of a list of parts as any of the three APIs writes them.
-fn text_of(content: Value) -> Option<String> {
-    fn text(part: &Value) -> Option<&str> {
-        match part["type"].as_str()? {
-            "text" | "input_text" | "output_text" => part["text"].as_str(),
-            "refusal" => part["refusal"].as_str(),
-            _ => None,
-        }
+/// The field `name` as text. It is a string, or a list of parts as any of the three APIs writes them.
+pub fn take_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
+    let is_text = |part: &Value| text_field(part).is_some_and(|field| part[field].is_string());
+    if !fields.peek(name).and_then(Value::as_array).is_some_and(|parts| parts.iter().all(is_text)) {
+        return Ok(fields.take(name, CONTENT)?.unwrap_or_default());
     }
-    match content {
-        Value::String(content) => Some(content),
-        Value::Array(parts) => Some(parts.iter().map(text).collect::<Option<Vec<_>>>()?.join("\n")),
+    let mut texts = Vec::<String>::new();
+    for mut part in fields.list(name)? {
+        let is_refusal = part.peek("type").is_some_and(|kind| kind == "refusal");
+        texts.push(part.require(if is_refusal { "refusal" } else { "text" }, "a string")?);
+        part.finish_item()?;
+    }
+    Ok(texts.join("\n"))
+}
+
+fn text_field(part: &Value) -> Option<&'static str> {
+    match part["type"].as_str()? {
+        "text" | "input_text" | "output_text" => Some("text"),
+        "refusal" => Some("refusal"),
         _ => None,
     }
 }
 
-/// The field `name` as text, for an API whose errors must name its own fields.
-pub fn take_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
-    let content = fields.take(name, CONTENT)?.unwrap_or(json!(""));
-    text_of(content).ok_or_else(|| fields.invalid(name, CONTENT))
+/// Ends the reading of `reasoning` or `thinking`.
+pub fn finish_reasoning(mut fields: Fields) -> Result<(), ApiError> {
+    for name in HARMLESS_IN_REASONING.split(' ') {
+        fields.take::<Value>(name, "any value")?;
+    }
+    fields.finish()
 }
 
 /// The parsed arguments of all calls together are held to the limits of one body.
@@ -147,5 +157,7 @@ fn call(mut fields: Fields, room: &mut Room) -> Result<ToolCall, ApiError> {
         Value::String(text) => parse_arguments(text, room),
         object => object,
     };
+    function.finish_item()?;
+    fields.finish_item()?;
     Ok(ToolCall { id, name, arguments: arguments.into() })
 }

@@ -26,6 +26,7 @@ pub use self::responses::with_turns_joined;
 pub use self::tools::Tools;
 use super::error::ApiError;
 use super::steering_cache::SteeringCache;
+use crate::directory::Ranking;
 
 /// Each choice is a purchase, and takes a place at the gateway.
 const MAX_CHOICES: usize = 128;
@@ -68,11 +69,11 @@ pub struct Request {
     pub call_format: Option<CallFormat>,
     /// Whether the prompt has opened the reasoning. It is known once the prompt has been tokenized.
     pub starts_in_reasoning: bool,
-    /// The prompt that earlier releases made of a chat, if that was another. It is known at the same time.
-    pub earlier_prompt: Option<Arc<[Token]>>,
+    /// The other prompts that earlier releases made of a chat. They are known at the same time.
+    pub earlier_prompts: Vec<Arc<[Token]>>,
     /// Whether it says which date its template is to be told.
     pub has_date: bool,
-    /// A chat whose prompt depends on the day, as JSON, which takes less memory. It replaces `earlier_prompt`.
+    /// A chat whose prompt depends on the day, as JSON, which takes less memory. It replaces `earlier_prompts`.
     pub undated_chat: Option<Arc<str>>,
     /// Set if nothing may be ordered. It is the response, unless an earlier try has bought the answer.
     pub refusal: Option<ApiError>,
@@ -109,6 +110,7 @@ pub struct Request {
     pub audit: bool,
     /// The names or keys of the servers that may be used; any server if none.
     pub only: Option<Arc<[String]>>,
+    pub ranking: Ranking,
     /// The settings that a response of [`Endpoint::Responses`] repeats.
     pub repeated: Value,
 }
@@ -178,6 +180,7 @@ impl Request {
             Endpoint::Chat | Endpoint::Text => {}
         }
         let (tools, described) = Tools::read(&mut fields)?;
+        let (constraint_param, constraint) = steering::constraint(&mut fields)?.unzip();
         let has_date = fields.peek("date").and_then(Value::as_str).is_some_and(|it| !it.is_empty());
         let mut later_prompts = Vec::new();
         let prompt = match endpoint {
@@ -189,15 +192,18 @@ impl Request {
                 later_prompts.remove(0)
             }
             _ => Prompt::Messages(Conversation {
-                tools: described,
+                tools: described.tools,
+                examples: described.examples,
+                is_answer_held: constraint.is_some()
+                    || tools.as_ref().is_some_and(|it| it.is_forced),
                 ..messages::conversation(&mut fields)?
             }),
         };
         let echo = endpoint == Endpoint::Text && fields.flag("echo")?;
         let max_tokens = max_tokens(&mut fields)?;
-        let (constraint_param, constraint) = steering::constraint(&mut fields)?.unzip();
         let cache_salt = fields.take::<Value>("cache_salt", "a string")?;
         let (seed, written_seed) = seed(&mut fields)?;
+        let (only, ranking) = servers(&mut fields)?;
         let request = Self {
             endpoint,
             model,
@@ -209,7 +215,7 @@ impl Request {
             refusal: None,
             call_format: None,
             starts_in_reasoning: false,
-            earlier_prompt: None,
+            earlier_prompts: Vec::new(),
             has_date,
             undated_chat: None,
             max_tokens: max_tokens.map(|limit| limit.max(1)),
@@ -231,7 +237,8 @@ impl Request {
             stream: fields.flag("stream")?,
             include_usage: include_usage(&mut fields)?,
             audit: fields.flag("audit")?,
-            only: servers(&mut fields)?.map(Arc::from),
+            only,
+            ranking,
             repeated,
         };
         request.check_constraint(&fields)?;
@@ -275,16 +282,18 @@ impl Request {
         self.call_format = Some(format);
     }
 
-    /// Drops the schemas, which may take megabytes, once the steering has been made from them.
-    pub fn shed_schemas(&mut self) {
+    /// Drops the schemas, which may take megabytes, once the `steering` has been made from them.
+    pub fn shed_schemas(&mut self, steering: &[u32]) {
         let constraint = self.preferences.constraint.take();
         self.is_constrained = constraint.is_some();
         self.has_free_text = matches!(
             constraint,
             Some(Constraint::Calls(Calls { otherwise: Otherwise::Text { .. }, .. }))
         );
-        let tools = self.tools.iter_mut().flat_map(|tools| &mut tools.callable);
-        tools.for_each(|tool| tool.parameters = Value::Null);
+        if let Some(tools) = &mut self.tools {
+            tools.callable.iter_mut().for_each(|tool| tool.parameters = Value::Null);
+            tools.steering = steering.into();
+        }
     }
 
     /// The words of its order's steering. Blocks for as long as a large automaton takes.
@@ -320,18 +329,30 @@ fn include_usage(fields: &mut Fields) -> Result<bool, ApiError> {
     options.finish().map(|()| is_wanted)
 }
 
-/// OpenRouter's `order` is only a preference, unless fallbacks are off.
-fn servers(fields: &mut Fields) -> Result<Option<Vec<String>>, ApiError> {
+/// The servers that may be used, and which to try first. OpenRouter's `order` allows others, unless fallbacks are off.
+fn servers(fields: &mut Fields) -> Result<(Option<Arc<[String]>>, Ranking), ApiError> {
     const EXPECTED: &str = "a list of servers' names or keys";
-    let Some(mut provider) = fields.object("provider")? else { return Ok(None) };
+    const SORTS: &str =
+        "`price` or left out, since the gateway knows no server's latency or throughput";
+    let Some(mut provider) = fields.object("provider")? else { return Ok(Default::default()) };
     let only: Option<Vec<String>> = provider.take_filled("only", EXPECTED)?;
     let order: Option<Vec<String>> = provider.take_filled("order", EXPECTED)?;
+    let sort: Option<Value> = provider.take_filled("sort", SORTS)?;
+    if sort.as_ref().is_some_and(|sort| sort.get("by").unwrap_or(sort) != "price") {
+        return Err(provider.invalid("sort", SORTS));
+    }
     let has_fallbacks = provider.take("allow_fallbacks", "true or false")?.unwrap_or(true);
-    let servers = match (only, order.filter(|_| !has_fallbacks)) {
+    let only = match (only, order.clone().filter(|_| !has_fallbacks)) {
         (Some(_), Some(_)) => return Err(provider.invalid("order", "left out if `only` is given")),
+        (None, None) if sort.is_some() && !has_fallbacks => {
+            return Err(
+                provider.invalid("allow_fallbacks", "true beside `sort`, unless servers are named")
+            );
+        }
         (only, order) => only.or(order),
     };
-    provider.finish().map(|()| servers)
+    let ranking = Ranking { order: order.unwrap_or_default().into(), is_by_price: sort.is_some() };
+    provider.finish().map(|()| (only.map(Arc::from), ranking))
 }
 
 /// There is at least one.

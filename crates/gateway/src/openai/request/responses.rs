@@ -124,8 +124,10 @@ fn add_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError>
             let id: String = item.require("call_id", "the id of a call")?;
             let content = take_text(&mut item, "output")?;
             messages.push(json!({"role": "tool", "tool_call_id": id, "content": content}));
+            // The call has the same name.
+            item.take::<String>("name", "a string")?;
         }
         _ => return Err(item.invalid("type", TYPES)),
     }
-    Ok(())
+    item.finish_item()
 }

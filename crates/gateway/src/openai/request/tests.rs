@@ -85,6 +85,13 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"max_tokens": -2}), "max_tokens"),
         (json!({"max_tokens": 1, "max_completion_tokens": 2}), "max_tokens"),
         (json!({"provider": {"zdr": true}}), "provider.zdr"),
+        (json!({"provider": {"quantizations": ["fp32", "int8"]}}), "provider.quantizations"),
+        (json!({"provider": {"sort": "latency"}}), "provider.sort"),
+        (
+            json!({"provider": {"sort": "price", "allow_fallbacks": false}}),
+            "provider.allow_fallbacks",
+        ),
+        (json!({"reasoning": {"mode": "pro"}}), "reasoning.mode"),
         (json!({"date": "2027-02-30"}), "date"),
         (json!({"messages": []}), "messages"),
         (json!({"messages": [{"role": "critic", "content": ""}]}), "messages[0].role"),
@@ -133,7 +140,7 @@ fn a_body_that_would_swell_in_memory_is_refused_before_it_is_parsed() {
 #[test]
 fn fields_that_cannot_change_the_tokens_are_accepted() {
     let harmless = json!({"store": true, "verbosity": "low", "service_tier": "flex", "typical_p": 1.0,
-        "provider": {"sort": "price", "order": ["a"]}, "stream_options": {"continuous_usage_stats": true},
+        "provider": {"require_parameters": true, "quantizations": ["int4", "int8"]}, "stream_options": {"continuous_usage_stats": true},
         "messages": [{"role": "user", "content": "hi", "parsed": {"a": 1}, "cache_control": {}}]});
     assert_eq!(chat(&harmless).unwrap(), chat(&json!({})).unwrap());
 }
@@ -360,4 +367,51 @@ fn a_template_gets_a_bound_with_a_fraction_as_the_nearest_float() {
         Request::parse(Endpoint::Chat, body.replace("BOUND", bound).as_bytes()).unwrap().prompt
     };
     assert_eq!(prompt("89885032120040046591.0"), prompt("89885032120040046592.0"));
+}
+
+#[test]
+fn an_unknown_field_of_any_message_part_call_or_tool_is_refused_unless_it_is_off() {
+    let text = json!([{"type": "text", "text": "hi"}]);
+    let function = json!({"name": "f", "arguments": "{}"});
+    let chat = json!({"tools": [{"type": "function", "function": {"name": "f"}}], "messages": [
+        {"role": "user", "content": text},
+        {"role": "assistant", "tool_calls": [{"id": "c", "type": "function", "function": function}]},
+        {"role": "tool", "tool_call_id": "c", "content": text}]});
+    let responses = json!({"tools": [{"type": "function", "name": "f"}], "input": [
+        {"role": "user", "content": text},
+        {"type": "function_call", "call_id": "c", "name": "f", "arguments": "{}"},
+        {"type": "function_call_output", "call_id": "c", "output": text}]});
+    let messages = json!({"tools": [{"name": "f"}], "system": text, "messages": [
+        {"role": "assistant", "content": [{"type": "tool_use", "id": "c", "name": "f", "input": {}}]},
+        {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "c", "content": text}, text[0]]}]});
+    for (endpoint, mut body, objects) in [
+        (
+            Endpoint::Chat,
+            chat,
+            "tools/0 tools/0/function messages/0 messages/0/content/0 messages/1 messages/1/tool_calls/0 messages/1/tool_calls/0/function messages/2",
+        ),
+        (
+            Endpoint::Responses,
+            responses,
+            "tools/0 input/0 input/0/content/0 input/1 input/2 input/2/output/0",
+        ),
+        (
+            Endpoint::Messages,
+            messages,
+            "tools/0 system/0 messages/0 messages/0/content/0 messages/1/content/0 messages/1/content/0/content/0 messages/1/content/1",
+        ),
+    ] {
+        body["model"] = "m".into();
+        for object in objects.split(' ') {
+            let with = |name: &str, value: Value| {
+                let mut body = body.clone();
+                body.pointer_mut(&format!("/{object}")).unwrap()[name] = value;
+                Request::parse(endpoint, body.to_string().as_bytes())
+            };
+            let refusal = with("prefix", true.into()).expect_err(object);
+            assert!(refusal.param.unwrap().ends_with(".prefix"), "{object}");
+            assert!(with("prefix", false.into()).is_ok(), "{object}");
+            assert!(with("cache_control", json!({"type": "ephemeral"})).is_ok(), "{object}");
+        }
+    }
 }

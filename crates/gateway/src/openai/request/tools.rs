@@ -1,6 +1,7 @@
 //! The tools that a request offers, and how far its answer is held to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tollgate_constraints::{Calls, Constraint, Otherwise};
@@ -21,6 +22,8 @@ pub struct Tools {
     pub is_forced: bool,
     /// Whether it may make several calls.
     pub is_parallel: bool,
+    /// The order's steering, which stands for the schemas once those have been shed.
+    pub steering: Arc<[u32]>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -30,11 +33,19 @@ pub struct Tool {
     pub is_strict: bool,
 }
 
+/// All that the model is told of tools. See [`Conversation`](tollgate_model_import::Conversation).
+#[derive(Default)]
+pub struct Described {
+    pub tools: Vec<Json>,
+    pub examples: BTreeMap<String, Json>,
+}
+
 impl Tools {
     /// The tools that may be called, and all that the model is told of. With `none` it hears of no tool.
-    pub fn read(fields: &mut Fields) -> Result<(Option<Self>, Vec<Json>), ApiError> {
-        let tools = fields.list("tools")?.into_iter().map(tool);
-        let (mut callable, described): (Vec<_>, Vec<_>) = tools.collect::<Result<_, _>>()?;
+    pub fn read(fields: &mut Fields) -> Result<(Option<Self>, Described), ApiError> {
+        let mut described = Described::default();
+        let tools = fields.list("tools")?.into_iter().map(|it| tool(it, &mut described));
+        let mut callable: Vec<_> = tools.collect::<Result<_, _>>()?;
         let names = BTreeSet::from_iter(callable.iter().map(|tool| tool.name.clone()));
         if names.len() < callable.len() || callable.len() > MAX_TOOLS {
             return Err(fields
@@ -67,10 +78,14 @@ impl Tools {
             callable.retain(|tool| allowed.contains(tool.name.as_str()));
         }
         match mode {
-            Some("none") => Ok((None, Vec::new())),
-            Some("auto") if callable.is_empty() => Ok((None, Vec::new())),
+            Some("none") => Ok((None, Described::default())),
+            Some("auto") if callable.is_empty() => Ok((None, Described::default())),
             Some(mode @ ("auto" | "required")) if !callable.is_empty() => {
-                Ok((Some(Self { callable, is_forced: mode == "required", is_parallel }), described))
+                let is_forced = mode == "required";
+                Ok((
+                    Some(Self { callable, is_forced, is_parallel, steering: Arc::default() }),
+                    described,
+                ))
             }
             _ => Err(fields.invalid("tool_choice", expected)),
         }
@@ -114,8 +129,8 @@ impl Tools {
     }
 }
 
-/// One tool, and how a template is told of it.
-fn tool(mut fields: Fields) -> Result<(Tool, Json), ApiError> {
+/// One tool. It is added to those that are `described`.
+fn tool(mut fields: Fields, described: &mut Described) -> Result<Tool, ApiError> {
     require_function(&mut fields)?;
     let function = fields.object("function")?;
     let mut function =
@@ -131,9 +146,14 @@ fn tool(mut fields: Fields) -> Result<(Tool, Json), ApiError> {
         function.take_filled::<serde_json::Map<_, _>>("parameters", "a JSON schema")?;
     let none = || json!({"type": "object", "properties": {}, "additionalProperties": false});
     let parameters = parameters.map_or_else(none, Value::Object);
-    let described = json!({"name": name, "description": description.unwrap_or_default(), "parameters": parameters});
+    let told = json!({"name": name, "description": description.unwrap_or_default(), "parameters": parameters});
+    described.tools.push(json!({"type": "function", "function": told}).into());
+    if let Some(examples) = function.take_filled::<Vec<Value>>("input_examples", "a list")? {
+        described.examples.insert(name.clone(), Value::from(examples).into());
+    }
     let tool = Tool { name, parameters, is_strict: function.flag("strict")? };
-    Ok((tool, json!({"type": "function", "function": described}).into()))
+    function.finish_item()?;
+    fields.finish_item().map(|()| tool)
 }
 
 pub fn require_function(tool: &mut Fields) -> Result<(), ApiError> {

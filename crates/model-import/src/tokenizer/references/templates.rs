@@ -3,6 +3,7 @@ use std::fs;
 
 use regex_automata::meta::Regex;
 use serde::Deserialize;
+use serde_json::json;
 
 use super::packages::llama_cpp_models;
 use super::{cases, digest, recorded};
@@ -10,7 +11,7 @@ use crate::tokenizer::chat::ChatTemplate;
 use crate::tokenizer::scheme::{Algorithm, Scheme, SpacePrefix};
 use crate::tokenizer::trained::Description;
 use crate::tokenizer::vocabulary::{Kind, Vocabulary};
-use crate::{CallFormat, Conversation, Json, Message, TextError, Tokenizer, ToolCall};
+use crate::{CallFormat, ChatPrompt, Conversation, Json, Message, TextError, Tokenizer, ToolCall};
 
 /// It adds a tool's description to a `safe` string, and Python then escapes it as HTML.
 const ESCAPES_TOOLS: &str = "meetkai-functionary-medium-v3.1.jinja";
@@ -236,4 +237,87 @@ fn under_no_real_template_does_a_prefill_lose_any_of_the_chat_or_open_reasoning_
         }
     }
     assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+/// Chats in the shapes that agents send. Each word in capitals is there once.
+fn chats_of_agents() -> Vec<Conversation> {
+    // One template refuses an assistant's turn that has no reasoning.
+    let turn = |&(role, it): &(&str, &str)| Message {
+        reasoning: if role == "assistant" { "Hm" } else { "" }.into(),
+        ..Message::new(role, it)
+    };
+    let said = |turns: &[(&str, &str)]| Vec::from_iter(turns.iter().map(turn));
+    let call = |id: &str, city: &str| ToolCall {
+        id: id.into(),
+        name: "weather".into(),
+        arguments: json!({"city": city}).into(),
+    };
+    let result =
+        |id: &str, it| Message { tool_call_id: Some(id.into()), ..Message::new("tool", it) };
+    let mut after_calls = said(&[("system", "RULE"), ("user", "ASKED"), ("assistant", "PLAN")]);
+    after_calls[2].tool_calls = vec![call("callid001", "OSLO"), call("callid002", "ROME")];
+    after_calls.extend([result("callid001", "COLD"), result("callid002", "WARM")]);
+    let reminded = [after_calls.clone(), said(&[("user", "AGAIN"), ("system", "NOTE")])].concat();
+    let mut speakers = said(&[("user", "ASKED"), ("user", "AGAIN")]);
+    speakers[0].name = Some("ANNE".into());
+    speakers[1].name = Some("BORIS".into());
+    let parameters = json!({"type": "object", "properties": {"city": {"type": "string", "description": "Where"}}, "required": ["city"]});
+    let function = json!({"name": "weather", "description": "FORECAST", "parameters": parameters});
+    let tools = vec![json!({"type": "function", "function": function}).into()];
+    let chats = [
+        said(&[("system", "RULE"), ("system", "NOTE"), ("user", "ASKED")]),
+        said(&[("system", "RULE"), ("user", "ASKED"), ("system", "NOTE")]),
+        said(&[
+            ("user", "ASKED"),
+            ("user", "AGAIN"),
+            ("assistant", "PLAN"),
+            ("assistant", "SURE"),
+            ("user", "THANKS"),
+        ]),
+        speakers,
+        after_calls,
+        reminded,
+    ];
+    let both =
+        |plain: Conversation| [Conversation { tools: tools.clone(), ..plain.clone() }, plain];
+    chats.into_iter().map(Conversation::new).flat_map(both).collect()
+}
+
+#[test]
+fn every_real_template_is_given_all_of_a_chat_and_keeps_a_prompt_that_had_all() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let capitals = Regex::new("[A-Z]{4,}").unwrap();
+    let paths = fs::read_dir(folder.join("templates")).unwrap().map(|entry| entry.unwrap().path());
+    let mut wrong = Vec::new();
+    let mut outcomes = BTreeMap::<_, usize>::new();
+    for path in paths.filter(|path| path.extension().is_some_and(|end| end == "jinja")) {
+        let tokenizer = tokenizer_for(fs::read_to_string(&path).unwrap());
+        if tokenizer.encode_chat(&[Message::new("user", "Hi")]).is_err() {
+            continue;
+        }
+        for (no, chat) in chats_of_agents().iter().enumerate() {
+            let json = serde_json::to_string(chat).unwrap();
+            let is_whole = |prompt: &[_]| {
+                let prompt = tokenizer.spell_out(prompt).unwrap();
+                capitals.find_iter(&json).all(|word| prompt.contains(&json[word.range()]))
+            };
+            let outcome = match tokenizer.fit(chat, false) {
+                Ok(prompt) if !is_whole(&prompt.tokens) => Err("it lacks a part".to_owned()),
+                Ok(ChatPrompt { unchecked: Some(it), .. }) if is_whole(&it) => {
+                    Err("it was whole before".to_owned())
+                }
+                Ok(prompt) => Ok(prompt.unchecked.is_some()),
+                Err(error) => Err(error.to_string()),
+            };
+            match outcome {
+                Ok(was_lossy) => *outcomes.entry(was_lossy).or_default() += 1,
+                Err(why) => {
+                    wrong.push(format!("{:?}, chat {no}: {why}", path.file_name().unwrap()))
+                }
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+    assert_eq!(outcomes.len(), 2, "{outcomes:?}");
+    println!("{outcomes:?}");
 }
