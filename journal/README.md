@@ -22,6 +22,9 @@ and [rejoining](rejoining.md).
 | [json-grammar](json-grammar.md) | Every escape and bounded numbers, and schemas as zod and pydantic write them, within 64 KiB |
 | [import](import.md) | From a GGUF file to the same root everywhere |
 | [tokenizers](tokenizers.md) | Our own merging in place of two libraries, and chat templates with tools and a date |
+| [whole-prompts](whole-prompts.md) | Tracers that show what a template leaves out, rearranging a chat, unknown fields, and reasoning under a schema |
+| [varied-calls](varied-calls.md) | Calls with other keys than their format, at no cost in steering |
+| [usage-is-the-bill](usage-is-the-bill.md) | Counting steering and reasoning, `provider`'s fields, and key names that look alike |
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
 | [cuda](cuda.md) | The same bits on a GPU, how fast, and testing them with none |
@@ -412,7 +415,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B31](bug-B31-json-forced-into-a-call.md) | JSON in an ordinary answer was forced into a call | No |
 | [B32](bug-B32-requests-that-exhaust-memory.md) | One small request exhausted a gateway's memory | No |
 | [B33](bug-B33-schema-escapes-its-deadline.md) | A schema escaped the deadline of 2 s | No |
-| [B34](bug-B34-loose-arguments-garbled.md) | One strict tool garbled the arguments of the others | [Yes](../README.md#known-issues) |
+| [B34](bug-B34-loose-arguments-garbled.md) | One strict tool garbled the arguments of the others | No |
 | [B35 and Y3](bug-B35-receipts-of-choices.md) | `verify` passed forged receipts of choices, and a changed salt | No |
 | [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | [Yes](../README.md#known-issues) |
 | [B37](bug-B37-long-integers-rounded.md) | A long integer in a call was rounded | No |

@@ -14,6 +14,10 @@ The same loss hid in the compiler: a schema that was too large silently got less
 
 **Cost.** A schema that fitted only with less nesting, such as one with several values that have no schema, is now refused. So is its retry across the upgrade, whose answer stays readable by its id.
 
-**What is left.** In a bare JSON format with many strict tools, a strict tool's whole call that is quoted inside another tool's arguments is held to its schema. Telling the two apart takes a row for each byte of each name, which does not fit an order's 64 KiB. `among_many_strict_tools_a_call_may_be_quoted_in_free_arguments` is expected to fail.
+**The rest, now fixed.** In a bare JSON format with many tools, a strict tool's whole call that was quoted inside another tool's arguments was held to its schema. Following each free tool's name takes a row for each byte, which does not fit an order's 64 KiB.
 
-**Tests.** `the_arguments_of_a_tool_that_is_not_strict_are_free_beside_a_strict_one_or_a_format` and `a_schema_that_would_fit_only_with_less_nesting_is_refused`. Both failed before.
+The automaton now follows no free name. Any name that leaves the strict tools' names takes one shared path to free arguments, so 127 free tools fit beside a strict one. The gateway reads by the same rule: a call of an unknown tool is text, with all that it quotes. Such automata end in a second edition word, so that a retry knows an earlier release's answer.
+
+Rejected: a 400 wherever the exact automaton does not fit. That is one line, but would refuse a Llama agent with one strict tool and a dozen others, which had nearly always been served rightly. Brackets are still counted only to a depth of eight.
+
+**Tests.** `the_arguments_of_a_tool_that_is_not_strict_are_free_beside_a_strict_one_or_a_format` and `a_schema_that_would_fit_only_with_less_nesting_is_refused`. Both failed before, and so did `among_many_strict_tools_a_call_may_be_quoted_in_free_arguments`.

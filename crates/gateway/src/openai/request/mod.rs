@@ -237,7 +237,7 @@ impl Request {
             stream: fields.flag("stream")?,
             include_usage: include_usage(&mut fields)?,
             audit: fields.flag("audit")?,
-            only,
+            only: only.map(Arc::from),
             ranking,
             repeated,
         };
@@ -330,7 +330,7 @@ fn include_usage(fields: &mut Fields) -> Result<bool, ApiError> {
 }
 
 /// The servers that may be used, and which to try first. OpenRouter's `order` allows others, unless fallbacks are off.
-fn servers(fields: &mut Fields) -> Result<(Option<Arc<[String]>>, Ranking), ApiError> {
+fn servers(fields: &mut Fields) -> Result<(Option<Vec<String>>, Ranking), ApiError> {
     const EXPECTED: &str = "a list of servers' names or keys";
     const SORTS: &str =
         "`price` or left out, since the gateway knows no server's latency or throughput";
@@ -352,7 +352,7 @@ fn servers(fields: &mut Fields) -> Result<(Option<Arc<[String]>>, Ranking), ApiE
         (only, order) => only.or(order),
     };
     let ranking = Ranking { order: order.unwrap_or_default().into(), is_by_price: sort.is_some() };
-    provider.finish().map(|()| (only.map(Arc::from), ranking))
+    provider.finish().map(|()| (only, ranking))
 }
 
 /// There is at least one.
