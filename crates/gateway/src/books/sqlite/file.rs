@@ -13,6 +13,8 @@ use super::{damage, progress};
 
 /// How many commits can be looked up by a gateway that was paused while it made one.
 const COMMITS_KEPT: i64 = 100_000;
+/// SQLite keeps a write-ahead log to about 4 MiB, unless a reader is in its way.
+const LONG_LOG_BYTES: u64 = 64 << 20;
 
 pub struct OpenFile {
     pub db: Connection,
@@ -69,6 +71,17 @@ impl OpenFile {
             "this gateway was paused for too long to tell whether its last write was kept"
         );
         Ok(is_found)
+    }
+
+    /// Moves on to a new generation if the write-ahead log has outgrown the file. A peer that is paused in a read
+    /// keeps that log from being reused, and it would fill the disk.
+    pub fn shed_overgrown_log(&mut self, books: &Generations) -> Result<()> {
+        if log_of(&self.path).metadata()?.len() <= self.path.metadata()?.len().max(LONG_LOG_BYTES) {
+            return Ok(());
+        }
+        // Another gateway's commit would call the copy off.
+        let _write_lock = self.db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        books.add(self.generation + 1, |draft| draft.copy(&damage::connect(&self.path)?))
     }
 
     /// Leaves all that has been committed in the file itself.

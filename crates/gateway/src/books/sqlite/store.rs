@@ -18,6 +18,8 @@ use crate::disk;
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 /// How often one job may find the books locked or replaced.
 const ATTEMPTS: u32 = 16;
+/// How often the length of the write-ahead log is looked at.
+const COMMITS_PER_LOOK: i64 = 256;
 
 pub struct Store {
     books: Generations,
@@ -65,6 +67,14 @@ impl Store {
             self.reported = commit.revision;
             // The commit stands, with or without room for the note.
             _ = progress::note(&self.books, commit.revision, false);
+        }
+        if let Some(file) = &mut self.file
+            && commit.is_some_and(|it| it.revision % COMMITS_PER_LOOK == 0)
+            && let Err(error) = file.shed_overgrown_log(&self.books)
+        {
+            tracing::warn!(
+                "the books' -wal file keeps growing, since another process is stuck reading it: {error:#}"
+            );
         }
         Ok((result, commit.is_some()))
     }

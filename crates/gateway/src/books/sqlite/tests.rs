@@ -411,6 +411,19 @@ fn a_peer_that_keeps_even_readers_out_stops_no_start_and_no_sale() {
 }
 
 #[test]
+fn a_peer_that_is_paused_in_a_read_does_not_have_the_disk_filled() {
+    let (_folder, location) = location();
+    let mut store = location.store();
+    sell(&mut store, 1);
+    let peer = location.open().unwrap();
+    peer.execute_batch("BEGIN; SELECT count(*) FROM purchases").unwrap();
+    // Each of these writes over 128 KiB.
+    (0..600).for_each(|_| _ = store.write(false, rows::probe).unwrap());
+    assert!(generations::log_of(&location.path()).metadata().unwrap().len() < 32 << 20);
+    assert_eq!(location.count(), 1);
+}
+
+#[test]
 fn a_copy_that_was_paused_stops_no_peer_and_replaces_nothing() {
     let (_folder, location) = location();
     let mut peer = location.store();
