@@ -148,6 +148,7 @@ and [rejoining](rejoining.md).
 | [sharing-a-balance](sharing-a-balance.md) | Holding a buyer's credits as its outputs grow |
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
+| [one-store](one-store.md) | All that a gateway remembers behind one interface, in numbered files outside the cache; its backup, and three bugs |
 | [lineage](lineage.md) | One signed answer to whether an entry was kept |
 | [limits-and-why-they-stay](limits-and-why-they-stay.md) | Each limit of the manual: removed, shown to be needed, or still open |
 | [missed-planted-bugs](missed-planted-bugs.md) | What the simulator lacked. Loosened checks were restored too: of [money and moves](loosened-checks-money-and-moves.md), [disputes](loosened-checks-disputes.md), [selling](loosened-checks-selling.md), [the books](loosened-checks-books.md), [the clock](loosened-checks-clock.md) and [lost disks](loosened-checks-history.md). [The last review](loosened-checks-last-review.md) restored two more |
@@ -598,7 +599,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B80](bug-B80-undone-answer-claimed-again.md) | An answer that a restore has undone could be claimed past its key's limit | [Yes](../README.md#known-issues) |
 | [B161, B162](bug-B161-B162-retries-across-midnight.md) | Retries across midnight | [Yes](../README.md#known-issues) |
 | [B180 to B188](bug-B180-to-B188-books-and-closed-streams.md) | The books, and closed streams; and [the leads](leads-books.md) beside them | No |
-| [B81](bug-B81-paused-peer.md) | A paused gateway stopped those that share its books | [Yes](../README.md#known-issues) |
+| [B81](bug-B81-paused-peer.md) | A paused gateway stopped those that share its books | No |
 | [B93, B97 and B110](bug-B93-log-paired-by-inode.md) | Purchases that were only in the write-ahead log | No |
 | [S1](bug-S1-freezes-after-stalls.md) | Log time stood for over 5 s after stalls, clock jumps and cuts | No |
 | [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | No |

@@ -1,5 +1,7 @@
 # B239: a second gateway copied the books of a running one
 
+The rule stands. [Leases in the books](one-store.md) have replaced the marks.
+
 **Found by** an independent test of the fix for [B182](bug-B180-to-B188-books-and-closed-streams.md), which caused it.
 
 **How it showed.** A gateway ran with no `--data`. A second one, with a new `--data`, started with the first one's spending and answers.

@@ -1,5 +1,7 @@
 # B74: a named cache held the only books
 
+The spare has been replaced: [the books have left the cache](one-store.md#where-the-books-are).
+
 **Found by** an independent test, which showed that a home may not last. [The first fix](bug-B73-to-B82-after-the-books.md) put the books in a named cache, so cleaning that lost them.
 
 **Cause.** A gateway with no `--data` cannot know which of its two directories will last.

@@ -1,5 +1,7 @@
 # B93, B97 and B110: purchases that were only in the write-ahead log
 
+The pairing by stamps has been [removed](one-store.md#damaged-and-swapped-books). The note of progress stays.
+
 **Found by** independent tests of the gateway's books.
 
 | Id | How it showed | Cause | Fix | Test |

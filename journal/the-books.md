@@ -1,5 +1,7 @@
 # The gateway's books
 
+The three rules stand. [One store](one-store.md) has replaced the files and their default place.
+
 Independent tests found the judge's ledger exact, and the gateway's wrong in many ways: B1 to B4, B10, B14 and K1. The log of purchases was written in the background, and each failure only warned.
 
 Three rules replace that. No order is signed until a flushed row has its id, key and reservation. Only the judge's state closes or corrects the row. Spending is the sum of the rows, which triggers keep and each start checks.
