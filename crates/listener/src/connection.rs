@@ -27,8 +27,6 @@ pub struct Connection {
     pub(crate) unread: Bytes,
     /// Its place among its listener's open files, which it keeps even after an eviction.
     pub(crate) file: Option<OwnedSemaphorePermit>,
-    /// What [TLS](crate::tls) has written since all content was sent. None while some is unsent, and without TLS.
-    pub(crate) trailing_bytes: Option<usize>,
     /// What to send if it is evicted before anything has been read.
     pub(crate) refusal: Option<&'static [u8]>,
 }
@@ -65,7 +63,6 @@ impl Connection {
     fn note_write(&mut self, polled: Polled<usize>) -> Polled<usize> {
         if let Poll::Ready(Ok(written)) = polled {
             self.usage.note_written(written);
-            self.trailing_bytes = self.trailing_bytes.map(|trailing| trailing + written);
         }
         self.note_reset(count_sent(polled))
     }
@@ -106,8 +103,8 @@ impl Drop for Connection {
             Err(_) => self.count_as_received(),
         }
         self.usage.close();
-        if let Some(on_loss) = self.usage.take_on_loss() {
-            unreceived::watch(&self.stream, self.trailing_bytes.unwrap_or(0), on_loss);
+        if let Some((earlier_bytes, on_loss)) = self.usage.take_on_loss() {
+            unreceived::watch(&self.stream, self.usage.written_bytes() - earlier_bytes, on_loss);
         }
     }
 }

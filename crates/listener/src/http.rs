@@ -21,7 +21,6 @@ use tower::ServiceExt;
 
 use crate::listener::Stopping;
 use crate::scheduler::within_turns;
-use crate::tls::TlsConnection;
 use crate::usage::Work;
 use crate::{Charge, Connection, Listener, Usage};
 
@@ -53,8 +52,7 @@ pub async fn serve_tls(
     router: Router,
     stop: impl Future<Output = ()>,
 ) {
-    let serve_one =
-        move |usage, socket, stopping| converse(usage, TlsConnection(socket), router, stopping);
+    let serve_one = move |usage, socket, stopping| converse(usage, socket, router, stopping);
     listener.serve_tls(tls, serve_one, stop).await;
     crate::unreceived::until_none_lingers().await;
 }

@@ -24,7 +24,6 @@ mod scheduler;
 mod semaphore;
 mod sent;
 mod tables;
-mod tls;
 mod unreceived;
 mod usage;
 mod usage_table;

@@ -73,14 +73,6 @@ impl MemoryBudget {
         let (usage, eviction) = Usage::open(&self.table, owner);
         usage.attach(stream.as_raw_fd());
         usage.adjust(0, self.connection_bytes);
-        Connection {
-            stream,
-            eviction,
-            usage,
-            file: None,
-            unread: <_>::default(),
-            trailing_bytes: None,
-            refusal: None,
-        }
+        Connection { stream, eviction, usage, file: None, unread: <_>::default(), refusal: None }
     }
 }

@@ -1,4 +1,4 @@
-//! Finding out that a peer had hung up before the last bytes reached it.
+//! Finding out that a peer had hung up before any of a response reached it.
 //!
 //! A write succeeds though the peer's close is on its way. But that close acknowledges all that the peer
 //! had received, and whatever comes later is answered by a reset. So bytes that are still unacknowledged
@@ -20,10 +20,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::open_files::files;
 
-/// Some clients hang up before the end of the chunked framing, `\r\n0\r\n\r\n`.
-pub(crate) const CHUNKED_END_BYTES: usize = 7;
-/// This side's close is acknowledged as a byte is.
-const CLOSE_BYTES: usize = 1;
 /// Several round trips on any network.
 const LINGER: Duration = Duration::from_secs(2);
 /// Nothing wakes a task when bytes are acknowledged.
@@ -35,17 +31,21 @@ static MOST_FILES: LazyLock<usize> = LazyLock::new(|| (files() / 16).min(1024));
 
 pub(crate) type Callback = Box<dyn FnOnce() + Send>;
 
-/// Calls `on_loss` if the peer of a connection that is being dropped turns out to have closed too soon. It
-/// may keep the socket for a moment. The last `trailing_bytes` that were written are no part of the response.
-pub(crate) fn watch(socket: &impl AsFd, trailing_bytes: usize, on_loss: Callback) {
-    let framing_bytes = CHUNKED_END_BYTES + trailing_bytes + CLOSE_BYTES;
-    if unacknowledged_bytes(socket) <= framing_bytes {
+/// Calls `on_loss` if the peer of a connection that is being dropped has received none of the last `response_bytes`.
+/// It may keep the socket for a moment.
+///
+/// This side's close is acknowledged as a byte is, so the peer may have had one byte. That byte is only framing.
+pub(crate) fn watch(socket: &impl AsFd, response_bytes: usize, on_loss: Callback) {
+    if response_bytes == 0 {
+        return on_loss();
+    }
+    if unacknowledged_bytes(socket) < response_bytes {
         return;
     }
     let Ok(runtime) = Handle::try_current() else { return };
     let Ok(socket) = socket.as_fd().try_clone_to_owned().map(TcpStream::from) else { return };
     _ = socket.shutdown(Shutdown::Write);
-    let mut fate = Fate { socket, framing_bytes, has_closed: false };
+    let mut fate = Fate { socket, response_bytes, has_closed: false };
     match fate.is_lost() {
         Some(true) => on_loss(),
         Some(false) => {}
@@ -97,8 +97,7 @@ pub(crate) async fn until_none_lingers() {
 
 struct Fate {
     socket: TcpStream,
-    /// How much the peer can have missed, and still have the whole response.
-    framing_bytes: usize,
+    response_bytes: usize,
     has_closed: bool,
 }
 
@@ -109,7 +108,7 @@ impl Fate {
         // The end of the stream is told ahead of any reset that followed it.
         let Ok(has_closed) = has_closed(&self.socket) else { return Some(false) };
         self.has_closed |= has_closed;
-        match unacknowledged_bytes(&self.socket) > self.framing_bytes {
+        match unacknowledged_bytes(&self.socket) >= self.response_bytes {
             true => has_ended.then_some(self.has_closed),
             false => Some(false),
         }
@@ -153,7 +152,9 @@ mod tests {
     use std::io::{Read, Write};
     use std::sync::Arc;
 
+    use axum::body::Body;
     use axum::{Extension, Router};
+    use futures::{StreamExt, stream};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpSocket};
     use tokio::sync::oneshot;
@@ -162,6 +163,8 @@ mod tests {
     use crate::{Listener, MemoryBudget, Owner, Usage};
 
     const RESPONSE: [u8; 100] = [1; _];
+    /// More than a peer with the least buffer can acknowledge.
+    const FILLER: [u8; 8 << 10] = [0; _];
 
     type Step = fn(&mut Option<TcpStream>);
 
@@ -173,9 +176,9 @@ mod tests {
         let mut connection =
             MemoryBudget::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
         before(&mut peer);
-        connection.write_all(&RESPONSE).await.unwrap();
         let (report, loss) = oneshot::channel();
         connection.tab().if_unreceived(|| _ = report.send(()));
+        connection.write_all(&RESPONSE).await.unwrap();
         after(&mut peer);
         if is_read_to_end {
             _ = connection.read(&mut [0]).await;
@@ -187,16 +190,20 @@ mod tests {
     #[tokio::test]
     async fn a_peer_that_acknowledges_nothing_keeps_none_of_the_listeners_files() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let _peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let peer = TcpSocket::new_v4().unwrap();
+        peer.set_recv_buffer_size(1).unwrap();
+        let _peer = peer.connect(listener.local_addr().unwrap()).await.unwrap();
         let (stream, from) = listener.accept().await.unwrap();
         let mut connection =
             MemoryBudget::new(1 << 30, 1 << 29).admit(stream, Owner::at(from.ip()));
         let files = Arc::new(Semaphore::new(1));
         connection.file = files.clone().try_acquire_owned().ok();
-        // More than any socket holds.
-        assert!(connection.write(&vec![0; 64 << 20]).await.unwrap() > 0);
-        connection.tab().if_unreceived(|| {});
+        connection.write_all(&FILLER).await.unwrap();
+        let (in_doubt, mut settled) = oneshot::channel::<()>();
+        connection.tab().if_unreceived(|| drop(in_doubt));
+        connection.write_all(&RESPONSE).await.unwrap();
         drop(connection);
+        assert_eq!(settled.try_recv(), Err(oneshot::error::TryRecvError::Empty));
         assert_eq!(files.available_permits(), 1);
     }
 
@@ -211,8 +218,15 @@ mod tests {
         let doubt = Arc::downgrade(&in_doubt);
         let respond = async move |Extension(tab): Extension<Usage>| {
             let doubt = doubt.upgrade();
-            tab.if_unreceived(|| drop(doubt));
-            vec![0u8; 32 << 10]
+            let response = async move {
+                while tab.written_bytes() < FILLER.len() {
+                    tokio::task::yield_now().await;
+                }
+                tab.if_unreceived(|| drop(doubt));
+                &RESPONSE[..]
+            };
+            let pieces = stream::iter([&FILLER[..]]).chain(stream::once(response));
+            Body::from_stream(pieces.map(io::Result::Ok))
         };
         let peer = TcpSocket::new_v4().unwrap();
         peer.set_recv_buffer_size(1).unwrap();

@@ -32,7 +32,8 @@ pub struct Usage {
 struct Ending {
     /// It is here only while it is open.
     socket: Mutex<Option<RawFd>>,
-    on_loss: Mutex<Option<Callback>>,
+    /// With the number of bytes that had been written when the callback was set.
+    on_loss: Mutex<Option<(usize, Callback)>>,
     written_bytes: AtomicUsize,
     /// How many of those the peer had when it closed the connection. A reset does not show that.
     received_bytes: OnceLock<Option<usize>>,
@@ -82,10 +83,10 @@ impl Usage {
         self.ending.socket.lock().is_none_or(unreceived::has_hung_up)
     }
 
-    /// Calls `on_loss` if the peer turns out to have closed the connection before the end of what has been
-    /// written reached it. Another request on the connection shows that it had not.
+    /// Calls `on_loss` if the peer turns out to have received nothing of what is written from now on.
+    /// Another request on the connection shows that the peer did receive it.
     pub fn if_unreceived(&self, on_loss: impl FnOnce() + Send + 'static) {
-        *self.ending.on_loss.lock() = Some(Box::new(on_loss));
+        *self.ending.on_loss.lock() = Some((self.written_bytes(), Box::new(on_loss)));
     }
 
     /// How many bytes have been written to the connection.
@@ -110,7 +111,7 @@ impl Usage {
             .set(unreceived.map(|it| self.written_bytes().saturating_sub(it)));
     }
 
-    pub(crate) fn take_on_loss(&self) -> Option<Callback> {
+    pub(crate) fn take_on_loss(&self) -> Option<(usize, Callback)> {
         self.ending.on_loss.lock().take()
     }
 

@@ -11,7 +11,7 @@
 //! | `cast` | each role, wired to those |
 //! | `faults` | what goes wrong, and when |
 //! | `checks` | what parties saw, held against each [`Promise`] |
-//! | `retries` | a run of its own kind: clients against the gateway's table of retries |
+//! | `retries` | a run of its own kind: clients with no `Idempotency-Key` against the gateways' books |
 //! | `run`, `campaign` | one run, and many |
 //!
 //! Left out are gRPC and TLS, the real log and state files, and the server's batching threads.

@@ -75,12 +75,18 @@ fn every_acknowledged_token_is_read_back_through_refills_in_a_row_and_flipped_bi
 }
 
 #[test]
-fn a_call_with_no_key_pays_once_and_gets_an_answer_of_its_own() {
+fn no_sample_reaches_two_calls_and_a_call_pays_again_only_after_a_response_went_out() {
     let events = [
+        "closed streams",
+        "fetches by id",
         "kills of a gateway",
+        "lost races",
         "lost responses",
+        "pauses of a gateway",
+        "power cuts",
         "refunds",
-        "refused tries",
+        "restores of the books",
+        "sendings that were taken back",
         "repeated purchases",
         "resumed purchases",
         "tries that never arrived",

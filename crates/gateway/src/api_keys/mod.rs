@@ -163,13 +163,6 @@ impl ApiKeys {
         keys.valid.get(&hash).cloned().ok_or(denial)
     }
 
-    /// What `api_key` may do, or might before it was suspended.
-    pub fn last_known(&self, api_key: &str) -> Option<Arc<ApiKey>> {
-        let keys = self.0.keys.read();
-        let hash = hash(api_key);
-        keys.valid.get(&hash).or(keys.suspended.get(&hash)).cloned()
-    }
-
     /// The user of each key.
     pub fn users(&self) -> Vec<Identity> {
         self.0.keys.read().valid.values().map(|key| key.user.clone()).collect()

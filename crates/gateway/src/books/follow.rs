@@ -15,7 +15,7 @@ use tollgate_protocol::{
 
 use super::purchases::Shared;
 use super::rows::{self, Claim, Origin, Spender};
-use super::{Sql, Unavailable, audit_price, leases, notices, unfinished};
+use super::{Sql, Unavailable, audit_price, leases, notices};
 
 const ASKED_AT_ONCE: usize = 50;
 /// The most open orders that are asked about in a second. An overload can leave thousands.
@@ -107,9 +107,7 @@ pub async fn upkeep(log: Arc<Shared>) {
         drop(log.db.write_unflushed(move |db| leases::renew(db, gateway)));
         _ = log.holds.renew().await;
         _ = match log.db.health() {
-            Ok(()) => {
-                log.db.write(|db| rows::prune(db, ANSWERS_KEPT).and(unfinished::prune(db))).await
-            }
+            Ok(()) => log.db.write(|db| rows::prune(db, ANSWERS_KEPT)).await,
             Err(_) => log.db.write(rows::probe).await,
         };
     }

@@ -42,19 +42,19 @@ impl Holds {
     }
 
     /// Keeps each nonce for the answer beside it. None if any has been kept for another, or ordered for one
-    /// at `since_s` or later.
+    /// by a request with another hash.
     pub async fn keep_nonces(
         self: &Arc<Self>,
         spender: Spender,
         answers: Vec<(Nonce, AnswerId)>,
-        since_s: i64,
+        request_hash: [u8; 32],
     ) -> Result<Option<Vec<Hold>>, Unavailable> {
         let holds = Vec::from_iter(answers.iter().map(|_| self.begin()));
         let names = Vec::from_iter(holds.iter().map(|hold| hold.name));
         let keep = move |db: &dyn Sql| {
             for &(nonce, id) in &answers {
                 if is_kept_for_another(db, nonce, id)?
-                    || rows::has_rival(db, spender.user, id, since_s)?
+                    || rows::has_rival(db, spender.user, id, request_hash)?
                 {
                     return Ok(false);
                 }

@@ -31,9 +31,18 @@ pub fn begin(db: &dyn Sql, gateway: GatewayId, address: Option<&str>) -> Result<
 
 /// Renews a gateway's lease, even one that has lapsed.
 pub fn renew(db: &dyn Sql, gateway: GatewayId) -> Result<()> {
+    renew_at_age(db, gateway, RENEWAL_S)
+}
+
+/// The same, every second. Requests at other gateways then soon know whether to wait for this one's purchases.
+pub fn renew_often(db: &dyn Sql, gateway: GatewayId) -> Result<()> {
+    renew_at_age(db, gateway, 1)
+}
+
+fn renew_at_age(db: &dyn Sql, gateway: GatewayId, age_s: i64) -> Result<()> {
     let upsert = "INSERT INTO gateways (gateway, renewed_s, start) VALUES (?1, ?2, 0)
         ON CONFLICT (gateway) DO UPDATE SET renewed_s = ?2 WHERE abs(?2 - gateways.renewed_s) >= ?3";
-    db.execute(upsert, params![gateway, db.now_s(), RENEWAL_S]).map(drop)
+    db.execute(upsert, params![gateway, db.now_s(), age_s]).map(drop)
 }
 
 /// The gateway has stopped.

@@ -5,8 +5,10 @@
 
 mod follow;
 mod holds;
+pub mod keyless;
 pub mod leases;
 mod limits;
+pub(crate) mod logprobs;
 mod memory;
 mod notices;
 mod purchases;
@@ -16,7 +18,6 @@ mod sql;
 mod sqlite;
 #[cfg(test)]
 mod tests;
-mod unfinished;
 mod webhook;
 
 use std::any::Any;
@@ -33,11 +34,11 @@ pub use self::leases::GatewayId;
 pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
 pub use self::memory::{Fault, Memory};
 pub(crate) use self::purchases::{PurchaseLog, audit_price};
+pub use self::rows::Nonce;
 pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
 pub use self::schema::is_first_import;
 pub use self::sql::{Result, Row, Sql};
 pub use self::sqlite::{Folders, backup};
-pub(crate) use self::unfinished::Unfinished;
 pub use self::webhook::Webhook;
 
 /// One gateway's handle on its books. Clones are the same handle.

@@ -19,7 +19,7 @@ use super::holds::{self, Hold, Holds};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
 use super::webhook::WebhookId;
-use super::{Books, Sql, Unavailable, Unfinished, Webhook, follow, notices};
+use super::{Books, Sql, Unavailable, Webhook, follow, notices};
 use crate::buyer::Unrecorded;
 
 /// How long after an order the judge is first asked about it, if its purchase has not ended.
@@ -65,11 +65,6 @@ impl PurchaseLog {
         Self { shared, tasks: tasks.into() }
     }
 
-    /// Its copy of the unfinished purchases of the `gateway` at an address.
-    pub fn unfinished(&self, gateway: String) -> Unfinished {
-        Unfinished { db: self.shared.db.clone(), gateway }
-    }
-
     /// From now on, posts to `webhook` for each answer that is overturned.
     pub fn notify(&self, webhook: Webhook) {
         self.shared.webhook.get_or_init(|| webhook.id());
@@ -95,9 +90,9 @@ impl PurchaseLog {
         &self,
         spender: Spender,
         answers: Vec<(Nonce, AnswerId)>,
-        since_s: i64,
+        request_hash: [u8; 32],
     ) -> Result<Option<Vec<Hold>>, Unavailable> {
-        self.shared.holds.keep_nonces(spender, answers, since_s).await
+        self.shared.holds.keep_nonces(spender, answers, request_hash).await
     }
 
     /// Records and flushes an order, unless it could take its key past `limit`. Only then may it be signed.
@@ -175,6 +170,15 @@ impl PurchaseLog {
         id: AnswerId,
     ) -> Result<Vec<(AnswerId, i64)>, Unavailable> {
         self.shared.db.read(move |db| rows::ordered(db, user, id)).await
+    }
+
+    /// Whether answer `id` was first ordered for a request with this hash.
+    pub async fn is_for_request(
+        &self,
+        id: AnswerId,
+        request_hash: [u8; 32],
+    ) -> Result<bool, Unavailable> {
+        self.shared.db.read(move |db| rows::is_for_request(db, id, request_hash)).await
     }
 
     /// The name of the API key that has ordered answer `id` itself.

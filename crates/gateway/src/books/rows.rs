@@ -28,6 +28,9 @@ pub struct Origin {
     /// ordered it, or an earlier release has.
     #[serde(skip)]
     pub shape: Option<[u8; 8]>,
+    /// A secret hash of its route and body. It is written, and not read back.
+    #[serde(skip)]
+    pub request_hash: Option<[u8; 32]>,
 }
 
 /// An order that is about to be signed.
@@ -72,7 +75,14 @@ pub struct Answer {
 
 /// Adds a row that reserves nothing, unless there is one. Either way the judge is asked about it by `look_at_s`.
 pub fn add(db: &dyn Sql, id: AnswerId, origin: &Origin, look_at_s: i64) -> Result<()> {
-    let Origin { spender: Spender { user, key_name }, request_id, created, model, shape } = origin;
+    let Origin { spender: Spender { user, key_name }, request_id, created, model, shape, .. } =
+        origin;
+    if let Some(hash) = origin.request_hash {
+        db.execute(
+            "INSERT INTO requests VALUES (?1, ?2) ON CONFLICT (id) DO NOTHING",
+            params![id.0, hash],
+        )?;
+    }
     let insert = "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, look_at_s, shape)
         VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
         ON CONFLICT (id) DO UPDATE SET look_at_s = least(purchases.look_at_s, ?7),
@@ -138,14 +148,23 @@ pub fn ordered(db: &dyn Sql, user: PartyKey, id: AnswerId) -> Result<Vec<(Answer
     db.rows(select, values, |row| Ok((read_id(row)?, row.get(1)?)))
 }
 
-/// Whether another answer has been ordered for the purchase that `id` is for, at `since_s` or later.
+/// Whether another request has ordered another answer for the purchase that `id` is for.
 ///
-/// An order from books of format 1 has no nonce and no shape, and is no rival. That release gave the same request
-/// other ids, and the judge takes only one claim for a nonce in any case.
-pub fn has_rival(db: &dyn Sql, user: PartyKey, id: AnswerId, since_s: i64) -> Result<bool> {
-    let select = "SELECT 1 FROM purchases WHERE id BETWEEN ?1 AND ?2 AND user = ?3 AND id != ?4 AND NOT is_withdrawn
-        AND created_s >= ?5 AND (nonce IS NOT NULL OR shape IS NOT NULL OR serial IS NOT NULL)";
-    db.exists(select, params![id.purchase(), last_of_purchase(id), user.0, id.0, since_s])
+/// One request can have several ids, as on two days or under two releases. So an earlier release's order, which has no
+/// hash, is no rival. The judge takes only one claim for a nonce in any case.
+pub fn has_rival(
+    db: &dyn Sql,
+    user: PartyKey,
+    id: AnswerId,
+    request_hash: [u8; 32],
+) -> Result<bool> {
+    let select = "SELECT 1 FROM purchases JOIN requests USING (id)
+        WHERE id BETWEEN ?1 AND ?2 AND user = ?3 AND id != ?4 AND NOT is_withdrawn AND hash != ?5";
+    db.exists(select, params![id.purchase(), last_of_purchase(id), user.0, id.0, request_hash])
+}
+
+pub fn is_for_request(db: &dyn Sql, id: AnswerId, request_hash: [u8; 32]) -> Result<bool> {
+    db.exists("SELECT 1 FROM requests WHERE id = ?1 AND hash = ?2", params![id.0, request_hash])
 }
 
 /// An answer that has been bought for the purchase that `id` is for, by a request of another shape than this one.
@@ -346,6 +365,7 @@ fn read_origin(row: &Row) -> Result<Origin> {
         created: row.named("created_s")?,
         model: row.named("model")?,
         shape: row.named("shape")?,
+        request_hash: None,
     })
 }
 

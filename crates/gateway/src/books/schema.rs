@@ -2,7 +2,7 @@
 
 use rusqlite::Connection;
 
-use super::{Result, Sql, params};
+use super::{Result, Sql, keyless, params};
 
 /// Rises with each release that changes the tables, which then needs a migration.
 pub const FORMAT: i64 = 3;
@@ -11,6 +11,8 @@ pub const FORMAT: i64 = 3;
 const TABLES: &[&str] = &[
     // What each API key has ordered, spent and set aside.
     include_str!("schema.sql"),
+    // What a retry needs.
+    include_str!("keyless.sql"),
 ];
 
 /// Format 2 listed each changed row, for a spare copy of the books to follow.
@@ -28,6 +30,7 @@ pub fn create(db: &Connection) -> Result<()> {
 
 /// These books have been restored, copied or moved. They may be behind another copy, or in use beside one.
 pub fn upon_copy(db: &dyn Sql) -> Result<()> {
+    keyless::forget_all(db)?;
     db.execute("UPDATE gateways SET renewed_s = 0", params![]).map(drop)
 }
 

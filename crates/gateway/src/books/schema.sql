@@ -73,7 +73,7 @@ CREATE TABLE IF NOT EXISTS holds (
 CREATE INDEX IF NOT EXISTS holds_of_key ON holds (user, key_name);
 CREATE INDEX IF NOT EXISTS holds_of_nonce ON holds (nonce);
 
--- The purchases with no Idempotency-Key whose results have reached no client, and the address of the gateway that has each.
+-- Format 2's purchases with no Idempotency-Key whose results had reached no client. The first gateway to start imports them.
 CREATE TABLE IF NOT EXISTS unfinished (
     nonce BLOB PRIMARY KEY,
     gateway TEXT NOT NULL,
@@ -81,7 +81,6 @@ CREATE TABLE IF NOT EXISTS unfinished (
     fingerprint BLOB NOT NULL,
     tried_s INTEGER NOT NULL
 ) WITHOUT ROWID;
-CREATE INDEX IF NOT EXISTS unfinished_by_age ON unfinished (tried_s);
 
 -- The hash of each webhook's URL, and the overturned answers that it has yet to accept.
 CREATE TABLE IF NOT EXISTS webhooks (webhook BLOB PRIMARY KEY) WITHOUT ROWID;

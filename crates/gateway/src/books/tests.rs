@@ -35,6 +35,7 @@ pub fn order(db: &dyn Sql, byte: u8) {
         created: 5,
         model: "m".into(),
         shape: None,
+        request_hash: Some([byte; 32]),
     };
     rows::add(db, id(byte), &origin, 0).unwrap();
     let order = Order {
@@ -210,14 +211,14 @@ async fn what_one_gateway_has_set_aside_is_kept_from_another_until_it_is_release
 }
 
 #[test]
-fn neither_an_order_from_before_a_prompt_changed_nor_one_of_format_1_is_a_rival() {
+fn neither_the_same_requests_order_nor_an_earlier_releases_is_a_rival() {
     let db = empty();
     let mut other = id(1);
     other.0[31] = 3;
-    let has_rival = |since_s| rows::has_rival(&db, USER, other, since_s).unwrap();
+    let has_rival = |byte| rows::has_rival(&db, USER, other, [byte; 32]).unwrap();
     order(&db, 1);
-    assert_eq!([5, 6].map(has_rival), [true, false]);
-    db.execute_batch("UPDATE purchases SET nonce = NULL").unwrap();
+    assert_eq!([5, 1].map(has_rival), [true, false]);
+    db.execute_batch("DELETE FROM requests").unwrap();
     assert!(!has_rival(5));
 }
 

@@ -334,6 +334,7 @@ impl Buyer {
     }
 
     /// What was noted of answer `id`, if an earlier try has let it end early.
+    #[allow(dead_code)]
     pub(crate) async fn hang_up_of(&self, id: AnswerId) -> Result<Option<Note>, Hung> {
         self.abandoned.read(id).await
     }

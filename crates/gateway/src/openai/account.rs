@@ -13,6 +13,7 @@ use tollgate_protocol::{
 
 use super::error::ApiError;
 use super::{Gateway, auth};
+use crate::books::keyless;
 
 /// Long enough for an election.
 const JUDGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -92,7 +93,7 @@ pub async fn publish(
 }
 
 /// An answer that the request's API key has bought, and its user. Keys of other names may share that user,
-/// and the judge cannot tell them apart.
+/// and the judge cannot tell them apart. The answer is about to be read, so from now on it goes to no other call.
 async fn answer_of_key(
     gateway: &Gateway,
     headers: &HeaderMap,
@@ -103,7 +104,12 @@ async fn answer_of_key(
     // Ids are public, so an answer with no known owner is nobody's.
     let owner = gateway.purchase_log.buyer(view.receipt.id).await?;
     let is_its_own = owner.is_some_and(|owner| owner == key.name);
-    if is_its_own { Ok((key.user.clone(), view)) } else { Err(unknown()) }
+    if !is_its_own {
+        return Err(unknown());
+    }
+    let id = view.receipt.id;
+    gateway.books.write(move |db| keyless::note_fetch(db, id.0)).await?;
+    Ok((key.user.clone(), view))
 }
 
 fn unknown() -> ApiError {

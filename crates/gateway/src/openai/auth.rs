@@ -23,11 +23,6 @@ pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiEr
     Ok(found.find(|it| !matches!(it, Err(Denial::Unknown))).unwrap_or(Err(Denial::Unknown))?)
 }
 
-/// The key of a request that is denied only until the file is mended.
-pub fn suspended_key(keys: &ApiKeys, headers: &HeaderMap) -> Option<Arc<ApiKey>> {
-    secrets(headers).find_map(|secret| keys.last_known(secret))
-}
-
 /// The bearer token, and then the header that Anthropic's clients send. Either may be meant for a proxy instead.
 fn secrets(headers: &HeaderMap) -> impl Iterator<Item = &str> {
     let text = |name| headers.get(name)?.to_str().ok();

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
 use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
-use super::retry_table::Nonce;
+use crate::books::Nonce;
 use crate::buyer::HeldCredits;
 
 /// How long a balance is believed. It can be spent elsewhere at any time.

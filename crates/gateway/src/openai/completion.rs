@@ -1,12 +1,10 @@
 //! One completion: from a request to a purchase, and from its tokens to a response.
 
-use std::convert::Infallible;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
-use axum::response::sse::{Event, KeepAlive};
+use axum::response::sse::KeepAlive;
 use axum::response::{IntoResponse, Response, Sse};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -21,17 +19,19 @@ use super::dispatch::Dispatch;
 use super::error::{ApiError, REJECTED};
 use super::funding::{Pricing, Quote};
 use super::hang_up::HangUp;
-use super::idempotency::{Ticket, UnderWay};
+use super::idempotency::Ticket;
 use super::input::Input;
 use super::logprobs::Echo;
 use super::models::Model;
 use super::payer::{self, LoggedPurchase, Payer};
+use super::records::RecordsOf;
 use super::reply::{self, AfterOneCall, Ending, Marks, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
-use super::retry_table::Nonce;
 use super::stop::Stops;
-use super::{Gateway, budget, logprobs, other_prompts};
-use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, HeldCredits, Purchase, StopStrings};
+use super::{Gateway, budget, keep_alive, logprobs, other_prompts};
+use crate::books::Nonce;
+use crate::books::keyless::Standing;
+use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, HeldCredits, Purchase, Unrecorded};
 use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
@@ -41,13 +41,14 @@ const RETRY_FOR: Duration = Duration::from_secs(1);
 pub struct Completion {
     gateway: Arc<Gateway>,
     model: Arc<Model>,
-    dispatch: Arc<Dispatch>,
+    ticket: Arc<Ticket>,
     /// Why nothing can be ordered for a retry that finds no answer.
     unorderable: Option<ApiError>,
     /// Only for a retry that may buy again after an audit.
     shortage: Option<Shortage>,
     reply: Reply,
     hides_output: bool,
+    wants_logprobs: bool,
     /// Whether the request names its servers, so that it goes to them however they fail.
     is_pinned: bool,
     /// Only if the response is streamed.
@@ -56,7 +57,7 @@ pub struct Completion {
     purchase: JoinHandle<(AnswerId, Result<Bought, Failure>)>,
     /// Tells that task that its client is still there.
     _waiting: Arc<()>,
-    hang_up: HangUp,
+    _hang_up: HangUp,
     first_token_after: Arc<OnceLock<Duration>>,
     earlier_answer: Arc<Mutex<Option<(AnswerId, Lengths)>>>,
     stop_tokens: Vec<Token>,
@@ -88,6 +89,7 @@ impl Completion {
         mut request: Request,
         mut input: Input,
         mut payer: Payer,
+        ticket: Arc<Ticket>,
         dispatch: Arc<Dispatch>,
         mut permit: Place,
     ) -> Result<Self, ApiError> {
@@ -95,12 +97,20 @@ impl Completion {
         request.refusal = request.refusal.or(input.overflow.take());
         let first_section = Section::first(&request);
         let requested = model.stop_rules.of(&request.stop, first_section.reasoning()).await;
-        let ticket = &dispatch.ticket;
         let lengths = input.lengths;
         let mut shortage = None;
-        let routed =
-            route(&gateway, &model, &request, &mut payer, ticket.nonce, lengths, &mut shortage)
-                .await;
+        let records = RecordsOf(&gateway, payer.user().key());
+        let nonces = [ticket.nonce];
+        let routing =
+            route(&gateway, &model, &request, &mut payer, ticket.nonce, lengths, &mut shortage);
+        let routed = tokio::select! {
+            biased;
+            routed = routing => routed,
+            // The wait for funds can be long, and another try may buy the answer meanwhile. An audited one may need them still.
+            () = records.until_any_is_claimed(&nonces), if ticket.is_retry && !request.audit => {
+                Ok(model.directory.no_route(lengths))
+            }
+        };
         let (mut servers, unorderable) = match routed {
             Ok(servers) => (servers, None),
             // A retry needs neither a server nor credits if the judge has its answer.
@@ -110,30 +120,29 @@ impl Completion {
         servers.other_prompts =
             other_prompts::of(&gateway, &model.tokenizer, &request, payer.user().key());
         let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
-        ticket.save().await?;
-        // The next gateway may have read the saved purchases already, and would not know this one's retry.
-        if ticket.is_keyless() && gateway.is_stopping.load(Ordering::SeqCst) {
-            return Err(ApiError::stopping());
-        }
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let echo = request.echo.then(|| echo_of(&model, &request, &input.prompt));
-        let (hang_up, is_abandoned) = HangUp::new();
+        let (hang_up, is_abandoned) = HangUp::new(ticket.clone(), dispatch);
         let stops = requested.search();
         let early_end = EarlyEnd {
-            is_abandoned: (request.stream && !ticket.has_key).then_some(is_abandoned),
-            is_resumable: hang_up.is_resumable.clone(),
+            stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
+            surplus: AfterOneCall::of(&request, &model.tokenizer),
+            fits_balance: request.max_tokens.is_none(),
+            is_limit_stated: request.max_tokens.is_some(),
+            is_abandoned: (request.stream && !ticket.has_key()).then_some(is_abandoned),
+            may_be_cut_short: ticket.tenure().is_some_and(|it| it.may_be_cut_short),
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),
-            ..early_end(&model, &request, requested)
+            ..EarlyEnd::default()
         };
         let purchase = Purchase {
             early_end,
             servers,
             stream: sender,
             audit: request.audit.then_some(gateway.audit_timeout),
-            ..bare_purchase(&model, &request, input, ticket, payer.user())
+            ..bare_purchase(&model, &request, input, &ticket, payer.user())
         };
-        let buyer = payer.buyer(&model, &request, ticket);
+        let buyer = payer.buyer(&model, &request, &ticket);
         let reply = Reply::new(&request, buyer.id(&purchase), lengths, first_section);
         let waiting = Arc::new(());
         permit.end_intake();
@@ -150,18 +159,19 @@ impl Completion {
                 payer,
                 ticket.is_retry,
                 Arc::downgrade(&waiting),
-                (ticket.begin(), Some(permit)),
+                (ticket.begin(), permit),
             )),
             _waiting: waiting,
             is_pinned: request.only.is_some(),
             hides_output: request.hides_output,
+            wants_logprobs: request.logprobs.is_some(),
             stops,
             marks: Marks::new(&request),
-            hang_up,
+            _hang_up: hang_up,
             echo,
             gateway,
             model,
-            dispatch,
+            ticket,
             unorderable,
             shortage,
             reply,
@@ -169,6 +179,7 @@ impl Completion {
         })
     }
 
+    /// The whole response, or a stream whose first events are ready. No byte of it may be written until it is marked as sent.
     pub async fn respond(mut self) -> Result<Response, ApiError> {
         if self.tokens.is_none() {
             let bought = self.bought().await?;
@@ -177,7 +188,6 @@ impl Completion {
             let body = self.reply.whole(&(text + &rest), ending);
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
         }
-        // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let first = self.step().await?;
         let waited_ms = self.first_token_after.get().map(|it| it.as_secs_f64() * 1000.0);
         let timing = waited_ms.map(|ms| [("server-timing", format!("provider;dur={ms:.2}"))]);
@@ -189,18 +199,11 @@ impl Completion {
             };
             let (events, is_over) =
                 step.unwrap_or_else(|error| (vec![completion.reply.failure(&error)], true));
-            if is_over {
-                return Some((events, None));
-            }
-            // Not before, since a response is never sent if another of its choices fails first.
-            completion.hang_up.handle_delivery(&completion.dispatch);
-            Some((events, Some((completion, None))))
+            Some((events, (!is_over).then_some((completion, None))))
         });
-        let events = events.flat_map(stream::iter);
-        let events = events.map(|reply::Event { name, data }| {
-            Ok::<_, Infallible>(name.into_iter().fold(Event::default(), Event::event).data(data))
-        });
-        Ok((timing, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
+        let events = events.flat_map(stream::iter).map(keep_alive::sse_event);
+        let comments = KeepAlive::new().interval(keep_alive::SILENCE);
+        Ok((timing, Sse::new(events).keep_alive(comments)).into_response())
     }
 
     /// Some of a stream's events, and whether they are its last.
@@ -243,34 +246,36 @@ impl Completion {
                 result = Err(Failure::Unserved);
             }
         }
-        if matches!(
-            result,
-            Ok(_)
-                | Err(Failure::Contradicted
-                    | Failure::Overturned
-                    | Failure::Spent { .. }
-                    | Failure::Challenged { .. }
-                    | Failure::Unaudited { .. })
-        ) {
-            self.dispatch.conclude();
-            if result.is_err() {
-                self.dispatch.ticket.void();
-            }
-        } else {
-            let is_rejected =
-                result.as_ref().is_err_and(|it| ApiError::of_purchase(id, it).code == REJECTED);
-            if is_rejected && self.is_pinned && self.dispatch.ticket.is_retry {
-                self.dispatch.ticket.note_stuck();
-            }
-            // Its client may retry as soon as it has read the error.
-            self.dispatch.ticket.leave();
-        }
         // An answer that was ordered in place of one that failed its audit has another id.
         self.reply.heading.id = id;
-        result.map_err(|failure| match (&failure, self.unorderable.take()) {
-            (Failure::Unserved, Some(error)) => error.of_retry(self.reply.heading.id),
-            _ => ApiError::of_purchase(self.reply.heading.id, &failure),
-        })
+        let failure = match result {
+            Ok(bought) if self.wants_logprobs && bought.logprobs.is_empty() => {
+                self.ticket.void();
+                return Err(ApiError::logprobs_lost(id));
+            }
+            Ok(bought) => return Ok(bought),
+            Err(failure) => failure,
+        };
+        let error = ApiError::of_purchase(id, &failure);
+        match (failure, self.unorderable.take()) {
+            (
+                Failure::Contradicted
+                | Failure::Overturned
+                | Failure::Spent { .. }
+                | Failure::Challenged { .. }
+                | Failure::Unaudited { .. },
+                _,
+            ) => self.ticket.void(),
+            (Failure::Unserved, Some(error)) => {
+                let is_ordered = self.gateway.purchase_log.buyer(id).await?.is_some();
+                return Err(if is_ordered { error.of_retry(id) } else { error });
+            }
+            _ if error.code == REJECTED && self.is_pinned && self.ticket.is_retry => {
+                self.ticket.note_stuck();
+            }
+            _ => {}
+        }
+        Err(error)
     }
 
     fn text(&mut self, tokens: &[Token]) -> String {
@@ -317,83 +322,6 @@ impl Completion {
             Ending { is_complete, stop_string, provider, logprobs, reasoning_tokens, cost, bought },
         )
     }
-}
-
-/// The early ends that `request` itself asks for, with its `stop_strings`.
-fn early_end(
-    model: &Model,
-    request: &Request,
-    stop_strings: impl StopStrings + 'static,
-) -> EarlyEnd {
-    EarlyEnd {
-        stop_strings: (!request.stop.is_empty()).then(|| Arc::new(stop_strings) as _),
-        surplus: AfterOneCall::of(request, &model.tokenizer),
-        fits_balance: request.max_tokens.is_none(),
-        is_limit_stated: request.max_tokens.is_some(),
-        ..EarlyEnd::default()
-    }
-}
-
-/// Whether a stream with no key would find that its purchase has no whole answer to give. It orders nothing.
-pub async fn is_used_up(
-    model: &Model,
-    request: &Request,
-    input: Input,
-    ticket: &Ticket,
-    payer: &Payer,
-) -> Result<bool, ApiError> {
-    let purchase = closed_purchase(model, request, input, ticket, payer).await;
-    match payer.buyer(model, request, ticket).make(purchase, true, || true).await {
-        (id, Err(failure @ (Failure::JudgeAway | Failure::Unrecorded(_)))) => {
-            Err(ApiError::of_purchase(id, &failure))
-        }
-        (_, result) => Ok(matches!(result, Err(Failure::Spent { .. }))),
-    }
-}
-
-/// The same for a purchase with no claim yet, which it first [closes](EarlyEnd::is_closing). It fails if no server
-/// does that, since the whole answer may then be claimed beside any new one.
-pub async fn close(
-    gateway: &Arc<Gateway>,
-    request: &Request,
-    input: Input,
-    ticket: &Ticket,
-    payer: &Payer,
-) -> Result<bool, ApiError> {
-    let model = gateway.models.named(&request.model)?;
-    let lengths = input.lengths;
-    let mut payer = payer.again();
-    let mut purchase = closed_purchase(model, request, input, ticket, &payer).await;
-    let buyer = payer.buyer(model, request, ticket);
-    let id = buyer.id(&purchase);
-    let routed = route(gateway, model, request, &mut payer, ticket.nonce, lengths, &mut None).await;
-    purchase.servers = routed.map_err(|error| error.of_retry(id))?;
-    purchase.early_end.is_closing = true;
-    let waiting = Arc::new(());
-    let under_way = (ticket.begin(), None);
-    let buying =
-        buy(gateway.clone(), buyer, purchase, payer, true, Arc::downgrade(&waiting), under_way);
-    match tokio::spawn(buying).await.map_or(Err(Failure::Unserved), |it| it.1) {
-        Ok(_) => Ok(false),
-        Err(Failure::Spent { .. } | Failure::Contradicted | Failure::Overturned) => Ok(true),
-        Err(failure) => Err(ApiError::of_purchase(id, &failure)),
-    }
-}
-
-/// The purchase of a stream that was closed, with no server.
-async fn closed_purchase(
-    model: &Model,
-    request: &Request,
-    input: Input,
-    ticket: &Ticket,
-    payer: &Payer,
-) -> Purchase<Lottery> {
-    let stop_strings =
-        model.stop_rules.of(&request.stop, Section::first(request).reasoning()).await;
-    let mut purchase = bare_purchase(model, request, input, ticket, payer.user());
-    purchase.early_end = early_end(model, request, stop_strings);
-    purchase.early_end.is_abandoned = Some(HangUp::new().1);
-    purchase
 }
 
 /// The id of the answer that a completion would order first.
@@ -501,7 +429,7 @@ async fn buy(
     payer: Payer,
     is_retry: bool,
     waiting: Weak<()>,
-    (buying, _permit): (UnderWay, Option<Place>),
+    (note_outcome, _permit): (impl FnOnce(Standing, bool), Place),
 ) -> (AnswerId, Result<Bought, Failure>) {
     let user = purchase.user.key();
     let prompt = Lengths::plain(purchase.prompt.len() as u32, 0);
@@ -510,7 +438,11 @@ async fn buy(
     let logged = LoggedPurchase::new(gateway.clone(), payer, &purchase);
     let buyer = buyer.with_order_book(logged.clone());
     let earlier = purchase.servers.earlier_answer.clone();
-    let (id, result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
+    let wanted_logprobs = purchase.logprobs;
+    let is_abandoned = purchase.early_end.is_abandoned.clone();
+    let stop_tokens = purchase.stop.clone();
+    let max_tokens = purchase.max_tokens;
+    let (id, mut result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     let id =
         earlier.lock().map(|it| it.0).filter(|it| it.purchase() == id.purchase()).unwrap_or(id);
     if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
@@ -522,12 +454,24 @@ async fn buy(
             Err(_) => hold.note_failure(),
         }
     }
-    match result {
-        Err(Failure::Declined(_) | Failure::Unserved) => drop(buying.end_unserved()),
-        _ => buying.end(result.is_ok()),
+    match &result {
+        Ok(Bought { output, .. }) => {
+            let has_ended = output.len() >= max_tokens as usize
+                || output.last().is_some_and(|last| stop_tokens.contains(last));
+            note_outcome(
+                Standing::Paid,
+                has_ended || !is_abandoned.as_ref().is_some_and(|it| *it.borrow()),
+            );
+        }
+        Err(Failure::Declined(_) | Failure::Unserved) => note_outcome(Standing::Failed, false),
+        Err(_) => {}
     }
-    let mut result = result;
     logged.end(id, &mut result, prompt_tokens).await;
+    if let (Some(wanted), Ok(bought)) = (wanted_logprobs, &mut result)
+        && logprobs::keep(&gateway.books, wanted, bought).await.is_err()
+    {
+        result = Err(Failure::Unrecorded(Unrecorded::Unavailable));
+    }
     (gateway.on_purchase)(&result);
     (id, result)
 }

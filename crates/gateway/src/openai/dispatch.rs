@@ -1,11 +1,11 @@
-//! Keeping a purchase unfinished until the last byte of its response is in the socket.
+//! Sending one response: marking its answers as sent before the first byte, and taking that back if none arrived.
 //!
-//! Until then a failure is one that the gateway can know of, and a retry must find the purchase. So is a
-//! close that crosses the last write, which opens the purchase again. Whether bytes that did arrive are ever
-//! read, it cannot know.
+//! Only the connection can show that a client saw nothing. Either nothing was written, or the client had closed before
+//! the first byte reached it. Whether bytes that did arrive were ever read, the gateway cannot know.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::header::CONTENT_LENGTH;
@@ -16,128 +16,130 @@ use tokio::sync::watch;
 use tollgate_listener::Usage;
 
 use super::Gateway;
-use super::idempotency::{Ticket, Turn};
+use super::error::ApiError;
+use super::idempotency::{RequestTurn, Ticket};
+use crate::books::Books;
+use crate::books::keyless::{self, Tenure};
 
-/// A request's ticket, which its completion and every unsent piece of its response share.
+/// A request's completions and every unwritten piece of its response share this.
 pub struct Dispatch {
-    pub ticket: Ticket,
-    /// Dropped after the ticket, so that a retry which waits for it finds the purchase.
-    turn: Option<Turn>,
+    sending: Arc<Sending>,
     connection: Option<Usage>,
-    /// What had been written to that before this response.
-    earlier_bytes: usize,
-    gateway: Arc<Gateway>,
-    /// Keeps that from ending its process.
+    /// How much had been written to the connection before the answers, once they are on their way.
+    earlier_bytes: Mutex<Option<usize>>,
+    /// Whether the HTTP server has taken a piece of the answers.
+    has_begun: AtomicBool,
+    /// Keeps the gateway from ending its process.
     _unsettled: watch::Receiver<()>,
-    is_last_word: AtomicBool,
-    must_run_on: AtomicBool,
-    /// Set if its response has other purchases too, since a connection keeps only one callback.
-    shared: OnceLock<Reopenings>,
 }
 
-/// What opens each purchase of a response again, if that response is lost.
-pub type Reopenings = Arc<Mutex<Vec<Box<dyn FnOnce() + Send>>>>;
+/// What the connection keeps until it knows whether the response was lost.
+struct Sending {
+    books: Books,
+    /// The purchases that may have been marked as sent.
+    marked: Mutex<Vec<Tenure>>,
+    /// A like request at a peer waits while these are held.
+    tickets: Mutex<Vec<Arc<Ticket>>>,
+    /// Dropped after the tickets, so that a retry which waits for it finds the purchases free.
+    _turn: Option<RequestTurn>,
+}
 
 /// The HTTP server drops a piece once it has written it, or just after it has dropped the connection.
-struct Unsent {
+struct Piece {
     bytes: Bytes,
     _dispatch: Arc<Dispatch>,
 }
 
 impl Dispatch {
     pub fn new(
-        gateway: Arc<Gateway>,
-        ticket: Ticket,
-        turn: Option<Turn>,
+        gateway: &Gateway,
+        turn: Option<RequestTurn>,
         connection: Option<Usage>,
     ) -> Arc<Self> {
+        let books = gateway.books.clone();
+        let sending =
+            Sending { books, marked: <_>::default(), tickets: <_>::default(), _turn: turn };
         Arc::new(Self {
-            ticket,
-            turn,
-            earlier_bytes: connection.as_ref().map_or(0, Usage::written_bytes),
+            sending: sending.into(),
             connection,
+            earlier_bytes: Mutex::default(),
+            has_begun: AtomicBool::new(false),
             _unsettled: gateway.dispatches.subscribe(),
-            gateway,
-            is_last_word: AtomicBool::new(false),
-            must_run_on: AtomicBool::new(false),
-            shared: OnceLock::new(),
         })
     }
 
-    /// Whether its client is known to have hung up before any of the response had arrived.
-    pub fn has_delivered_nothing(&self) -> bool {
-        self.connection.as_ref().is_some_and(|it| it.was_closed_within(self.earlier_bytes))
+    /// Flushes that the answers with no key are sent. If other requests have sent some, it gives their places in
+    /// `tickets`, and marks none.
+    pub async fn mark_sent(&self, tickets: &[Arc<Ticket>]) -> Result<Vec<usize>, ApiError> {
+        let tenures = Vec::from_iter(tickets.iter().filter_map(|ticket| ticket.tenure()));
+        if tenures.is_empty() {
+            return Ok(Vec::new());
+        }
+        // These come first, since the write goes ahead even if the request is dropped.
+        self.sending.marked.lock().clone_from(&tenures);
+        *self.sending.tickets.lock() = tickets.to_vec();
+        let lost = self.sending.books.write(move |db| keyless::send(db, &tenures)).await?;
+        match self.connection.as_ref().is_some_and(Usage::has_hung_up) {
+            true => Err(ApiError::hung_up()),
+            false => Ok(lost),
+        }
     }
 
-    /// The response says how the purchase ended, so a client that gets it has nothing to retry.
-    pub fn conclude(&self) {
-        self.is_last_word.store(true, Ordering::Relaxed);
-    }
-
-    /// The response will not be sent after all, so a retry must find the purchase.
-    pub fn withdraw(&self) {
-        self.is_last_word.store(false, Ordering::Relaxed);
-    }
-
-    /// The gateway ends the stream, and not its client, whose retry will want the whole answer.
-    pub fn run_on(&self) {
-        self.must_run_on.store(true, Ordering::Relaxed);
-    }
-
-    pub fn must_run_on(&self) -> bool {
-        self.must_run_on.load(Ordering::Relaxed)
-    }
-
-    /// Its response is also that of the others that are given these `reopenings`.
-    pub fn share(&self, reopenings: &Reopenings) {
-        _ = self.shared.set(reopenings.clone());
-    }
-
-    /// The one that has [sent](Self::send) `response`.
-    pub fn of(response: &Response) -> Option<Arc<Self>> {
-        response.extensions().get::<Weak<Self>>()?.upgrade()
-    }
-
-    /// Finishes its purchase, which has nothing left to deliver, and takes up the `next`.
-    pub fn pass_on_to(&mut self, next: Ticket) {
-        std::mem::replace(&mut self.ticket, next).finish_for_now(false);
-        *self.is_last_word.get_mut() = false;
-    }
-
+    /// Hands over a `response` whose answers have been [marked](Self::mark_sent).
     pub fn send(self: Arc<Self>, response: Response) -> Response {
+        if let Some(connection) = &self.connection {
+            *self.earlier_bytes.lock() = Some(connection.written_bytes());
+            let sending = self.sending.clone();
+            connection.if_unreceived(move || sending.unsend());
+        }
         let (mut head, body) = response.into_parts();
-        head.extensions.insert(Arc::downgrade(&self));
         if let Some(length) = body.size_hint().exact() {
             head.headers.insert(CONTENT_LENGTH, length.into());
         }
-        let hold = move |bytes| Bytes::from_owner(Unsent { bytes, _dispatch: self.clone() });
+        let hold = move |bytes| {
+            self.has_begun.store(true, Relaxed);
+            Bytes::from_owner(Piece { bytes, _dispatch: self.clone() })
+        };
         Response::from_parts(head, Body::from_stream(body.into_data_stream().map_ok(hold)))
+    }
+
+    /// Whether its client seems to have hung up before any of the answers had arrived.
+    pub fn has_delivered_nothing(&self) -> bool {
+        let closed_early = self.connection.as_ref().zip(*self.earlier_bytes.lock());
+        self.has_written_nothing()
+            || closed_early.is_some_and(|(it, bytes)| it.was_closed_within(bytes))
+    }
+
+    /// Whether no byte of the answers has been written, or will be. It must be asked only once the response is dropped.
+    fn has_written_nothing(&self) -> bool {
+        let is_unwritten = |it: &Usage| {
+            it.owner().is_none() && Some(it.written_bytes()) == *self.earlier_bytes.lock()
+        };
+        !self.has_begun.load(Relaxed) || self.connection.as_ref().is_some_and(is_unwritten)
+    }
+}
+
+impl Sending {
+    fn unsend(&self) {
+        for tenure in std::mem::take(&mut *self.marked.lock()) {
+            drop(self.books.write_unflushed(move |db| keyless::unsend(db, &tenure)));
+        }
     }
 }
 
 impl Drop for Dispatch {
     fn drop(&mut self) {
-        let is_connected =
-            self.connection.as_ref().is_none_or(|connection| connection.owner().is_some());
-        // Either way the connection is about to end, which shows whether the response was lost.
-        let is_in_doubt = self.connection.as_ref().is_some_and(|connection| {
-            self.ticket.is_keyless()
-                && (self.gateway.is_stopping.load(Ordering::SeqCst) || connection.has_hung_up())
-        });
-        if *self.is_last_word.get_mut()
-            && is_connected
-            && let Some(reopen) = self.ticket.finish_for_now(is_in_doubt)
-            && let Some(connection) = &self.connection
-        {
-            let turn = self.turn.take();
-            let all = self.shared.take().unwrap_or_default();
-            all.lock().push(Box::new(move || reopen(turn)));
-            connection.if_unreceived(move || all.lock().drain(..).for_each(|reopen| reopen()));
+        if self.has_written_nothing() {
+            self.sending.unsend();
+        }
+        // Otherwise the connection is about to end, which shows whether the response was lost.
+        if !self.connection.as_ref().is_some_and(Usage::has_hung_up) {
+            self.sending.tickets.lock().clear();
         }
     }
 }
 
-impl AsRef<[u8]> for Unsent {
+impl AsRef<[u8]> for Piece {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

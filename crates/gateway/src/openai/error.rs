@@ -15,7 +15,7 @@ use crate::directory::NoRoute;
 
 /// An order that has gone out may still be claimed.
 const PAY_ONCE: &str = "to pay only once, retry with the same Idempotency-Key, or if it had none, \
-    at this gateway within five minutes";
+    at this gateway within 90 minutes";
 
 /// The code for a purchase that is used up.
 pub const KEY_REUSED: &str = "idempotency_key_reused";
@@ -60,9 +60,23 @@ impl ApiError {
         Self::unavailable("stopping", "the gateway is stopping; try again")
     }
 
-    /// A 503, for a request that could neither find its purchase nor save it.
-    pub fn out_of_files() -> Self {
-        Self::unavailable("overloaded", "the gateway is out of open files; try again shortly")
+    /// For a client that will not read it.
+    pub fn hung_up() -> Self {
+        Self::unavailable("unserved", "the client has closed its connection")
+    }
+
+    /// A 410, for an answer that is paid for and lacks the log-probabilities that its request wants.
+    pub fn logprobs_lost(id: AnswerId) -> Self {
+        let message = format!(
+            "answer {id} is bought, but its log-probabilities are lost; read its text at \
+             /v1/answers/{id}/content, or buy it anew, with a new Idempotency-Key if it had one"
+        );
+        Self::new(StatusCode::GONE, "logprobs_lost", message)
+    }
+
+    /// Whether it says that an answer was overturned and refunded before it could be delivered.
+    pub fn is_fallen(&self) -> bool {
+        self.status == StatusCode::GONE && self.code == "overturned"
     }
 
     /// What a failed purchase of answer `id` is to an HTTP client.

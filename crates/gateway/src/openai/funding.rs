@@ -16,8 +16,8 @@ use super::input::Prepared;
 use super::models::Model;
 use super::payer::Payer;
 use super::request::Request;
-use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
+use crate::books::Nonce;
 use crate::books::{Demand, Reservation, divide};
 use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::directory::Lottery;
@@ -194,7 +194,7 @@ pub async fn fund_choices(
         }
         // It orders nothing, so it need not wait for the credits that the others hold.
         let mut payer = payer.again();
-        if ticket.has_key && !prepared.request().audit {
+        if ticket.has_key() && !prepared.request().audit {
             payer.limit_to(Credits::ZERO);
         }
         Some(payer)

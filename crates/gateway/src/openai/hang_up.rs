@@ -1,8 +1,7 @@
 //! Ending a purchase when its client hangs up in mid-stream.
 //!
-//! SDKs retry a request that has had no response, and a client with an `Idempotency-Key` may retry
-//! anything. Both must find the whole answer. So only a stream with no key is abandoned, and only once it
-//! has delivered tokens.
+//! A request that has had no answer may be retried, and so may any with an `Idempotency-Key`. Both retries must find the
+//! whole answer. So only a stream with no key is abandoned, and only once it has delivered tokens.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,64 +11,41 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::dispatch::Dispatch;
+use super::idempotency::Ticket;
 
-/// How long an abandoned purchase may keep the same request waiting at this gateway.
+/// How long an abandoned purchase may keep a like request waiting at this gateway, or keep the gateway from stopping.
 const SETTLING: Duration = Duration::from_secs(5);
 
-/// Abandons a purchase that is still under way when this is dropped, if its stream has begun.
+/// Abandons a purchase that is still under way when this is dropped.
 pub struct HangUp {
     is_abandoned: watch::Sender<bool>,
-    /// See [`EarlyEnd::is_resumable`](crate::buyer::EarlyEnd::is_resumable).
-    pub is_resumable: watch::Sender<bool>,
-    /// Set once the purchase may be abandoned.
-    dispatch: Option<Arc<Dispatch>>,
+    ticket: Arc<Ticket>,
+    dispatch: Arc<Dispatch>,
 }
 
 impl HangUp {
-    /// Also gives the purchase's end of the signal, which it must drop when it ends.
-    pub fn new() -> (Self, watch::Receiver<bool>) {
+    /// Also gives the purchase's end of the signal, which the purchase must drop when it ends.
+    pub fn new(ticket: Arc<Ticket>, dispatch: Arc<Dispatch>) -> (Self, watch::Receiver<bool>) {
         let (is_abandoned, signal) = watch::channel(false);
-        (Self { is_abandoned, is_resumable: watch::Sender::default(), dispatch: None }, signal)
-    }
-
-    /// Tokens are being sent to the client.
-    pub fn handle_delivery(&mut self, dispatch: &Arc<Dispatch>) {
-        if self.dispatch.is_none() && !dispatch.ticket.has_key {
-            self.dispatch = Some(dispatch.clone());
-        }
+        (Self { is_abandoned, ticket, dispatch }, signal)
     }
 }
 
 impl Drop for HangUp {
-    /// The answer may turn out whole after all, and a retry should then get it without paying again. So the
-    /// request keeps its purchase until a retry can find that out. A retry passes over an answer that was cut short.
     fn drop(&mut self) {
-        if let (Some(dispatch), Ok(runtime)) = (self.dispatch.take(), Handle::try_current())
-            && !dispatch.must_run_on()
-            && !dispatch.has_delivered_nothing()
-        {
-            let purchase = self.is_abandoned.clone();
-            let is_counted = dispatch.ticket.is_counted();
-            if purchase.send(!is_counted).is_err() {
-                return;
-            }
-            let mut is_resumable = self.is_resumable.subscribe();
-            runtime.spawn(async move {
-                // A proxy may pass a try's close on only after the SDK has retried, and that retry wants the whole answer.
-                if is_counted && dispatch.ticket.is_superseded().await {
-                    return;
-                }
-                _ = purchase.send(true);
-                // A peer waits only a moment for a purchase that is held, and then buys anew.
-                let settling = async {
-                    if is_resumable.wait_for(|&it| it).await.is_ok() {
-                        dispatch.ticket.leave();
-                    }
-                    purchase.closed().await;
-                };
-                let _ = timeout(SETTLING, settling).await;
-                drop(dispatch);
-            });
+        if self.is_abandoned.is_closed() || self.dispatch.has_delivered_nothing() {
+            return;
         }
+        let Ok(runtime) = Handle::try_current() else { return };
+        let purchase = self.is_abandoned.clone();
+        let ticket = self.ticket.clone();
+        let dispatch = self.dispatch.clone();
+        runtime.spawn(async move {
+            // The answer may turn out whole after all, and a marked retry of a fixed text should then get it.
+            if ticket.close().await && purchase.send(true).is_ok() {
+                _ = timeout(SETTLING, purchase.closed()).await;
+            }
+            drop((ticket, dispatch));
+        });
     }
 }

@@ -1,4 +1,4 @@
-//! From a body to a request that has been checked, and noted as a try.
+//! From a body to a request that has been checked.
 
 use std::sync::Arc;
 
@@ -6,33 +6,27 @@ use axum::body::Bytes;
 use axum::http::StatusCode;
 use tollgate_constraints::Grammar;
 use tollgate_listener::Owner;
-use tollgate_protocol::PartyKey;
 
 use super::Gateway;
 use super::error::ApiError;
-use super::idempotency::Arrival;
+use super::idempotency::{Call, Ticket};
 use super::input::Prepared;
 use super::records::RecordsOf;
 use super::request::{Endpoint, Request};
 use crate::buyer::Failure;
 
+/// Also gives the purchase that an `Idempotency-Key` names for the first choice.
 /// The retry of an earlier release's purchase is read by that release's grammar, where this one's will not do.
 pub async fn prepare(
     gateway: &Arc<Gateway>,
     endpoint: Endpoint,
-    user: PartyKey,
-    arrival: &mut Arrival<'_>,
+    call: &Call,
     body: &Bytes,
-) -> Result<Prepared, ApiError> {
-    let records = RecordsOf(gateway, user);
-    // This reads every peer's folder. An SDK's retry needs that before it is noted, and no malformed request does.
-    if arrival.is_counted() {
-        arrival.inherit_keyless(body, &records).await?;
-    }
-    arrival.note_body(body).await?;
+) -> Result<(Prepared, Option<Ticket>), ApiError> {
+    let user = &call.api_key.user;
     let read = |grammar| {
         let body = body.clone();
-        gateway.read(Owner::Party(user), move |gateway| {
+        gateway.read(Owner::Party(user.key()), move |gateway| {
             let mut request = Request::parse(endpoint, &body)?;
             request.preferences.grammar = grammar;
             let is_constrained = request.needs_automaton();
@@ -55,23 +49,22 @@ pub async fn prepare(
         })
     };
     let prepared = read(Grammar::Current).await?;
-    if !arrival.is_counted() {
-        arrival.inherit_keyless(body, &records).await?;
-    }
-    arrival.inherit_keyed(&records).await?;
-    let refusal = match (&prepared, arrival.inherited_keyed_nonce()) {
-        (Err(refusal), _) if arrival.has_inherited => Some(refusal.clone()),
+    let keyed = call.keyed_ticket(gateway, 0).await?;
+    let inherited = keyed.as_ref().filter(|it| it.is_inherited).map(|it| it.nonce);
+    let refusal = match (&prepared, inherited) {
+        (Err(refusal), Some(_)) => Some(refusal.clone()),
         // Any other request may have more to order.
         (Ok(it), Some(nonce))
             if it.request().is_constrained && it.choices() == 1 && !it.request().audit =>
         {
-            let by = records.unsalted_answer(arrival.user, nonce).await?;
+            let by = RecordsOf(gateway, user.key()).unsalted_answer(user, nonce).await?;
             by.map(|by| ApiError::of_purchase(by, &Failure::Spent { by }))
         }
         _ => None,
     };
-    match refusal {
-        Some(refusal) => Ok(read(Grammar::Earlier).await??.refusing(refusal)),
-        None => prepared,
-    }
+    let prepared = match refusal {
+        Some(refusal) => read(Grammar::Earlier).await??.refusing(refusal),
+        None => prepared?,
+    };
+    Ok((prepared, keyed))
 }

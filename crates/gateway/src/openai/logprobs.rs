@@ -2,12 +2,45 @@
 //!
 //! Each token's part is written out at once. As a tree of values, a long answer's took 200 MiB.
 
+use std::time::Duration;
+
 use serde_json::{Map, Value, json};
+use tokio::time::sleep;
 use tollgate_model_import::{Decoder, Tokenizer};
-use tollgate_protocol::{Logprob, Token};
+use tollgate_protocol::{Logprob, Token, WantedLogprobs};
+
+use crate::books::{Books, Unavailable, logprobs as stored};
+use crate::buyer::Bought;
 
 /// How far ahead a token is looked for in a prompt, if it is not where the last one ended.
 const MOST_SKIPPED_BYTES: usize = 64;
+
+/// A retry can find an answer at the judge just before the first try has its receipt. It looks so often, this far apart.
+const LOOKS: u32 = 10;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+
+/// Saves the log-probabilities of what was `bought` for a retry. If it has none, it gets those that an earlier try saved.
+pub async fn keep(
+    books: &Books,
+    wanted: WantedLogprobs,
+    bought: &mut Bought,
+) -> Result<(), Unavailable> {
+    let id = bought.receipt.id;
+    if !bought.logprobs.is_empty() {
+        let packed = stored::pack(wanted, &bought.logprobs);
+        // If this fails, only a retry does.
+        _ = books.write_unflushed(move |db| stored::save(db, id, &packed)).await;
+        return Ok(());
+    }
+    for _ in 0..LOOKS {
+        if let Some(packed) = books.read(move |db| stored::read(db, id)).await? {
+            bought.logprobs = stored::unpack(wanted, &packed).unwrap_or_default();
+            break;
+        }
+        sleep(BETWEEN_LOOKS).await;
+    }
+    Ok(())
+}
 
 /// `scored` has a list for each token: that token first, and then its rivals.
 pub fn of_chat(tokenizer: &Tokenizer, scored: &[Vec<Logprob>]) -> String {

@@ -1,7 +1,7 @@
 //! The OpenAI API in front of a [`Buyer`], and the routes of Anthropic and vLLM that map onto it.
 //!
 //! To follow a request, read `request` (its fields), `input` (its tokens), `idempotency` (whether it is a
-//! retry), `completion` (its purchase), `reply` (its response) and `dispatch` (whether that was delivered).
+//! retry), `completion` (its purchase), `reply` (its response) and `dispatch` (whether that was sent).
 
 mod account;
 mod auth;
@@ -17,6 +17,7 @@ mod headers;
 mod idempotency;
 mod input;
 mod intake;
+mod keep_alive;
 mod logprobs;
 mod models;
 mod other_prompts;
@@ -49,19 +50,20 @@ use tokio::sync::watch;
 use tollgate_cancel::Waiter;
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
-use tollgate_protocol::{Identity, PartyKey};
+use tollgate_protocol::{AnswerId, Identity, PartyKey};
 use tollgate_wire::market::Sellers;
 
 use self::budget::Budgets;
 pub(crate) use self::concurrency_limit::port_capacity;
 use self::concurrency_limit::{ConcurrencyLimit, Place};
 use self::error::ApiError;
-use self::idempotency::{Arrival, Idempotency};
-pub use self::idempotency::{earlier_keyed_nonce, keyed_nonce, table as retry_table};
+use self::idempotency::{Call, Idempotency};
+pub use self::idempotency::{earlier_keyed_nonce, keyed_nonce};
 pub use self::models::ModelConfig;
 use self::models::Models;
 use self::payer::Payer;
-use self::purchasing::{find, purchase, purchase_each};
+use self::purchasing::Purchasing;
+use self::reply::{Reply, Section};
 use self::request::Endpoint;
 pub use self::request::read_schema;
 use self::steering_cache::SteeringCache;
@@ -98,8 +100,7 @@ pub struct Config {
     pub on_purchase: Observer,
 }
 
-/// Turns OpenAI requests into purchases. All that it needs again the judge has, but for the nonces of
-/// unfinished requests that had no `Idempotency-Key`, and the signed tokens of answers with no claim yet.
+/// Turns OpenAI requests into purchases. All that it must remember is in its books.
 pub struct Gateway {
     client: Client,
     /// For what all the models' buyers have in common.
@@ -129,8 +130,7 @@ impl Gateway {
         let buyer = buyer.with_queue(LONGEST_QUEUE_WAIT);
         let models = Models::open(&client, &buyer, models, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let idempotency = Idempotency::new(seed);
-        tokio::spawn(idempotency.keep_time());
+        let idempotency = Idempotency::new(books.clone());
         Arc::new(Self {
             places: ConcurrencyLimit::new(),
             api_keys: users,
@@ -150,13 +150,11 @@ impl Gateway {
         })
     }
 
-    /// Keeps unfinished purchases and signed tokens in `folder` from now on, and takes up any that an earlier gateway left there.
-    /// No other running gateway may have the same folder. Those whose folders are beside it share their retries.
+    /// Keeps signed tokens in `folder` from now on, and takes up any that an earlier gateway left there.
     /// An error of the kind `InvalidData` means that a later release wrote it.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
         disk::check_format(&folder)?;
-        self.buyer.remember_in(folder.clone(), self.api_keys.users())?;
-        self.idempotency.remember_in(folder)
+        self.buyer.remember_in(folder, self.api_keys.users())
     }
 
     /// Takes up what earlier gateways have left in these `folders`. It must be called before anything is bought, and
@@ -166,7 +164,11 @@ impl Gateway {
         if let Err(error) = self.buyer.keep_tokens_in(orders, self.api_keys.users()) {
             tracing::warn!(%error, "signed tokens stay in the cache until a restart");
         }
-        self.idempotency.keep_copy_in(&self.purchase_log).await;
+        if idempotency::import(self, folders.earlier.clone()).await.is_err() {
+            tracing::warn!(
+                "cannot take over the last release's purchases; a retry with no key may pay again"
+            );
+        }
     }
 
     /// Its books. Nothing is ordered while they cannot be used.
@@ -190,16 +192,14 @@ impl Gateway {
         self.purchase_log.overturned()
     }
 
-    /// Begins no more purchases that have no key. It must be told before another gateway can take its folder.
+    /// Has `/health` say that it is stopping.
     pub fn wind_down(&self) {
         self.is_stopping.store(true, Ordering::SeqCst);
-        self.idempotency.wind_down();
     }
 
     /// Waits until no request has a purchase. That of a closed stream outlasts its connection, until its run has been ended.
     pub async fn until_settled(self: Arc<Self>) {
         self.dispatches.closed().await;
-        self.idempotency.log_last_calls().await;
     }
 
     /// The API, under `/v1`.
@@ -251,11 +251,6 @@ impl Gateway {
         self.places.taken()
     }
 
-    /// How many purchases with no key wait for a retry.
-    pub fn unfinished(&self) -> usize {
-        self.idempotency.unfinished()
-    }
-
     /// A place among the requests under way.
     fn admit(&self, user: PartyKey) -> Result<Place, ApiError> {
         let full = || ApiError {
@@ -295,47 +290,29 @@ async fn complete(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let key = match auth::api_key(&gateway.api_keys, &headers) {
-        Ok(key) => key,
-        Err(denial) => {
-            if let Some(key) = auth::suspended_key(&gateway.api_keys, &headers) {
-                note_refusal(gateway.idempotency.arrive(&key.user, &key.name, &headers), body)
-                    .await?;
-            }
-            return Err(denial);
-        }
-    };
-    let user = &key.user;
+    let key = auth::api_key(&gateway.api_keys, &headers)?;
     // From here on, no number of strangers can evict this connection.
-    let owner = Owner::Party(user.key());
-    let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
-    let mut arrival = gateway.idempotency.arrive(user, &key.name, &headers);
-    let permit = match gateway.admit(user.key()) {
-        Ok(permit) => permit,
-        Err(full) => {
-            note_refusal(arrival, body).await?;
-            return Err(full);
-        }
-    };
+    let owner = Owner::Party(key.user.key());
+    let connection = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
+    let place = gateway.admit(key.user.key())?;
     let body = read_body(body).await?;
-    let prepared = intake::prepare(&gateway, endpoint, user.key(), &mut arrival, &body).await?;
-    let payer = Payer::new(key.clone(), &headers, &prepared);
-    if prepared.choices() > 1 {
-        let first = (arrival, permit);
-        return purchase_each(&gateway, &payer, first, (&headers, &body), tab, prepared).await;
+    let call = Call::new(key, endpoint, &headers, &body);
+    let (prepared, keyed) = intake::prepare(&gateway, endpoint, &call, &body).await?;
+    drop(body);
+    let payer = Payer::new(&call, &headers, &prepared);
+    let request = prepared.request();
+    // A stream that fails before its first token has no answer, so this reply's id is never shown.
+    let reply = (request.stream).then(|| {
+        Reply::new(request, AnswerId([0; _]), prepared.lengths(0), Section::first(request))
+    });
+    let responding =
+        Purchasing { gateway, call, payer, prepared }.respond(place, keyed, connection);
+    match reply {
+        Some(reply) => {
+            keep_alive::while_waiting(responding, move |error| reply.failure(error)).await
+        }
+        None => responding.await,
     }
-    let dispatch = find(&gateway, &payer, &mut arrival, tab, (&prepared, 0)).await?;
-    let (request, input) = prepared.choice(0);
-    drop(prepared);
-    purchase(&gateway, payer.again(), arrival, dispatch, permit, (request, input), false).await
-}
-
-/// The retry of a try that went unnoted could be taken for another call's.
-async fn note_refusal(arrival: Arrival<'_>, body: Body) -> Result<(), ApiError> {
-    if arrival.is_counted() {
-        arrival.note_refusal(&read_body(body).await?).await;
-    }
-    Ok(())
 }
 
 /// A late body may be this gateway's own fault, if it was paused. The SDKs retry a 408, and not a 413.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use jiff::{Timestamp, ToSpan};
+use jiff::ToSpan;
 use tollgate_listener::Owner;
 use tollgate_model_import::{ChatPrompt, Conversation, Date, TextError, Tokenizer};
 use tollgate_protocol::{PartyKey, Token};
@@ -53,15 +53,6 @@ pub async fn on_day(
         prompt => Ok(prompt.ok()),
     };
     gateway.read(Owner::Party(user), encode).await
-}
-
-/// A try of `request` that was recorded before this time, in seconds since 1970, may have had another prompt.
-pub fn unchanged_since_s(request: &Request) -> i64 {
-    const DAY_S: i64 = 86_400;
-    /// A chat gets its date before its template runs, and its record afterwards.
-    const READING_S: i64 = 60;
-    let midnight_s = Timestamp::now().as_second() / DAY_S * DAY_S;
-    if request.undated_chat.is_some() { midnight_s + READING_S } else { 0 }
 }
 
 struct OfEarlierReleases(Vec<Arc<[Token]>>);

@@ -8,20 +8,20 @@ use axum::http::{HeaderMap, StatusCode};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, StopRule, Token, encode};
 use tollgate_wire::market::OnUnsent;
 
 use super::budget::Hold;
 use super::error::ApiError;
 use super::headers::REQUEST_ID;
-use super::idempotency::Ticket;
+use super::idempotency::{Call, Ticket};
 use super::input::Prepared;
 use super::models::Model;
 use super::request::Request;
-use super::retry_table::Nonce;
 use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
+use crate::books::Nonce;
 use crate::books::{
     Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable,
     audit_price, unix_s,
@@ -46,7 +46,8 @@ pub struct Payer {
 }
 
 impl Payer {
-    pub fn new(key: Arc<ApiKey>, headers: &HeaderMap, prepared: &Prepared) -> Self {
+    pub fn new(call: &Call, headers: &HeaderMap, prepared: &Prepared) -> Self {
+        let key = call.api_key.clone();
         let request = prepared.request();
         let shape =
             encode(&(key.user.secret(), prepared.choices(), BTreeSet::from_iter(&request.stop)));
@@ -60,6 +61,7 @@ impl Payer {
             shape: blake3::derive_key("tollgate 1 shape of a request", &shape)
                 .first_chunk()
                 .copied(),
+            request_hash: Some(call.hash()),
         };
         let is_plain = prepared.choices() == 1 && request.stop.is_empty();
         Self { key, origin, is_plain, reservation: None, hold: None, share: None }
@@ -81,10 +83,6 @@ impl Payer {
         &self.key.user
     }
 
-    pub fn key_name(&self) -> &str {
-        &self.key.name
-    }
-
     pub fn spender(&self) -> &Spender {
         &self.origin.spender
     }
@@ -93,7 +91,7 @@ impl Payer {
     pub fn buyer(&self, model: &Model, request: &Request, ticket: &Ticket) -> Buyer {
         (model.buyer.with_written_seed(request.written_seed))
             .with_cache_salt(self.cache_salt(request.cache_salt))
-            .with_shape(self.origin.shape.filter(|_| ticket.has_shape && !self.is_plain))
+            .with_shape(self.origin.shape.filter(|_| ticket.has_shape() && !self.is_plain))
     }
 
     /// Covers the API key's name and any salt that the request has `asked` for. It shows a server neither.
@@ -231,6 +229,19 @@ impl OrderBook for LoggedPurchase {
         let gateway = self.gateway.clone();
         let withdraw: OnUnsent = Box::new(move || gateway.purchase_log.withdraw(order));
         self.record_order(order).map_ok(|()| withdraw).boxed()
+    }
+
+    /// A wrong no would have the answer bought again, so this waits for books that cannot be read.
+    fn is_for_this_request(&self, id: AnswerId) -> BoxFuture<'_, bool> {
+        let hash = self.payer.origin.request_hash.unwrap_or_default();
+        Box::pin(async move {
+            loop {
+                match self.gateway.purchase_log.is_for_request(id, hash).await {
+                    Ok(is_for_it) => return is_for_it,
+                    Err(Unavailable) => sleep(Duration::from_secs(1)).await,
+                }
+            }
+        })
     }
 }
 

@@ -1,23 +1,31 @@
 //! What the log of purchases and the judge know of one user's purchases.
 
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
 use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, PartyKey, Salt, Status};
 
 use super::Gateway;
 use super::error::ApiError;
-use super::idempotency::Records;
-use super::retry_table::Nonce;
+use crate::books::Nonce;
 use crate::buyer::{Failure, JUDGE_PATIENCE};
+
+/// How often a retry that waits for funds looks whether another try has bought its answer.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 
 pub struct RecordsOf<'a>(pub &'a Gateway, pub PartyKey);
 
-impl Records for RecordsOf<'_> {
-    async fn owner(&self, nonce: Nonce) -> Result<Option<String>, ApiError> {
+impl RecordsOf<'_> {
+    /// The name of the API key that has made the purchase, if the books know.
+    pub async fn owner(&self, nonce: Nonce) -> Result<Option<String>, ApiError> {
         let &Self(gateway, user) = self;
         let id = AnswerId::of_purchase(gateway.client.cluster(), user, nonce);
         Ok(gateway.purchase_log.owner(user, id).await?)
     }
 
-    async fn rightful_owner(&self, nonce: Nonce) -> Result<Option<String>, ApiError> {
+    /// The same, but an order counts for nothing if the purchase was spent on another answer.
+    pub async fn rightful_owner(&self, nonce: Nonce) -> Result<Option<String>, ApiError> {
         let Some(owner) = self.owner(nonce).await? else { return Ok(None) };
         match self.spent_on(nonce).await? {
             Some(id) => Ok(self.0.purchase_log.buyer(id).await?),
@@ -25,12 +33,21 @@ impl Records for RecordsOf<'_> {
         }
     }
 
-    async fn is_claimed(&self, nonce: Nonce) -> Result<bool, ApiError> {
+    /// Whether the judge has a claim for the purchase.
+    pub async fn is_claimed(&self, nonce: Nonce) -> Result<bool, ApiError> {
         Ok(self.spent_on(nonce).await?.is_some())
     }
-}
 
-impl RecordsOf<'_> {
+    /// Waits until it has one for any of these purchases, which may be never. The first look comes after a pause.
+    pub async fn until_any_is_claimed(&self, nonces: &[Nonce]) {
+        loop {
+            sleep(BETWEEN_LOOKS).await;
+            if join_all(nonces.iter().map(|&it| self.is_claimed(it))).await.contains(&Ok(true)) {
+                return;
+            }
+        }
+    }
+
     /// The answer that `nonce` has bought, if that was under a release with no salts.
     pub async fn unsalted_answer(
         &self,
@@ -47,11 +64,6 @@ impl RecordsOf<'_> {
         self.patiently(reading).await
     }
 
-    /// The status of the answer that `nonce` has bought, if the judge has one.
-    pub async fn status(&self, nonce: Nonce) -> Result<Option<Status>, ApiError> {
-        Ok(self.answer(nonce).await?.map(|it| it.status))
-    }
-
     /// Whether `nonce` has bought an answer that stands, and has ordered no audit of it.
     pub async fn lacks_audit(&self, nonce: Nonce) -> Result<bool, ApiError> {
         Ok(self.answer(nonce).await?.is_some_and(|it| {
@@ -59,7 +71,8 @@ impl RecordsOf<'_> {
         }))
     }
 
-    async fn answer(&self, nonce: Nonce) -> Result<Option<AnswerView>, ApiError> {
+    /// The answer that `nonce` has bought, if the judge has one.
+    pub async fn answer(&self, nonce: Nonce) -> Result<Option<AnswerView>, ApiError> {
         let Some(id) = self.spent_on(nonce).await? else { return Ok(None) };
         self.patiently(self.0.client.agreed_answer(AnswerRef::Id(id))).await
     }

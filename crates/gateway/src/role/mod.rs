@@ -285,6 +285,6 @@ fn use_cache(gateway: &Gateway, address: SocketAddr) -> anyhow::Result<()> {
     if error.downcast_ref().is_some_and(is_later_folder) {
         return Err(error);
     }
-    tracing::warn!("a restart will forget unfinished purchases and signed tokens: {error:#}");
+    tracing::warn!("a restart will forget signed tokens: {error:#}");
     Ok(())
 }

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use tollgate_gateway::books::{Books, Folders};
+use tollgate_gateway::books::Books;
 use tollgate_gateway::openai::Gateway;
 use tollgate_protocol::{AnswerNo, Delivery, Identity, Transaction};
 use tollgate_wire::market::{Connections, Reach, Sellers};
@@ -293,7 +293,7 @@ async fn a_gateway_sells_though_a_peer_is_paused_in_a_write_to_their_log() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_retry_with_no_key_pays_once_at_a_gateway_that_has_lost_its_cache_and_kept_its_books() {
+async fn a_retry_with_no_key_pays_once_at_a_gateway_that_has_only_kept_its_books() {
     let square = Square::open().await;
     let (keep, mut deals) = mpsc::unbounded_channel();
     let server = square.rogue("server", move |deal| {
@@ -305,50 +305,21 @@ async fn a_retry_with_no_key_pays_once_at_a_gateway_that_has_lost_its_cache_and_
     });
     server.await;
     let user = square.party(PLENTY).await;
-    let ask = async |cache: &str| {
+    let ask = async || {
         let gateway = start(&square, &user).await;
-        gateway.remember_in(square.dir.path().join(cache).join("gateway")).unwrap();
-        gateway
-            .take_over(&Folders { data: square.dir.path().join("books"), ..Folders::default() })
-            .await;
         let reply =
             post(gateway.clone().router(), "free", None, json!({"provider": {"only": ["server"]}}))
                 .await;
         gateway.books().close();
         reply
     };
-    assert_eq!(ask("first").await.0, 503);
+    assert_eq!(ask().await.0, 503);
     let deal: Deal = deals.recv().await.unwrap();
     drop(deals);
     let id = json!(deal.claim(&deal.truth).await.unwrap().body.id);
-    assert_eq!(ask("second").await.1["id"], id);
-    let (status, next) = ask("third").await;
+    assert_eq!(ask().await.1["id"], id);
+    let (status, next) = ask().await;
     assert!(status == 200 && next["id"] != id, "{next}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_request_with_no_key_gets_a_response_though_the_cache_hangs() {
-    let (square, _, gateway) = with_one_answer().await;
-    let cache = square.dir.path().join("cache");
-    gateway.remember_in(cache.join("own")).unwrap();
-    // To open a pipe hangs until somebody opens its other end.
-    let pipe = cache.join("peer.purchases/log/settled");
-    fs::create_dir_all(pipe.parent().unwrap()).unwrap();
-    // A dead peer's log would be removed.
-    let life = fs::File::create(pipe.with_file_name("lock")).unwrap();
-    life.lock().unwrap();
-    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
-    fs::write(cache.join("peer.shared"), "").unwrap();
-    let reply = tokio::time::timeout(Duration::from_secs(40), buy(&gateway, "free", None)).await;
-    let keyed = buy(&gateway, "free", Some("key")).await;
-    let other_end = fs::File::options().read(true).write(true).open(&pipe).unwrap();
-    fs::remove_file(pipe).unwrap();
-    drop(other_end);
-    let (status, body) = reply.expect("it waits for the cache without limit");
-    assert_eq!((status, &body["error"]["code"]), (503, &json!("disk_hung")));
-    assert_eq!(keyed.0, 200);
-    eventually("it sells again", async || buy(&gateway, "free", None).await.0 == 200).await;
-    assert_eq!(square.client.overview().await.counts.claimed, 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

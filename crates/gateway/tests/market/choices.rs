@@ -241,9 +241,7 @@ async fn a_keyed_retry_replaces_an_overturned_choice_while_the_other_is_only_on_
     assert_a_retry_replaces_a_fallen_choice_beside_an_order(false).await;
 }
 
-/// Known issue B278.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the other order may be paid for in vain")]
 async fn a_gateway_with_other_books_replaces_an_overturned_choice_while_the_other_is_on_order() {
     assert_a_retry_replaces_a_fallen_choice_beside_an_order(true).await;
 }

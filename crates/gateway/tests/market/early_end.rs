@@ -135,6 +135,7 @@ impl<'a> Stepped<'a> {
             .unwrap();
     }
 
+    #[allow(dead_code)]
     fn price(&self, output: usize) -> Credits {
         TARIFF.price(Lengths::of(&self.job.order.task, output as u32))
     }
@@ -282,7 +283,6 @@ async fn the_retry_of_a_try_that_ordered_nothing_ends_its_run_when_it_is_closed(
     let mut runs = None;
     square.server("server", |config| runs = Some(Runs::hold(config))).await;
     let user = square.party(Credits(1)).await;
-    // With no cache, every purchase counts as ordered.
     let [gateway, _] = peers(&square, &user).await.map(Gateway::router);
     let refusal = send_stream(&gateway, 1, Some(0)).await.unwrap().next().await.unwrap().unwrap();
     assert!(String::from_utf8_lossy(&refusal).contains("insufficient_quota"));
@@ -307,7 +307,7 @@ async fn a_stream_that_is_closed_at_its_first_event_ends_the_run_of_every_choice
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_choice_that_fails_in_mid_stream_cuts_no_other_short() {
+async fn a_choice_that_fails_in_mid_stream_ends_the_runs_of_the_others_which_nobody_can_get() {
     let (square, _, gateway, mut runs) = market().await;
     let response = send_stream(&gateway, 2, None);
     let mut run = run_of_three(&square, &mut runs).await;
@@ -317,9 +317,7 @@ async fn a_choice_that_fails_in_mid_stream_cuts_no_other_short() {
     drop(failing);
     let mut rest = std::pin::pin!(events.count());
     while tokio::select! { _ = &mut rest => false, _ = runs.next() => true } {}
-    square.client.overview().await;
-    run.made = 5;
-    assert_eq!(run.next(), Next::Run, "the order was shortened");
+    run.end_when_permitted(3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -329,7 +327,6 @@ async fn a_request_that_comes_before_a_closed_stream_is_claimed_gets_a_new_answe
     let first = send_stream(&gateway.clone().router(), 1, None);
     let mut run = run_of_three(&square, &mut runs).await;
     first.await.unwrap().next().await.unwrap().unwrap();
-    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
 
     let mut again = send_stream(&gateway.clone().router(), 1, None);
     let early = tokio::time::timeout(Duration::from_secs(2), &mut again).await;
@@ -349,7 +346,6 @@ async fn a_request_after_a_closed_stream_whose_run_has_stalled_is_streamed_and_c
     let first = send_stream(&gateway.clone().router(), 1, None);
     let _stalled = run_of_three(&square, &mut runs).await;
     first.await.unwrap().next().await.unwrap().unwrap();
-    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
 
     let again = send_stream(&gateway.clone().router(), 1, None);
     let mut run = run_of_three(&square, &mut runs).await;
@@ -362,145 +358,23 @@ async fn a_request_after_a_closed_stream_whose_run_has_stalled_is_streamed_and_c
     assert_eq!(square.client.answer(AnswerRef::Id(id)).await.unwrap().receipt.output_len, 3);
 }
 
-/// A server behind a link that can be cut, which breaks its streams and keeps all else from it.
-struct Link {
-    server: Arc<dyn Seller>,
-    is_cut: watch::Receiver<bool>,
-}
-
-impl Seller for Link {
-    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        let mut is_cut = self.is_cut.clone();
-        if *is_cut.borrow() {
-            return futures::stream::empty().boxed();
-        }
-        let cut = async move { _ = is_cut.wait_for(|&it| it).await };
-        self.server.sell(order, prompt).take_until(cut).boxed()
-    }
-
-    /// Even once it is mended, the permit comes too late.
-    fn shorten(&self, _: Signed<EndPermit>) -> BoxFuture<'static, bool> {
-        Box::pin(ready(false))
-    }
-}
-
-/// Closes a stream whose server gets no permit, and cuts the link to that server.
-async fn close_behind_a_cut<'a>(
-    square: &'a Square,
-    gateway: &Arc<Gateway>,
-    runs: &mut Runs,
-    server: &Listing,
-) -> (Stepped<'a>, watch::Sender<bool>) {
-    let (cut, is_cut) = watch::channel(false);
-    square
-        .endpoints
-        .set(&server.endpoint, Arc::new(Link { server: square.seller(server), is_cut }));
-    let first = send_stream(&gateway.clone().router(), 1, None);
-    let run = run_of_three(square, runs).await;
-    first.await.unwrap().next().await.unwrap().unwrap();
-    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
-    cut.send_replace(true);
-    (run, cut)
-}
-
-async fn last_event(gateway: &Arc<Gateway>) -> String {
-    let events = send_stream(&gateway.clone().router(), 1, None).await.unwrap();
-    let last = events.fold(None, async |_, event| event.ok()).await;
-    String::from_utf8_lossy(&last.unwrap()).into()
-}
-
-/// Closes a stream after three tokens, behind a cut, and sends it again.
-async fn assert_a_closed_stream_behind_a_cut_costs(tokens: usize) {
-    let square = Square::open().await;
-    let user = square.party(PLENTY).await;
-    let mut runs = None;
-    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
-    let [gateway, _] = peers(&square, &user).await;
-    let (mut run, _cut) =
-        close_behind_a_cut(&square, &gateway, runs.as_mut().unwrap(), &server).await;
-    square.plain_server("other").await;
-
-    eventually("it is served", async || last_event(&gateway).await == "data: [DONE]\n\n").await;
-    run.made = run.truth.len();
-    run.send(3);
-    run.finish(&run.job.order.task);
-    run.job.progress.closed().await;
-    let paid = PLENTY - square.funds(&user).await.balance - run.price(run.made);
-    assert_eq!(paid, run.price(tokens), "the closed stream has another price");
-}
-
 #[tokio::test(flavor = "multi_thread")]
-async fn a_closed_stream_whose_server_is_cut_off_is_not_claimed_whole_beside_the_next() {
-    assert_a_closed_stream_behind_a_cut_costs(1).await;
-}
-
-/// Known issue B298.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the closed stream has another price")]
-async fn a_closed_stream_whose_server_is_cut_off_is_paid_for_as_far_as_it_was_made() {
-    assert_a_closed_stream_behind_a_cut_costs(3).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_closed_stream_is_kept_for_its_retry_while_the_only_server_is_cut_off() {
-    let square = Square::open().await;
-    let user = square.party(PLENTY).await;
-    let mut runs = None;
-    let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
-    let mut runs = runs.unwrap();
-    let [gateway, _] = peers(&square, &user).await;
-    let (mut run, cut) = close_behind_a_cut(&square, &gateway, &mut runs, &server).await;
-    assert!(last_event(&gateway).await.contains("server_error"));
-
-    run.made = run.truth.len();
-    run.send(3);
-    run.finish(&run.job.order.task);
-    eventually("the claim", async || square.status(run.job.id).await.is_some()).await;
-    cut.send_replace(false);
-    tokio::select! {
-        () = eventually("it is served", async || last_event(&gateway).await == "data: [DONE]\n\n") => {}
-        _ = runs.next() => panic!("it has bought anew"),
-    }
-    assert_eq!(square.funds(&user).await.balance, PLENTY - run.price(run.made));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_closed_stream_whose_answer_was_made_whole_is_paid_once_though_its_claim_is_late() {
+async fn the_marked_retry_of_a_closed_stream_whose_answer_was_made_whole_pays_once() {
     let (square, user, _, mut runs) = market().await;
-    let [gateway, _] = peers(&square, &user).await;
-    let first = send_stream(&gateway.clone().router(), 1, None);
+    let [gateway, peer] = peers(&square, &user).await;
+    let first = send_stream(&gateway.clone().router(), 1, Some(0));
     let mut run = run_of_three(&square, &mut runs).await;
     first.await.unwrap().next().await.unwrap().unwrap();
     eventually("a permit to end", async || matches!(run.next(), Next::End(_))).await;
     run.made = run.truth.len();
     run.send(3);
-    eventually("the purchase is free", async || gateway.unfinished() == 1).await;
+    run.finish(&run.job.order.task);
+    eventually("the purchase has ended", async || gateway.requests() == 0).await;
 
     let events = tokio::select! {
-        events = send_stream(&gateway.clone().router(), 1, None) => events.unwrap(),
+        events = send_stream(&peer.router(), 1, Some(1)) => events.unwrap(),
         _ = runs.next() => panic!("it has bought anew"),
     };
-    run.finish(&run.job.order.task);
-    let last = events.fold(None, async |_, event| event.ok()).await;
-    assert_eq!(last.unwrap(), "data: [DONE]\n\n");
-    assert_eq!(square.client.overview().await.counts.claimed, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_whole_answer_that_waits_for_its_claim_is_free_for_a_peer_as_soon_as_it_is_closed() {
-    let (square, user, _, mut runs) = market().await;
-    let [first, peer] = peers(&square, &user).await;
-    let response = send_stream(&first.clone().router(), 1, None);
-    let mut run = Stepped::new(&square, runs.next().await);
-    run.made = run.truth.len();
-    run.send(0);
-    response.await.unwrap().next().await.unwrap().unwrap();
-
-    let events = tokio::select! {
-        events = send_stream(&peer.router(), 1, None) => events.unwrap(),
-        _ = runs.next() => panic!("it has bought anew"),
-    };
-    run.finish(&run.job.order.task);
     let last = events.fold(None, async |_, event| event.ok()).await;
     assert_eq!(last.unwrap(), "data: [DONE]\n\n");
     assert_eq!(square.client.overview().await.counts.claimed, 1);
@@ -521,7 +395,7 @@ async fn the_choices_of_a_closed_stream_are_bought_again_all_or_none() {
         run.end_when_permitted(3).await;
     }
     eventually("both are paid", async || square.client.overview().await.counts.claimed == 2).await;
-    eventually("both are free", async || gateway.unfinished() == 2).await;
+    eventually("both have ended", async || gateway.requests() == 0).await;
 
     let mut refusal = tokio::select! {
         body = send_stream(&gateway.clone().router(), 2, None) => body.unwrap(),
@@ -957,35 +831,38 @@ async fn a_retry_gets_the_answer_that_ended_at_the_last_credit_though_more_have_
     }
 }
 
-/// Two gateways that share a cache.
+/// Two gateways that share their books.
 async fn peers(square: &Square, user: &tollgate_protocol::Identity) -> [Arc<Gateway>; 2] {
     let open = async |name| {
-        let gateway = crate::hostile::gateway(square, &[("sk-test", user)]).await;
+        let gateway = crate::hostile::peer(square, &[("sk-test", user)]).await;
         gateway.remember_in(square.dir.path().join("gateways").join(name)).unwrap();
         gateway
     };
     [open("first").await, open("second").await]
 }
 
-/// The stream of a chat with no key and no limit, after its first event.
-async fn begin_chat(gateway: Router) -> BodyDataStream {
+/// An SDK's try at a streamed chat with a seed, no key and no limit.
+async fn try_chat(gateway: Router, retry_count: u32) -> BodyDataStream {
+    let mut body = chat_with_no_limit(true);
+    body["seed"] = 7.into();
     let request = Request::post("/v1/chat/completions").header("authorization", "Bearer sk-test");
-    let request = request.body(Body::from(chat_with_no_limit(true).to_string())).unwrap();
-    let mut events = gateway.oneshot(request).await.unwrap().into_body().into_data_stream();
+    let request = request.header("x-stainless-retry-count", retry_count);
+    let response = gateway.oneshot(request.body(Body::from(body.to_string())).unwrap());
+    response.await.unwrap().into_body().into_data_stream()
+}
+
+/// The stream of its first try, after its first event.
+async fn begin_chat(gateway: Router) -> BodyDataStream {
+    let mut events = try_chat(gateway, 0).await;
     events.next().await.unwrap().unwrap();
     events
 }
 
-/// Sends that chat again, once the first gateway has left it for a retry. Gives its last event.
-async fn retry_chat(square: &Square, gateway: Arc<Gateway>) -> Value {
-    let folder = square.dir.path().join("gateways/first");
-    let is_free = |file: std::fs::DirEntry| {
-        file.path().extension().is_none()
-            && std::fs::File::open(file.path()).is_ok_and(|it| it.try_lock_shared().is_ok())
-    };
-    eventually("it is left", async || folder.read_dir().unwrap().flatten().any(is_free)).await;
-    let reply = post_to(gateway.router(), "/v1/chat/completions", None, chat_with_no_limit(true));
-    reply.await.parts.into_iter().find(|it| it["receipt"].is_object()).unwrap()
+/// The event of its retry that has the receipt.
+async fn retry_chat(gateway: Arc<Gateway>) -> Value {
+    let events: Vec<_> = try_chat(gateway.router(), 1).await.map(Result::unwrap).collect().await;
+    let parse = |event: &[u8]| serde_json::from_slice::<Value>(event.strip_prefix(b"data: ")?).ok();
+    events.iter().filter_map(|it| parse(it)).find(|it| it["receipt"].is_object()).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1003,7 +880,7 @@ async fn a_stream_with_no_key_that_ended_at_the_last_credit_is_paid_once_though_
         let operator = square.client.party(square.judge.operator().clone());
         operator.issue(user.key(), Credits(800)).await.unwrap();
         let balance = square.funds(&user).await.balance;
-        let last = retry_chat(&square, gateways[retried_at].clone()).await;
+        let last = retry_chat(gateways[retried_at].clone()).await;
         assert_eq!(last["choices"][0]["finish_reason"], "length");
         assert_eq!(square.funds(&user).await.balance, balance, "the retry has paid again");
     }
@@ -1011,39 +888,41 @@ async fn a_stream_with_no_key_that_ended_at_the_last_credit_is_paid_once_though_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chat_with_no_limit_that_its_reader_cut_short_is_not_given_out_by_a_peer_gateway() {
-    retry_a_cut_chat_at_a_peer(Square::open().await).await;
+    retry_a_cut_chat_at_a_peer(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chat_that_was_cut_short_is_not_given_out_though_its_hang_up_could_not_be_noted() {
-    let square = Square::open().await;
-    std::fs::create_dir(square.dir.path().join("gateways")).unwrap();
-    std::fs::write(square.dir.path().join("gateways/abandoned"), "no folder").unwrap();
-    retry_a_cut_chat_at_a_peer(square).await;
+    retry_a_cut_chat_at_a_peer(false).await;
 }
 
-async fn retry_a_cut_chat_at_a_peer(square: Square) {
+async fn retry_a_cut_chat_at_a_peer(is_noted: bool) {
+    let square = Square::open().await;
     let (user, mut runs) = (square.party(Credits(400)).await, Vec::new());
     for name in ["second", "third"] {
         square.server(name, |config| runs.push(Runs::hold(config))).await;
     }
     let [second, third] = &mut runs[..] else { unreachable!() };
     let [first, peer] = peers(&square, &user).await;
-    let events = tokio::spawn(begin_chat(first.router()));
+    let events = tokio::spawn(begin_chat(first.clone().router()));
     let job = tokio::select! { job = second.next() => job, job = third.next() => job };
     let mut run = Stepped::new(&square, job);
     run.made = 30;
     run.send(0);
-    drop(events.await.unwrap());
+    let events = events.await.unwrap();
+    if !is_noted {
+        first.books().close();
+    }
+    drop(events);
     run.end_when_permitted(30).await;
+    eventually("the purchase has ended", async || first.requests() == 0).await;
 
     let serve_again = async {
         let job = tokio::select! { job = second.next() => job, job = third.next() => job };
         second.release(job);
         std::future::pending().await
     };
-    let last =
-        tokio::select! { last = retry_chat(&square, peer) => last, never = serve_again => never };
+    let last = tokio::select! { last = retry_chat(peer) => last, never = serve_again => never };
     assert_ne!(last["id"], run.job.id.to_string());
 }
 

@@ -29,10 +29,21 @@ async fn two_api_keys_that_use_one_idempotency_key_make_two_purchases() {
 
 /// The response to an SDK's try.
 async fn try_number(api: axum::Router, api_key: &str, retry_count: u32) -> Value {
+    try_with_seed(api, api_key, retry_count, None).await
+}
+
+async fn try_with_seed(
+    api: axum::Router,
+    api_key: &str,
+    retry_count: u32,
+    seed: Option<u64>,
+) -> Value {
     let request = Request::post("/v1/completions")
         .header("authorization", format!("Bearer {api_key}"))
         .header("x-stainless-retry-count", retry_count);
-    let body = Body::from(json!({"model": "tiny", "prompt": PROMPT, "max_tokens": 2}).to_string());
+    let body = Body::from(
+        json!({"model": "tiny", "prompt": PROMPT, "max_tokens": 2, "seed": seed}).to_string(),
+    );
     let response = api.oneshot(request.body(body).unwrap()).await.unwrap();
     serde_json::from_slice(&to_bytes(response.into_body(), usize::MAX).await.unwrap()).unwrap()
 }
@@ -42,10 +53,10 @@ async fn no_api_key_can_retry_the_call_of_another() {
     let square = Square::open().await;
     square.plain_server("server").await;
     let api = start(&square, &square.party(PLENTY).await).await.router();
-    let first = try_number(api.clone(), "free", 0).await;
-    let guess = try_number(api.clone(), "limited", 1).await;
+    let first = try_with_seed(api.clone(), "free", 0, Some(7)).await;
+    let guess = try_with_seed(api.clone(), "limited", 1, Some(7)).await;
     assert!(guess["id"].is_string() && guess["id"] != first["id"]);
-    assert_eq!(try_number(api, "free", 1).await["id"], first["id"]);
+    assert_eq!(try_with_seed(api, "free", 1, Some(7)).await["id"], first["id"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -134,7 +145,6 @@ async fn only_requests_with_one_api_key_and_cache_salt_share_prefixes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "two calls have one answer")]
 async fn a_retry_whose_first_try_never_arrived_gets_an_answer_of_its_own() {
     let square = Square::open().await;
     square.plain_server("server").await;
@@ -194,21 +204,4 @@ async fn no_further_choice_is_bought_while_an_open_order_has_the_idempotency_key
         assert_eq!(post(api.clone(), "free", Some("key"), request).await.0, 503);
     }
     assert_eq!(square.funds(&user).await.balance, PLENTY);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_bad_request_is_refused_without_a_look_at_the_peers_folders() {
-    let square = Square::open().await;
-    square.plain_server("server").await;
-    let gateway = start(&square, &square.party(PLENTY).await).await;
-    let cache = square.dir.path().join("gateways");
-    gateway.remember_in(cache.join("own")).unwrap();
-    // Whoever looks removes a dead peer's log.
-    let dead_log = cache.join("peer.purchases/log");
-    std::fs::create_dir_all(&dead_log).unwrap();
-    std::fs::write(cache.join("peer.shared"), "").unwrap();
-    assert_eq!(post(gateway.clone().router(), "free", None, json!({"top_p": 9})).await.0, 400);
-    assert!(dead_log.exists(), "the refusal has waited for the disk");
-    assert_eq!(buy(&gateway, "free", None).await.0, 200);
-    assert!(!dead_log.exists());
 }

@@ -4,9 +4,12 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::Router;
+use axum::middleware::map_response;
+use axum::response::Response;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, future};
 use serde_json::json;
@@ -17,10 +20,10 @@ use tokio::task::spawn_blocking;
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_gateway::openai::Gateway;
 use tollgate_listener::Listener;
-use tollgate_protocol::{AnswerNo, By, Credits, Delivery, GameParams, PlacedOrder, Status, Token};
+use tollgate_protocol::{AnswerNo, By, Delivery, GameParams, PlacedOrder, Status, Token};
 use tollgate_wire::market::Seller;
 
-use crate::hostile::{free_locks_as_a_kill_does, gateway, observed_gateway, post};
+use crate::hostile::{gateway, observed_gateway, peer, post, unsent};
 use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, eventually, purchase};
 
@@ -186,10 +189,10 @@ struct Served {
 
 /// It has one thread, so that no request is read while a connection is only half gone.
 async fn serve(gateway: Arc<Gateway>) -> Served {
-    serve_with_buffer(gateway, 1).await
+    serve_with_buffer(gateway.router(), 1).await
 }
 
-async fn serve_with_buffer(gateway: Arc<Gateway>, send_bytes: u32) -> Served {
+async fn serve_with_buffer(api: Router, send_bytes: u32) -> Served {
     let (report, served) = oneshot::channel();
     let serving = async move {
         let socket = TcpSocket::new_v4().unwrap();
@@ -199,7 +202,7 @@ async fn serve_with_buffer(gateway: Arc<Gateway>, send_bytes: u32) -> Served {
         let listener = Listener::for_many(socket.listen(8).unwrap(), 64 << 20);
         let (_alive, dropped) = oneshot::channel();
         _ = report.send(Served { address, held_bytes: Box::new(listener.held_bytes()), _alive });
-        tokio::spawn(tollgate_listener::http::serve(listener, gateway.router(), future::pending()));
+        tokio::spawn(tollgate_listener::http::serve(listener, api, future::pending()));
         _ = dropped.await;
     };
     std::thread::spawn(|| {
@@ -231,57 +234,56 @@ async fn ask(address: SocketAddr, is_streamed: bool, said: &'static str) -> TcpS
     spawn_blocking(exchange).await.unwrap()
 }
 
-/// The last gateway is alive, and stuck with a response that it has not sent.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_retry_with_no_key_pays_once_though_the_last_gateway_is_stuck_with_its_purchase() {
-    let square = Square::open().await;
-    square.plain_server("server").await;
-    let user = square.party(PLENTY).await;
-    let start = async || {
-        let gateway = gateway(&square, &[("sk", &user)]).await;
-        gateway.remember_in(square.dir.path().join("gateway")).unwrap();
-        eventually("the server answers", async || gateway.servers() == 1).await;
-        gateway.router()
-    };
-    let unsent = crate::hostile::send(start().await, "sk", None, json!({})).await;
-    assert_eq!(unsent.status(), 200);
-    let next = start().await;
-    let (status, body) = post(next.clone(), "sk", None, json!({})).await;
-    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE, "the retry has paid again");
-    assert_eq!(status, 503, "{body}");
-
-    free_locks_as_a_kill_does(&square.dir.path().join("gateway"));
-    assert_eq!(post(next, "sk", None, json!({})).await.0, 200);
-    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
-}
-
-/// The first gateway is killed in the write. The second loses its connection there.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_written() {
+async fn an_answer_of_which_a_client_has_received_a_part_goes_to_no_other_request() {
     let square = Square::open().await;
     square.server("server", |_| {}).await;
-    for (is_streamed, is_restarted) in [(false, false), (false, true), (true, false), (true, true)]
-    {
+    for is_streamed in [false, true] {
+        let gateway = peer(&square, &[("sk", &square.party(PLENTY).await)]).await;
+        let served = serve(gateway.clone()).await;
+        let client = ask(served.address, is_streamed, "\"choices\"").await;
+        // A close with no reset, which acknowledges only what has arrived.
+        client.shutdown(std::net::Shutdown::Both).unwrap();
+        drop(client);
+        eventually("the gateway has let go", async || (served.held_bytes)() == 0).await;
+        gateway.clone().until_settled().await;
+        assert_eq!(unsent(&gateway).await, 0, "streamed: {is_streamed}");
+    }
+}
+
+/// The client hangs up on the gateway's own thread, after its answer has been marked as sent and before the first write.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_response() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    for connection in ["keep-alive", "close"] {
         let user = square.party(PLENTY).await;
-        let start = async || {
-            let gateway = gateway(&square, &[("sk", &user)]).await;
-            gateway.remember_in(square.dir.path().join("gateway")).unwrap();
-            eventually("the server answers", async || gateway.servers() == 1).await;
-            serve(gateway).await
+        let gateway = peer(&square, &[("sk", &user)]).await;
+        let client = Arc::new(Mutex::new(None));
+        let leaving = client.clone();
+        let hang_up = move |response: Response| {
+            assert_eq!(response.status(), 200);
+            leaving.lock().unwrap().take();
+            future::ready(response)
         };
-        let first = start().await;
-        let mut client = Some(ask(first.address, is_streamed, "\"token_logprobs\"").await);
-        let balance = square.funds(&user).await.balance;
-        let next = if is_restarted { Some(start().await) } else { None };
-        if is_restarted {
-            free_locks_as_a_kill_does(&square.dir.path().join("gateway"));
-        } else {
-            client.take();
-            eventually("the gateway has let go", async || (first.held_bytes)() == 0).await;
+        let served =
+            serve_with_buffer(gateway.clone().router().layer(map_response(hang_up)), 1 << 20).await;
+        let body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "seed": 7,
+            "ignore_eos": true});
+        let body = body.to_string();
+        let head = format!("authorization: Bearer sk\r\nconnection: {connection}");
+        let length = body.len();
+        write!(
+            client.lock().unwrap().insert(TcpStream::connect(served.address).unwrap()),
+            "POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {length}\r\n\r\n{body}"
+        )
+        .unwrap();
+        eventually("the answer is free again", async || unsent(&gateway).await == 1).await;
+        for answers in [1, 2] {
+            assert_eq!(post(gateway.clone().router(), "sk", None, json!({})).await.0, 200);
+            assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(answers));
         }
-        ask(next.as_ref().unwrap_or(&first).address, is_streamed, "\"length\"").await;
-        let case = format!("streamed: {is_streamed}, restarted: {is_restarted}");
-        assert_eq!(square.funds(&user).await.balance, balance, "{case}");
     }
 }
 
@@ -310,7 +312,7 @@ async fn a_stream_whose_first_chunk_crossed_its_clients_close_runs_to_its_end_fo
     let observer = Box::new(move |result: &Result<_, _>| _ = report.send(result.is_ok()));
     let gateway = observed_gateway(&square, &[("sk", &square.party(PLENTY).await)], observer).await;
     eventually("both servers answer", async || gateway.servers() == 2).await;
-    let served = serve_with_buffer(gateway, 1 << 20).await;
+    let served = serve_with_buffer(gateway.router(), 1 << 20).await;
     let body = json!({"model": "tiny", "prompt": "Hello", "max_tokens": OUTPUT_LEN, "echo": true,
         "ignore_eos": true, "stream": true});
     let body = body.to_string();
@@ -321,111 +323,6 @@ async fn a_stream_whose_first_chunk_crossed_its_clients_close_runs_to_its_end_fo
     )
     .unwrap();
     assert!(ended.recv().await.unwrap(), "it was abandoned, though its client got no byte");
-}
-
-/// The client hangs up on the gateway's own thread, between the end of the purchase and the last write.
-#[cfg(target_os = "linux")]
-#[tokio::test(flavor = "multi_thread")]
-async fn a_retry_with_no_key_pays_once_though_its_clients_close_crossed_the_last_write() {
-    let square = Square::open().await;
-    square.server("server", |_| {}).await;
-    let cases = ["keep-alive", "close"].map(|connection| [(connection, true), (connection, false)]);
-    for &(connection, has_folder) in cases.as_flattened() {
-        let (user, client) = (square.party(PLENTY).await, Arc::new(Mutex::new(None)));
-        let leaving = client.clone();
-        let folder = square.dir.path().join(format!("{connection}-{has_folder}"));
-        let logs = folder.with_extension("purchases");
-        let first_record = Arc::new(OnceLock::new());
-        let (record, saved_in) = (first_record.clone(), folder.clone());
-        let hang_up = Box::new(move |_: &_| {
-            if leaving.lock().unwrap().take().is_some() {
-                let mut logs = logs.read_dir().unwrap().map(|it| it.unwrap().path().join("1"));
-                let segment = logs.find(|it| it.exists()).unwrap();
-                record.set((std::fs::read(&segment).unwrap(), segment)).unwrap();
-                // With no folder to move to, the purchase stays in the log, whose bytes show any removal.
-                if !has_folder {
-                    std::fs::remove_dir(&saved_in).unwrap();
-                }
-            }
-        });
-        let gateway = observed_gateway(&square, &[("sk", &user)], hang_up).await;
-        gateway.remember_in(folder.clone()).unwrap();
-        eventually("the server answers", async || gateway.servers() == 1).await;
-        let served = serve(gateway.clone()).await;
-        let body = json!({"model": "tiny", "prompt": PROMPT, "max_tokens": OUTPUT_LEN, "seed": 7,
-            "ignore_eos": true});
-        let body = body.to_string();
-        let head = format!("authorization: Bearer sk\r\nconnection: {connection}");
-        let length = body.len();
-        write!(
-            client.lock().unwrap().insert(TcpStream::connect(served.address).unwrap()),
-            "POST /v1/completions HTTP/1.1\r\n{head}\r\ncontent-length: {length}\r\n\r\n{body}"
-        )
-        .unwrap();
-        let is_over = async || client.lock().unwrap().is_none() && (served.held_bytes)() == 0;
-        eventually("the gateway has let go", is_over).await;
-        eventually("the purchase is unfinished", async || gateway.unfinished() == 1).await;
-        if has_folder {
-            eventually("it is saved", async || files(&folder) == 1).await;
-        } else {
-            // A gateway that ended or started while the record was away would not know of the purchase.
-            let (record, segment) = first_record.get().unwrap();
-            assert_eq!(std::fs::read(segment).unwrap(), *record, "its record went, and came back");
-        }
-
-        for answers in [1, 2] {
-            assert_eq!(post(gateway.clone().router(), "sk", None, json!({})).await.0, 200);
-            assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(answers));
-        }
-    }
-}
-
-/// The whole response is in the first gateway's socket, and most of it is unacknowledged, as when its
-/// client's close is on its way. That gateway does no more. Gives what the retry pays at the next.
-async fn retry_after_an_unacknowledged_response(is_stopping: bool) -> Credits {
-    let square = Square::open().await;
-    square.plain_server("server").await;
-    let (user, other) = (square.party(PLENTY).await, square.party(PLENTY).await);
-    let start = async |observer| {
-        let gateway = observed_gateway(&square, &[("sk", &user), ("sk-2", &other)], observer).await;
-        gateway.remember_in(square.dir.path().join("gateway")).unwrap();
-        eventually("the server answers", async || gateway.servers() == 1).await;
-        gateway
-    };
-    let to_stop = Arc::new(OnceLock::<Weak<Gateway>>::new());
-    let stopped = to_stop.clone();
-    let stop =
-        move |_: &_| stopped.get().and_then(Weak::upgrade).iter().for_each(|it| it.wind_down());
-    let first = start(Box::new(stop)).await;
-    if is_stopping {
-        to_stop.set(Arc::downgrade(&first)).unwrap();
-    }
-    let served = serve_with_buffer(first, 1 << 20).await;
-    let _client = ask(served.address, false, "HTTP/1.1 200").await;
-    // Another request's turns at that gateway's thread and disk come after those of the response.
-    let body = json!({"model": "tiny", "prompt": PROMPT}).to_string();
-    let mut later = TcpStream::connect(served.address).unwrap();
-    let head = "POST /v1/completions HTTP/1.1\r\nauthorization: Bearer sk-2";
-    write!(later, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
-    spawn_blocking(move || later.read_exact(&mut [0])).await.unwrap().unwrap();
-
-    free_locks_as_a_kill_does(&square.dir.path().join("gateway"));
-    let balance = square.funds(&user).await.balance;
-    let next = serve(start(Box::new(|_| {})).await).await;
-    ask(next.address, false, "\"length\"").await;
-    balance - square.funds(&user).await.balance
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_that_is_stopping_keeps_a_purchase_until_its_response_is_known_to_have_arrived() {
-    assert_eq!(retry_after_an_unacknowledged_response(true).await, Credits::ZERO);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the retry has paid again")]
-async fn a_retry_with_no_key_pays_once_though_its_gateway_was_killed_as_a_close_crossed() {
-    let paid = retry_after_an_unacknowledged_response(false).await;
-    assert_eq!(paid, Credits::ZERO, "the retry has paid again");
 }
 
 /// A connection is not read while it has the start of another request. So its task does not see the close,
@@ -478,27 +375,6 @@ async fn a_retry_with_no_key_pays_once_though_it_is_read_before_its_clients_clos
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
 }
 
-/// The request was read before the first gateway was told to stop, and goes on after the next has started.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_that_is_stopping_makes_no_purchase_that_the_next_would_not_know() {
-    let square = Square::open().await;
-    square.server("server", |_| {}).await;
-    let user = square.party(PLENTY).await;
-    let start = async || {
-        let gateway = gateway(&square, &[("sk", &user)]).await;
-        gateway.remember_in(square.dir.path().join("gateway")).unwrap();
-        eventually("the server answers", async || gateway.servers() == 1).await;
-        gateway
-    };
-    let last = start().await;
-    last.wind_down();
-    let next = start().await;
-    let _unsent = crate::hostile::send(last.clone().router(), "sk", None, json!({})).await;
-    assert_eq!(post(next.router(), "sk", None, json!({})).await.0, 200);
-    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
-    assert_eq!(post(last.router(), "sk", Some("key"), json!({})).await.0, 200);
-}
-
 /// Two responses are never sent, and the next gateway starts once the judge has dropped their tokens.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_with_no_key_passes_over_purchases_whose_tokens_are_gone() {
@@ -506,17 +382,13 @@ async fn a_request_with_no_key_passes_over_purchases_whose_tokens_are_gone() {
         GameParams { challenge_window_ms: 8000, retention_ms: 0, ..GameParams::default() };
     let square = Square::open_with(settings).await;
     square.plain_server("server").await;
-    let (user, folder) = (square.party(PLENTY).await, square.dir.path().join("gateway"));
-    let start = async || {
-        let gateway = gateway(&square, &[("sk", &user)]).await;
-        gateway.remember_in(folder.clone()).unwrap();
-        eventually("the server answers", async || gateway.servers() == 1).await;
-        gateway
-    };
+    let user = square.party(PLENTY).await;
+    let start = async || peer(&square, &[("sk", &user)]).await;
     let last = start().await;
     let send = || crate::hostile::send(last.clone().router(), "sk", None, json!({}));
-    let unsent = [send().await, send().await];
-    assert!(unsent.iter().all(|it| it.status() == 200));
+    let responses = [send().await, send().await];
+    assert!(responses.iter().all(|it| it.status() == 200));
+    drop(responses);
     // This is timed in log time, which a busy machine slows.
     let overdue = square.client.overview().await.now.after(120_000);
     while !square.client.transcripts_of(vec![AnswerNo(0), AnswerNo(1)]).await.is_empty() {
@@ -524,11 +396,10 @@ async fn a_request_with_no_key_passes_over_purchases_whose_tokens_are_gone() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 
-    free_locks_as_a_kill_does(&folder);
     let next = start().await;
-    assert_eq!(next.unfinished(), 2);
+    assert_eq!(unsent(&next).await, 2);
     let (status, body) = post(next.clone().router(), "sk", None, json!({})).await;
     assert_eq!(status, 200, "{body}");
-    assert_eq!(next.unfinished(), 0);
+    assert_eq!(unsent(&next).await, 0);
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE.times(3));
 }

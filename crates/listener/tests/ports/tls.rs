@@ -37,8 +37,9 @@ fn both_ends() -> (TlsAcceptor, TlsConnector) {
     (Arc::new(server).into(), Arc::new(client.with_no_client_auth()).into())
 }
 
-/// The peer reads the first piece of a response, and closes just as the `rest` is sent.
-async fn is_lost(rest: &'static str, says_goodbye: bool) -> bool {
+/// The peer reads the first piece of a response, and closes just as the rest is sent. The loss of the rest is watched
+/// for, or else the loss of the whole.
+async fn is_lost(watches_rest: bool, says_goodbye: bool) -> bool {
     let (listener, address) = listen().await;
     let (acceptor, connector) = both_ends();
     let (pieces, body) = mpsc::unbounded();
@@ -48,8 +49,11 @@ async fn is_lost(rest: &'static str, says_goodbye: bool) -> bool {
     let closing = peer.clone();
     let respond = async move |Extension(tab): Extension<Usage>| {
         let (body, report) = once.lock().take().unwrap();
-        tab.if_unreceived(|| _ = report.send(()));
+        let mut report = Some(report);
         Body::from_stream(body.map(move |piece| {
+            if let Some(report) = report.take_if(|_| watches_rest == (piece != FIRST)) {
+                tab.if_unreceived(|| _ = report.send(()));
+            }
             if let Some(mut peer) = closing.lock().take().filter(|_| says_goodbye) {
                 peer.shutdown().now_or_never().unwrap().unwrap();
             }
@@ -67,22 +71,22 @@ async fn is_lost(rest: &'static str, says_goodbye: bool) -> bool {
         assert_ne!(stream.read_buf(&mut received).await.unwrap(), 0);
     }
     *peer.lock() = Some(stream);
-    pieces.unbounded_send(rest).unwrap();
+    pieces.unbounded_send("data: [DONE]\n\n").unwrap();
     drop(pieces);
     eventually("the response's fate is known", loss).await.is_ok()
 }
 
 #[tokio::test]
-async fn a_peer_that_misses_only_the_framing_and_the_goodbye_has_received_its_response() {
+async fn a_response_is_not_lost_if_its_peer_has_received_a_part_of_it() {
     for says_goodbye in [false, true] {
-        assert!(!is_lost("", says_goodbye).await);
+        assert!(!is_lost(false, says_goodbye).await);
     }
 }
 
 #[tokio::test]
-async fn a_peer_that_misses_the_last_event_has_not_received_its_response() {
+async fn what_is_sent_after_the_peers_close_is_lost() {
     for says_goodbye in [false, true] {
-        assert!(is_lost("data: [DONE]\n\n", says_goodbye).await);
+        assert!(is_lost(true, says_goodbye).await);
     }
 }
 

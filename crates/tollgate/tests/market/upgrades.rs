@@ -103,8 +103,6 @@ fn assert_keeps_the_saved_proof(local: &Local, fixture: &Fixture) {
 
 fn goes_on(fixture: &Fixture, release: &str) {
     let dir = fixture.path("market");
-    let gateway_kept_files = fs::read_dir(fixture.path("cache/gateways")).unwrap().count() > 0;
-    assert_eq!(gateway_kept_files, release != "b373414");
     let mut up = tollgate(&dir, "up --port 0 --cheater-play prompt");
     up.env("TOLLGATE_CACHE", fixture.path("cache")).stdout(Stdio::null());
     let mut local = Local::start(&dir, &mut up);
@@ -123,13 +121,15 @@ fn goes_on(fixture: &Fixture, release: &str) {
     for field in ["id", "choices"] {
         assert_eq!(again[field], keyed["response"][field]);
     }
-    // The server had yet to claim this one, and the gateway to finish its response.
+    // The server had yet to claim this sample. Its client has seen the start, so a like request gets another.
     let [id, body] = ["id", "body"].map(|it| fixture.facts["unclaimed"][it].as_str().unwrap());
-    if gateway_kept_files {
-        let events = complete(&local, body, None);
-        assert!(events.contains(id) && events.contains("[DONE]"), "{events}");
-    }
-    let mut spent = local.settled(id)["price"].as_u64().unwrap();
+    let events = complete(&local, body, None);
+    assert!(!events.contains(id) && events.contains("[DONE]"), "{events}");
+    let first: Value =
+        serde_json::from_str(&events.lines().next().unwrap()["data: ".len()..]).unwrap();
+    let prices =
+        [id, first["id"].as_str().unwrap()].map(|it| local.settled(it)["price"].as_u64().unwrap());
+    let mut spent: u64 = prices.iter().sum();
     assert_keeps_the_saved_proof(&local, fixture);
 
     for (name, old) in fixture.answers() {

@@ -71,7 +71,7 @@ pub enum Promise {
     Delivery,
     /// A key that is not admitted gets the tokens of no answer but its own.
     Privacy,
-    /// A call with no key pays once however it is retried, and gets an answer of its own.
+    /// No sample reaches two calls with no key. Such a call pays again only after a response that may have gone out.
     Retries,
     /// Credits are conserved, and users pay for final answers only.
     Conservation,

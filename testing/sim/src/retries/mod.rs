@@ -1,235 +1,349 @@
-//! Clients that retry with no `Idempotency-Key`, against the gateway's table.
+//! Clients that retry with no `Idempotency-Key`, against two gateways that share the real books.
 //!
 //! The judge pays one claim for each nonce, which the other kinds of run check. So here it is a set
 //! of nonces, and a run covers hundreds of calls.
 
-mod gateways;
+mod calls;
+mod ledger;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use tollgate_gateway::openai::retry_table::{Fingerprint, Nonce};
-use tollgate_protocol::PartyKey;
+use futures::FutureExt;
+use tollgate_gateway::books::keyless::{self, Finding, Request, Search, Standing, Tenure};
+use tollgate_gateway::books::{Books, Fault, Memory, Result, Sql, leases};
 
-use self::gateways::{GATEWAYS, Gateways, Ticket};
-use crate::checks::{RunRecord, require};
+use self::calls::{Call, Fate};
+use self::ledger::Ledger;
+use crate::checks::RunRecord;
 use crate::rng::SharedRng;
 
 const CALLS: usize = 200;
-/// A call's later tries succeed, so that every call ends.
-const FAULTY_TRIES: u32 = 4;
+const GATEWAYS: usize = 2;
+/// Any time that is well after 1970.
+const START_S: i64 = 1 << 30;
+const RENEWED_EVERY_MS: u64 = 500;
 
-/// What becomes of one try.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Fate {
-    Delivered,
-    Refused,
-    HungUp,
-    Refunded,
-    /// The gateway sends the whole response, and the client never gets it.
-    Lost,
-    /// The client gives up, and a proxy keeps its connection open for a while.
-    Stranded,
-    NeverArrives,
-}
-
-/// Which calls have the same body, which decides what they are promised.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Body {
-    /// Whatever happens, it is paid for once.
-    Unique,
-    /// The gateways see every failure, so each call is paid for once.
-    Shared,
-    /// Responses are lost too. Each call still gets an answer of its own.
-    SharedAndLost,
-}
-
-struct Call {
-    body: Body,
-    user: PartyKey,
-    fingerprint: Fingerprint,
-    counts_retries: bool,
-    tries: u32,
+/// One HTTP request, from its arrival to its end.
+#[derive(Clone)]
+struct Try {
+    call: usize,
+    gateway: usize,
+    request: Request,
+    fate: Fate,
+    search: Search,
+    arrived_ms: u64,
 }
 
 enum Event {
-    Send(usize),
-    /// The gateway is done with a try.
-    End(usize, Ticket, Fate),
+    Send {
+        call: usize,
+        gateway: usize,
+    },
+    /// A try looks for its purchase.
+    Search(Try),
+    /// Its answer is ready, or its gateway has seen its client leave.
+    End(Try, Tenure),
     Kill(usize),
+    Pause(usize),
+    PowerCut,
+    Restore,
+}
+
+struct Gateway {
+    books: Books,
+    paused_until_ms: u64,
 }
 
 struct Run {
     rng: SharedRng,
     record: RunRecord,
-    gateways: Gateways,
+    now_s: Arc<AtomicI64>,
+    memory: Memory,
+    gateways: [Gateway; GATEWAYS],
     calls: Vec<Call>,
     /// By time in milliseconds, and then in the order of planning.
     events: BTreeMap<(u64, u64), Event>,
     planned: u64,
-    ordered: BTreeSet<Nonce>,
-    paid: BTreeMap<Nonce, Fingerprint>,
-    refunded: BTreeSet<Nonce>,
-    delivered_to: BTreeMap<Nonce, usize>,
+    ledger: Ledger,
 }
 
 /// Plays out `seed`, up to the first broken promise.
 pub fn simulate(seed: u64) -> RunRecord {
     let rng = SharedRng::new(seed, "retries");
+    let now_s = Arc::new(AtomicI64::new(START_S));
+    let clock = now_s.clone();
+    let memory = Memory::new(move || clock.load(Relaxed));
     let mut run = Run {
         record: RunRecord::default(),
-        gateways: Gateways::new(std::array::from_fn(|_| rng.bytes())),
+        gateways: std::array::from_fn(|_| Gateway::start(&memory, &rng)),
         calls: (0..CALLS).map(|_| Call::draw(&rng)).collect(),
         rng,
+        now_s,
+        memory,
         events: BTreeMap::new(),
         planned: 0,
-        ordered: BTreeSet::new(),
-        paid: BTreeMap::new(),
-        refunded: BTreeSet::new(),
-        delivered_to: BTreeMap::new(),
+        ledger: Ledger::default(),
     };
     let span_ms = run.rng.choose(&[2000, 60_000, 3_600_000]);
-    (0..CALLS).for_each(|call| run.plan(span_ms, Event::Send(call)));
-    (0..run.rng.within(0..=8))
-        .for_each(|kill| run.plan(span_ms, Event::Kill(kill as usize % GATEWAYS)));
+    (0..CALLS).for_each(|call| run.send_within(span_ms, call));
+    for fault in 0..run.rng.within(0..=12) as usize {
+        let event = match run.rng.within(0..=19) {
+            0 => Event::Restore,
+            1 | 2 => Event::PowerCut,
+            3..10 => Event::Pause(fault % GATEWAYS),
+            _ => Event::Kill(fault % GATEWAYS),
+        };
+        run.plan(span_ms, event);
+    }
     while run.record.violation.is_none()
         && let Some(((at_ms, _), event)) = run.events.pop_first()
     {
-        (run.record.now_ms / 1000..at_ms / 1000).for_each(|_| run.gateways.tick());
-        run.record.now_ms = at_ms;
-        match event {
-            Event::Send(call) => run.send(call),
-            Event::End(call, ticket, fate) => run.end(call, ticket, fate),
-            Event::Kill(gateway) => run.kill(gateway),
-        }
+        run.advance_to(at_ms);
+        run.handle(event);
     }
-    run.check_bills();
+    run.ledger.check_bills(&mut run.record, &run.calls);
     run.record
 }
 
-impl Call {
-    fn draw(rng: &SharedRng) -> Self {
-        let body = rng.choose(&[Body::Unique, Body::Shared, Body::SharedAndLost]);
-        let user = rng.choose(&[1, 2]);
-        let mut fingerprint = [0; 32];
-        // Some bodies have two calls, and some dozens.
-        let text = rng.within(0..=rng.choose(&[0, 15])) as u8;
-        fingerprint[..3].copy_from_slice(&[user, body as u8, text]);
-        if body == Body::Unique {
-            fingerprint = rng.bytes();
-        }
-        let counts_retries = !rng.one_in(4);
-        Self { body, user: PartyKey([user; 32]), fingerprint, counts_retries, tries: 0 }
+impl Gateway {
+    fn start(memory: &Memory, rng: &SharedRng) -> Self {
+        Self { books: memory.books(rng.number().cast_signed()), paused_until_ms: 0 }
     }
 
-    fn fates(&self) -> &'static [Fate] {
-        use Fate::*;
-        match (self.counts_retries, self.body) {
-            _ if self.tries >= FAULTY_TRIES => &[Delivered],
-            (true, Body::Unique) => {
-                &[Delivered, Refused, HungUp, Refunded, Lost, Stranded, NeverArrives]
-            }
-            (true, Body::SharedAndLost) => &[Delivered, Delivered, Refused, HungUp, Lost, Stranded],
-            _ => &[Delivered, Refused, HungUp, Refunded],
+    fn write_unflushed<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn Sql) -> Result<T> + Clone + Send + 'static,
+    ) -> T {
+        let result = self.books.write_unflushed(job).now_or_never();
+        result.expect("books in memory do not wait").expect("no fault is planned")
+    }
+
+    /// None if the write has failed.
+    fn write<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn Sql) -> Result<T> + Clone + Send + 'static,
+    ) -> Option<T> {
+        self.books.write(job).now_or_never().expect("books in memory do not wait").ok()
+    }
+}
+
+impl Event {
+    /// The try that a gateway has in hand.
+    fn attempt(&self) -> Option<&Try> {
+        match self {
+            Self::Search(attempt) | Self::End(attempt, _) => Some(attempt),
+            _ => None,
         }
     }
 }
 
 impl Run {
     fn plan(&mut self, within_ms: u64, event: Event) {
-        self.planned += 1;
         let at_ms = self.record.now_ms + self.rng.within(1..=within_ms);
+        self.plan_at(at_ms, event);
+    }
+
+    fn plan_at(&mut self, at_ms: u64, event: Event) {
+        self.planned += 1;
         self.events.insert((at_ms, self.planned), event);
     }
 
-    fn retry(&mut self, call: usize) {
-        self.plan(8000, Event::Send(call));
+    fn send_within(&mut self, within_ms: u64, call: usize) {
+        let gateway = self.rng.within(0..=GATEWAYS as u64 - 1) as usize;
+        self.plan(within_ms, Event::Send { call, gateway });
     }
 
-    fn send(&mut self, number: usize) {
-        let call = &mut self.calls[number];
-        let fate = self.rng.choose(call.fates());
-        let retry_count = call.counts_retries.then_some(call.tries);
-        call.tries += 1;
-        let gateway = self.rng.within(0..=GATEWAYS as u64 - 1) as usize;
-        self.record
-            .tell(format_args!("call {number}, try {retry_count:?}, at {gateway}: {fate:?}"));
+    fn retry(&mut self, call: usize) {
+        self.send_within(8000, call);
+    }
+
+    /// The gateways that are awake renew their leases and prune the books, as the real ones do.
+    fn advance_to(&mut self, at_ms: u64) {
+        let renewal_ms = at_ms / RENEWED_EVERY_MS * RENEWED_EVERY_MS;
+        if renewal_ms > self.record.now_ms {
+            self.now_s.store(START_S + (renewal_ms / 1000) as i64, Relaxed);
+            for gateway in self.gateways.iter().filter(|it| it.paused_until_ms < renewal_ms) {
+                let id = gateway.books.gateway();
+                gateway
+                    .write_unflushed(move |db| leases::renew_often(db, id).and(keyless::prune(db)));
+            }
+        }
+        self.record.now_ms = at_ms;
+    }
+
+    fn handle(&mut self, event: Event) {
+        let wakes_ms = event.attempt().map_or(0, |it| self.gateways[it.gateway].paused_until_ms);
+        match event {
+            _ if wakes_ms > self.record.now_ms => self.plan_at(wakes_ms, event),
+            Event::Send { call, gateway } => self.send(call, gateway),
+            Event::Search(attempt) => self.search(attempt),
+            Event::End(attempt, tenure) => self.end(attempt, tenure),
+            Event::Kill(gateway) => self.kill(gateway),
+            Event::Pause(gateway) => {
+                self.record.count("pauses of a gateway");
+                self.gateways[gateway].paused_until_ms =
+                    self.record.now_ms + self.rng.within(1..=20_000);
+            }
+            Event::PowerCut => {
+                self.record.count("power cuts");
+                self.memory.cut_power();
+                (0..GATEWAYS).for_each(|gateway| self.kill(gateway));
+            }
+            Event::Restore => {
+                self.record.count("restores of the books");
+                self.memory.mark_as_copy();
+                self.ledger.note_restore();
+                (0..GATEWAYS).for_each(|gateway| self.kill(gateway));
+            }
+        }
+    }
+
+    fn send(&mut self, number: usize, gateway: usize) {
+        let (fate, request) =
+            self.calls[number].next_try(&self.rng, self.gateways[gateway].books.gateway());
+        self.record.tell(format_args!(
+            "call {number}, try {:?}, at {gateway}: {fate:?}",
+            request.retry_count
+        ));
         if fate == Fate::NeverArrives {
             self.record.count("tries that never arrived");
             return self.retry(number);
         }
-        let request = self.gateways.arrive(gateway, call.user, call.fingerprint, retry_count);
-        if fate == Fate::Refused {
-            self.record.count("refused tries");
-            return self.retry(number);
-        }
-        let ticket = self.gateways.take(gateway, &request);
-        let is_new = self.ordered.insert(ticket.nonce);
-        let is_fresh = is_new || retry_count != Some(0);
-        require!(self.record, Retries, is_fresh, "call {number}'s first try got an old purchase");
-        if !self.refunded.contains(&ticket.nonce) {
-            self.paid.insert(ticket.nonce, call.fingerprint);
-        }
-        self.record.count_many("resumed purchases", (!is_new && ticket.is_held).into());
-        self.record.count_many("repeated purchases", (!ticket.is_held).into());
-        if fate == Fate::Stranded {
-            self.retry(number);
-        }
-        let within_ms = if fate == Fate::Stranded { 60_000 } else { 2000 };
-        self.plan(within_ms, Event::End(number, ticket, fate));
+        let arrived_ms = self.record.now_ms;
+        let attempt =
+            Try { call: number, gateway, request, fate, search: Search::default(), arrived_ms };
+        self.plan(1, Event::Search(attempt));
     }
 
-    fn end(&mut self, call: usize, ticket: Ticket, fate: Fate) {
-        let nonce = ticket.nonce;
-        match fate {
-            Fate::HungUp | Fate::Stranded => self.gateways.leave(ticket),
-            _ if fate == Fate::Refunded || self.refunded.contains(&nonce) => {
-                self.gateways.void(ticket);
-                self.paid.remove(&nonce);
-                self.refunded.insert(nonce);
-                self.record.count("refunds");
+    fn search(&mut self, mut attempt: Try) {
+        attempt.search.elapsed = Duration::from_millis(self.record.now_ms - attempt.arrived_ms);
+        let Try { request, search, .. } = attempt.clone();
+        let gateway = &self.gateways[attempt.gateway];
+        let new_nonce = self.rng.bytes();
+        match gateway.write_unflushed(move |db| keyless::take(db, &request, &search, new_nonce)) {
+            Finding::Taken(tenure) => return self.order(attempt, tenure),
+            Finding::AskJudge(nonces) => {
+                for nonce in nonces.into_iter().filter(|&nonce| self.ledger.is_paid(nonce)) {
+                    gateway.write_unflushed(move |db| {
+                        keyless::note_standing(db, nonce, Standing::Paid, false)
+                    });
+                }
+                attempt.search.has_asked = true;
             }
-            Fate::Lost => {
-                self.gateways.finish(ticket);
-                self.record.count("lost responses");
+            Finding::Wait(awaited) => attempt.search.awaited = Some(awaited),
+        }
+        self.plan(250, Event::Search(attempt));
+    }
+
+    fn order(&mut self, attempt: Try, tenure: Tenure) {
+        self.record.tell(format_args!(
+            "call {} has {:x}",
+            attempt.call,
+            u128::from_be_bytes(tenure.nonce)
+        ));
+        self.record.count_many("resumed purchases", tenure.is_resumed.into());
+        // The record of the order is flushed, and all that was written before it.
+        self.gateways[attempt.gateway].write(|_| Ok(()));
+        self.ledger.note_order(&mut self.record, attempt.call, &tenure, !self.rng.one_in(4));
+        let Try { call, gateway, fate, .. } = attempt;
+        if fate.is_given_up_at_once() && !attempt.search.has_lost_race {
+            let peer = (gateway + 1) % GATEWAYS;
+            self.plan(100, Event::Send { call, gateway: peer });
+        }
+        let within_ms = match fate {
+            Fate::Overtaken => 900,
+            Fate::Stranded | Fate::StrandedAndClosed => 60_000,
+            _ => 2000,
+        };
+        self.plan(within_ms, Event::End(attempt, tenure));
+    }
+
+    fn end(&mut self, mut attempt: Try, tenure: Tenure) {
+        let Try { call, fate, gateway: at, .. } = attempt;
+        let gateway = &self.gateways[at];
+        let nonce = tenure.nonce;
+        let mut is_over = fate.is_given_up_at_once();
+        match fate {
+            Fate::HungUp | Fate::Overtaken => {}
+            Fate::StrandedAndClosed => self.ledger.note_stranded(&self.calls[call], false),
+            Fate::Fetched => {
+                gateway.write(move |db| keyless::note_fetch_of(db, nonce));
+                self.ledger.note_fetch(&mut self.record, call, &tenure);
+            }
+            _ if fate == Fate::Refunded || self.ledger.is_refunded(nonce) => {
+                gateway.write_unflushed(move |db| keyless::void(db, nonce));
+                self.ledger.note_refund(&mut self.record, nonce);
             }
             _ => {
-                self.gateways.finish(ticket);
-                let other = self.delivered_to.insert(nonce, call);
-                require!(
-                    self.record,
-                    Retries,
-                    other.is_none(),
-                    "call {call} got the answer of {other:?}"
-                );
-                return;
+                if fate == Fate::Stranded {
+                    self.ledger.note_stranded(&self.calls[call], true);
+                }
+                let Some(has_arrived) = self.respond(&attempt, tenure) else {
+                    self.record.count("lost races");
+                    self.gateways[at]
+                        .write_unflushed(move |db| keyless::release(db, &tenure, true));
+                    attempt.search = Search { has_lost_race: true, ..Search::default() };
+                    attempt.arrived_ms = self.record.now_ms;
+                    return self.plan(1, Event::Search(attempt));
+                };
+                is_over |= has_arrived;
             }
         }
-        if fate != Fate::Stranded {
+        self.gateways[at].write_unflushed(move |db| keyless::release(db, &tenure, true));
+        if !is_over {
             self.retry(call);
         }
+    }
+
+    /// Whether the client has got the answer. None if another request has sent it.
+    fn respond(&mut self, &Try { call, fate, gateway, .. }: &Try, tenure: Tenure) -> Option<bool> {
+        let gateway = &self.gateways[gateway];
+        let nonce = tenure.nonce;
+        self.ledger.note_claim(&tenure);
+        if fate == Fate::DiskFails {
+            self.memory.fail_next(self.rng.choose(&[Fault::Refuse, Fault::LoseAcknowledgement]));
+        }
+        let lost = gateway.write(move |db| keyless::send(db, &[tenure]));
+        if lost.is_some_and(|lost| !lost.is_empty()) {
+            return None;
+        }
+        if matches!(fate, Fate::DiskFails | Fate::Unreceived) {
+            self.record.count("sendings that were taken back");
+            gateway.write_unflushed(move |db| keyless::unsend(db, &tenure));
+            return Some(false);
+        }
+        self.ledger.note_response(&mut self.record, call, &tenure);
+        if fate == Fate::Closed
+            && gateway.write(move |db| keyless::close(db, &tenure)) == Some(true)
+        {
+            self.ledger.note_cut_short(&mut self.record, &tenure);
+        } else {
+            gateway
+                .write_unflushed(move |db| keyless::note_standing(db, nonce, Standing::Paid, true));
+        }
+        if fate == Fate::Lost {
+            self.ledger.note_loss(&mut self.record, &self.calls[call]);
+        }
+        Some(fate != Fate::Lost)
     }
 
     fn kill(&mut self, gateway: usize) {
         self.record.tell(format_args!("gateway {gateway} is killed"));
         self.record.count("kills of a gateway");
-        self.gateways.restart(gateway, self.rng.bytes());
-        let is_there =
-            |event: &Event| matches!(event, Event::End(_, at, _) if at.gateway == gateway);
+        self.gateways[gateway] = Gateway::start(&self.memory, &self.rng);
+        let is_there = |event: &Event| event.attempt().is_some_and(|it| it.gateway == gateway);
         for (_, event) in Vec::from_iter(self.events.extract_if(.., |_, event| is_there(event))) {
-            if let Event::End(call, _, fate) = event
-                && fate != Fate::Stranded
-            {
-                self.retry(call);
+            let attempt = event.attempt().expect("it is a try");
+            let has_ordered = matches!(event, Event::End(..)) || attempt.search.has_lost_race;
+            if !(attempt.fate.is_given_up_at_once() && has_ordered) {
+                self.retry(attempt.call);
+            } else if attempt.fate != Fate::Overtaken {
+                self.ledger.note_stranded(&self.calls[attempt.call], false);
             }
-        }
-    }
-
-    fn check_bills(&mut self) {
-        for (number, call) in self.calls.iter().enumerate() {
-            let like = self.calls.iter().filter(|it| it.fingerprint == call.fingerprint).count();
-            let paid = self.paid.values().filter(|&&it| it == call.fingerprint).count();
-            let is_fair = paid == like || call.body == Body::SharedAndLost;
-            require!(self.record, Retries, is_fair, "{like} calls like {number} paid for {paid}");
         }
     }
 }

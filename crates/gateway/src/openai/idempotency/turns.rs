@@ -12,24 +12,24 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_listener::Usage;
 
-use super::table::Fingerprint;
+use crate::books::keyless::Fingerprint;
 
 /// A request's fingerprint, and its place in the order of arrival.
 type Key = (Fingerprint, u64);
 
-/// The requests with no key that may yet leave a purchase unfinished.
+/// The requests with no key that may yet leave an answer unsent.
 #[derive(Default)]
 pub struct Turns(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// Each channel closes when its [`Turn`] is dropped.
+    /// Each channel closes when its [`RequestTurn`] is dropped.
     open: BTreeMap<Key, (Usage, watch::Receiver<()>)>,
     arrivals: u64,
 }
 
-/// One such request. It must be kept until its purchase is either finished for good or free for a retry.
-pub struct Turn {
+/// One such request. It must be kept until its answer is known to have gone out, or is free for a retry.
+pub struct RequestTurn {
     state: Arc<Mutex<State>>,
     key: Key,
     _open: watch::Sender<()>,
@@ -42,7 +42,7 @@ impl Turns {
         fingerprint: Fingerprint,
         may_be_retry: bool,
         connection: &Usage,
-    ) -> Option<Turn> {
+    ) -> Option<RequestTurn> {
         let (turn, earlier) = self.enter(fingerprint, may_be_retry, connection);
         // This comes after entering. So a retry either finds this request, or was sent after a close that shows here.
         if connection.has_hung_up() {
@@ -61,7 +61,7 @@ impl Turns {
         fingerprint: Fingerprint,
         may_be_retry: bool,
         connection: &Usage,
-    ) -> (Turn, Vec<(Usage, watch::Receiver<()>)>) {
+    ) -> (RequestTurn, Vec<(Usage, watch::Receiver<()>)>) {
         let (sender, receiver) = watch::channel(());
         let mut state = self.0.lock();
         state.arrivals += 1;
@@ -69,11 +69,11 @@ impl Turns {
         let earlier = state.open.range((fingerprint, 0)..key).take_while(|_| may_be_retry);
         let earlier = earlier.map(|(_, it)| it.clone()).collect();
         state.open.insert(key, (connection.clone(), receiver));
-        (Turn { state: self.0.clone(), key, _open: sender }, earlier)
+        (RequestTurn { state: self.0.clone(), key, _open: sender }, earlier)
     }
 }
 
-impl Drop for Turn {
+impl Drop for RequestTurn {
     fn drop(&mut self) {
         self.state.lock().open.remove(&self.key);
     }

@@ -1,0 +1,411 @@
+//! Which purchase a request with no `Idempotency-Key` gets, and which request may send each answer.
+//!
+//! Requests are *alike* if they have the same API key and body. Nothing tells a retry from a wish for a second sample,
+//! and nothing needs to: a sample that nobody has seen is as good as a new one.
+//!
+//! | The request | Its purchase, in order of preference |
+//! |---|---|
+//! | Any | One that a like request has let go of, and whose answer no client can have seen |
+//! | A marked retry whose text is fixed | The latest of a like request, even if that has been sent |
+//! | Another marked retry | That of the only earlier try which is still under way, if nothing has been sent |
+//! | Any | A new one |
+//!
+//! [`send`] alone keeps a sample from reaching two calls. It lets one request send each answer, and is flushed before the
+//! first byte. So [`take`] may be wrong about who holds a purchase, as when a paused gateway looks dead. Two requests
+//! then race to send, and the loser buys anew.
+
+use std::time::Duration;
+
+use super::{GatewayId, Nonce, Result, Row, Sql, leases, params};
+
+/// A hash of a request's body and its API key's name, keyed by its user's secret.
+pub type Fingerprint = [u8; 32];
+
+/// How long an answer that nobody has seen waits for a like request.
+pub const OFFERED_FOR_S: i64 = 90 * 60;
+/// How long a marked retry can have a fixed text again. OpenAI's SDKs wait ten minutes for a response.
+pub const REPEATED_FOR_S: i64 = 15 * 60;
+/// A gateway renews its lease every second while its requests hold purchases. After this long it is dead or paused.
+const SILENT_AFTER_S: i64 = 3;
+/// How long a request waits for a living peer to find out that the client of a like request has left.
+const PEER_PATIENCE: Duration = Duration::from_secs(1);
+/// The most purchases that one request asks the judge about, or waits for.
+const MOST_CONSIDERED: u32 = 64;
+/// The `gateway` of a purchase that no request holds.
+const NOBODY: GatewayId = 0;
+
+/// One choice of a request with no `Idempotency-Key`.
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    /// What like requests have too.
+    pub fingerprint: Fingerprint,
+    /// Where it has arrived.
+    pub gateway: GatewayId,
+    /// Random. It tells this request from all others.
+    pub token: i64,
+    /// How many tries came before it, if its client says. A request with a count above 0 is a *marked* retry.
+    pub retry_count: Option<u32>,
+    /// Whether a seed or a temperature of 0 fixes its text.
+    pub is_text_fixed: bool,
+    /// Whether its response is streamed.
+    pub is_stream: bool,
+}
+
+impl Request {
+    fn may_repeat(&self) -> bool {
+        self.is_text_fixed && self.retry_count > Some(0)
+    }
+}
+
+/// What a request has done so far to find its purchase.
+#[derive(Clone, Debug, Default)]
+pub struct Search {
+    /// Whether it has asked the judge about the free purchases.
+    pub has_asked: bool,
+    /// What it waits for, once it has begun to wait.
+    pub awaited: Option<Awaited>,
+    /// How long it has searched.
+    pub elapsed: Duration,
+    /// Whether it has lost a race to send. It then joins no other purchase that is under way.
+    pub has_lost_race: bool,
+}
+
+/// The purchases that like requests held at other gateways when a request came.
+#[derive(Clone, Debug)]
+pub struct Awaited {
+    nonces: Vec<Nonce>,
+    since_s: i64,
+}
+
+/// A request's hold on its purchase. It must be [released](release).
+#[derive(Clone, Copy, Debug)]
+pub struct Tenure {
+    /// The request.
+    pub request: Request,
+    /// The purchase.
+    pub nonce: Nonce,
+    /// Whether an earlier request has had it.
+    pub is_resumed: bool,
+    /// Whether an earlier request has streamed it, and may have ended it early.
+    pub may_be_cut_short: bool,
+    /// See [`note_stuck`].
+    pub is_stuck: bool,
+    term: i64,
+}
+
+/// What [`take`] has come to.
+#[derive(Clone, Debug)]
+pub enum Finding<T = Tenure> {
+    /// The request holds this purchase.
+    Taken(T),
+    /// Several are free. The request should [note](note_standing) which of these are paid for, and come again.
+    AskJudge(Vec<Nonce>),
+    /// Like requests hold these, and their clients may just have left. The request should come again in a moment.
+    Wait(Awaited),
+}
+
+impl Finding {
+    /// The same, with what `wrap` makes of its tenure.
+    pub fn map<T>(self, wrap: impl FnOnce(Tenure) -> T) -> Finding<T> {
+        match self {
+            Self::Taken(tenure) => Finding::Taken(wrap(tenure)),
+            Self::AskJudge(nonces) => Finding::AskJudge(nonces),
+            Self::Wait(awaited) => Finding::Wait(awaited),
+        }
+    }
+}
+
+/// How likely a purchase is to be paid for. A request takes the likeliest, or its user could pay for two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// No server is known to be at work on it.
+    Failed = 0,
+    /// It is being bought.
+    Open = 1,
+    /// The judge has a claim.
+    Paid = 2,
+}
+
+/// Finds the purchase for `request`. A new one gets `new_nonce`.
+pub fn take(db: &dyn Sql, request: &Request, search: &Search, new_nonce: Nonce) -> Result<Finding> {
+    let holders = living_holders(db, request)?;
+    let free = free_purchases(db, request)?;
+    if let Some(&(best, is_paid)) = free.first() {
+        if !is_paid && free.len() > 1 && !search.has_asked {
+            return due_for_asking(db, request).map(Finding::AskJudge);
+        }
+        return hold(db, request, best);
+    }
+    if let Some(nonce) = repeatable(db, request)? {
+        return hold(db, request, nonce);
+    }
+    let awaited = awaited(db, request, search, &holders)?;
+    if !awaited.nonces.is_empty() {
+        return Ok(Finding::Wait(awaited));
+    }
+    if !search.has_lost_race
+        && let Some(nonce) = only_earlier_try(db, request, &holders)?
+    {
+        return hold(db, request, nonce);
+    }
+    db.execute(
+        "INSERT INTO keyless (nonce, fingerprint, touched_s, gateway, maker, standing) VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
+        params![new_nonce, request.fingerprint, db.now_s(), NOBODY, request.token, Standing::Open as i64],
+    )?;
+    hold(db, request, new_nonce)
+}
+
+/// The gateways at which like requests hold purchases, each with the time of its lease. It frees those of silent gateways.
+fn living_holders(db: &dyn Sql, request: &Request) -> Result<Vec<(GatewayId, i64)>> {
+    let next = "SELECT gateway FROM keyless WHERE fingerprint = ?1 AND gateway > ?2 ORDER BY gateway LIMIT 1";
+    let lease = "SELECT renewed_s FROM gateways WHERE gateway = ?1";
+    let free =
+        "UPDATE keyless SET gateway = ?3, holders = 0 WHERE fingerprint = ?1 AND gateway = ?2";
+    leases::renew_often(db, request.gateway)?;
+    let mut living = Vec::new();
+    let mut last = GatewayId::MIN;
+    while let Some(gateway) = db.row(next, params![request.fingerprint, last], first)? {
+        last = gateway;
+        if gateway == NOBODY {
+            continue;
+        }
+        let renewed_s = db.row(lease, params![gateway], first)?.unwrap_or(0);
+        let is_heard = (db.now_s() - renewed_s).abs() < SILENT_AFTER_S;
+        if gateway == request.gateway || is_heard && !leases::is_replaced(db, gateway)? {
+            living.push((gateway, renewed_s));
+        } else {
+            db.execute(free, params![request.fingerprint, gateway, NOBODY])?;
+        }
+    }
+    Ok(living)
+}
+
+/// The best two that nobody holds and no client can have seen, each with whether it is paid for.
+fn free_purchases(db: &dyn Sql, request: &Request) -> Result<Vec<(Nonce, bool)>> {
+    db.rows(
+        "SELECT nonce, standing = ?5 FROM keyless
+         WHERE fingerprint = ?1 AND gateway = ?2 AND sendings = 0 AND touched_s > ?3 AND NOT (is_closed AND ?4)
+         ORDER BY standing DESC, touched_s DESC LIMIT 2",
+        params![request.fingerprint, NOBODY, db.now_s() - OFFERED_FOR_S, request.is_stream, Standing::Paid as i64],
+        |row| Ok((row.get(0)?, row.get(1)?)),
+    )
+}
+
+/// The free purchases that the judge has not been asked about this second. So a crowd of retries shares its reads.
+fn due_for_asking(db: &dyn Sql, request: &Request) -> Result<Vec<Nonce>> {
+    db.rows(
+        "UPDATE keyless SET asked_s = ?3 WHERE nonce IN (
+             SELECT nonce FROM keyless WHERE fingerprint = ?1 AND gateway = ?2 AND sendings = 0 AND asked_s != ?3
+             ORDER BY asked_s LIMIT ?4
+         ) RETURNING nonce",
+        params![request.fingerprint, NOBODY, db.now_s(), MOST_CONSIDERED],
+        first,
+    )
+}
+
+/// The purchase that a marked retry of a fixed text may have again. A closed stream's may yet be claimed short.
+fn repeatable(db: &dyn Sql, request: &Request) -> Result<Option<Nonce>> {
+    if !request.may_repeat() {
+        return Ok(None);
+    }
+    db.row(
+        "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND touched_s > ?2 AND (is_whole OR NOT (is_closed AND ?3))
+         ORDER BY touched_s DESC LIMIT 1",
+        params![request.fingerprint, db.now_s() - REPEATED_FOR_S, request.is_stream],
+        first,
+    )
+}
+
+/// A retry can overtake its client's close, which only the gateway with that connection can see. So a request that may be
+/// a retry waits for the like purchases that other gateways held when it came.
+fn awaited(
+    db: &dyn Sql,
+    request: &Request,
+    search: &Search,
+    holders: &[(GatewayId, i64)],
+) -> Result<Awaited> {
+    let held = "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND gateway = ?2 ORDER BY sendings LIMIT ?3";
+    let since_s = search.awaited.as_ref().map_or(db.now_s(), |it| it.since_s);
+    let mut nonces = Vec::new();
+    for &(gateway, renewed_s) in holders {
+        // A peer that has not renewed its lease meanwhile will soon count as dead, which frees its purchases.
+        let silence_s = if renewed_s > since_s { 0 } else { SILENT_AFTER_S as u64 };
+        let is_patient = search.elapsed < PEER_PATIENCE + Duration::from_secs(silence_s);
+        if is_patient && gateway != request.gateway && request.retry_count != Some(0) {
+            nonces.extend(db.rows(
+                held,
+                params![request.fingerprint, gateway, MOST_CONSIDERED],
+                first::<Nonce>,
+            )?);
+        }
+    }
+    nonces.retain(|nonce| search.awaited.as_ref().is_none_or(|it| it.nonces.contains(nonce)));
+    Ok(Awaited { nonces, since_s })
+}
+
+/// The purchase of a try whose client has given up behind a proxy that keeps the connection open. With several
+/// candidates a retry would mostly join another call, and a server would make that answer twice.
+fn only_earlier_try(
+    db: &dyn Sql,
+    request: &Request,
+    holders: &[(GatewayId, i64)],
+) -> Result<Option<Nonce>> {
+    let Some(count @ 1..) = request.retry_count else { return Ok(None) };
+    let earlier = "SELECT nonce FROM keyless
+        WHERE fingerprint = ?1 AND gateway = ?2 AND sendings = 0 AND retry_count < ?3 LIMIT 2";
+    let mut nonces = Vec::new();
+    for &(gateway, _) in holders {
+        nonces.extend(db.rows(
+            earlier,
+            params![request.fingerprint, gateway, count],
+            first::<Nonce>,
+        )?);
+    }
+    Ok(nonces.pop().filter(|_| nonces.is_empty()))
+}
+
+fn hold(db: &dyn Sql, request: &Request, nonce: Nonce) -> Result<Finding> {
+    let tenure = db.row(
+        "UPDATE keyless SET touched_s = ?2, gateway = ?3, retry_count = ?4, holders = holders + 1,
+             term = CASE WHEN holders = 0 THEN term + 1 ELSE term END,
+             maker = CASE WHEN term = 0 THEN maker END
+         WHERE nonce = ?1 RETURNING term, maker IS NULL, sendings > 0 AND NOT is_whole, is_stuck",
+        params![nonce, db.now_s(), request.gateway, request.retry_count],
+        |row| {
+            Ok(Tenure {
+                request: *request,
+                nonce,
+                term: row.get(0)?,
+                is_resumed: row.get(1)?,
+                may_be_cut_short: request.is_stream && row.get::<bool>(2)?,
+                is_stuck: row.get(3)?,
+            })
+        },
+    )?;
+    Ok(Finding::Taken(tenure.expect("this transaction has just found the row")))
+}
+
+/// Marks all the choices of one response as sent, or none. Gives the places in `tenures` of those that it may not send.
+/// The caller must have this flushed before it writes any byte of the answers.
+pub fn send(db: &dyn Sql, tenures: &[Tenure]) -> Result<Vec<usize>> {
+    let may_send = "SELECT 1 FROM keyless WHERE nonce = ?1
+        AND (sender = ?2 OR sender IS NULL AND (sendings = 0 OR ?3))";
+    let mut lost = Vec::new();
+    for (place, Tenure { request, nonce, .. }) in tenures.iter().enumerate() {
+        if !request.may_repeat()
+            && !db.exists(may_send, params![nonce, request.token, request.is_text_fixed])?
+        {
+            lost.push(place);
+        }
+    }
+    if lost.is_empty() {
+        let mark = "UPDATE keyless SET sendings = sendings + 1, sender = coalesce(?2, sender) WHERE nonce = ?1";
+        for Tenure { request, nonce, .. } in tenures {
+            let sender = (!request.may_repeat()).then_some(request.token);
+            db.execute(mark, params![nonce, sender])?;
+        }
+    }
+    Ok(lost)
+}
+
+/// Takes [`send`] back, since the client is known to have received none of the answer. It does nothing if the answer has
+/// also gone out in another way.
+pub fn unsend(db: &dyn Sql, tenure: &Tenure) -> Result<()> {
+    let update = "UPDATE keyless SET sendings = 0, sender = NULL WHERE nonce = ?1 AND sender = ?2 AND sendings = 1";
+    db.execute(update, params![tenure.nonce, tenure.request.token]).map(drop)
+}
+
+/// The answer `id` is about to be fetched or published. The request that made its purchase may still send it, but no
+/// other call gets it. The caller must have this flushed first.
+pub fn note_fetch(db: &dyn Sql, id: [u8; 32]) -> Result<()> {
+    let purchase = "SELECT nonce FROM purchases WHERE id = ?1 AND nonce IS NOT NULL";
+    let nonce = db.row(purchase, params![id], first)?;
+    nonce.map_or(Ok(()), |nonce| note_fetch_of(db, nonce))
+}
+
+/// The same, for a purchase.
+pub fn note_fetch_of(db: &dyn Sql, nonce: Nonce) -> Result<()> {
+    // Two sendings are more than `unsend` takes back, and a later fetch then has nothing to write.
+    let update = "UPDATE keyless SET sendings = 2, sender = coalesce(sender, maker) WHERE nonce = ?1 AND sendings < 2";
+    db.execute(update, params![nonce]).map(drop)
+}
+
+/// The request has ended. A purchase that nobody has ordered is forgotten.
+pub fn release(db: &dyn Sql, tenure: &Tenure, may_be_ordered: bool) -> Result<()> {
+    if !may_be_ordered {
+        let delete = "DELETE FROM keyless WHERE nonce = ?1 AND maker = ?2";
+        db.execute(delete, params![tenure.nonce, tenure.request.token])?;
+    }
+    let update = "UPDATE keyless SET touched_s = ?3, holders = holders - 1,
+            gateway = CASE WHEN holders = 1 THEN ?4 ELSE gateway END
+        WHERE nonce = ?1 AND term = ?2 AND holders > 0";
+    db.execute(update, params![tenure.nonce, tenure.term, db.now_s(), NOBODY]).map(drop)
+}
+
+/// The request's client has closed its stream. Says whether the run may end, which it may not while another request
+/// wants the whole answer.
+pub fn close(db: &dyn Sql, tenure: &Tenure) -> Result<bool> {
+    let others = "SELECT 1 FROM keyless WHERE nonce = ?1 AND holders > CASE WHEN term = ?2 THEN 1 ELSE 0 END";
+    if db.exists(others, params![tenure.nonce, tenure.term])? {
+        return Ok(false);
+    }
+    db.execute("UPDATE keyless SET is_closed = 1 WHERE nonce = ?1", params![tenure.nonce])?;
+    Ok(true)
+}
+
+/// What a try at the purchase has come to, or what the judge says of it. A claim is never taken back.
+pub fn note_standing(db: &dyn Sql, nonce: Nonce, standing: Standing, is_whole: bool) -> Result<()> {
+    let update = "UPDATE keyless SET standing = CASE WHEN standing = ?4 THEN ?4 ELSE ?2 END, is_whole = is_whole OR ?3
+        WHERE nonce = ?1";
+    db.execute(update, params![nonce, standing as i64, is_whole, Standing::Paid as i64]).map(drop)
+}
+
+/// The only servers that the purchase may use have answered a retry with a claim that the judge refused.
+pub fn note_stuck(db: &dyn Sql, nonce: Nonce) -> Result<()> {
+    db.execute("UPDATE keyless SET is_stuck = 1 WHERE nonce = ?1", params![nonce]).map(drop)
+}
+
+/// Forgets a purchase that has no answer to give.
+pub fn void(db: &dyn Sql, nonce: Nonce) -> Result<()> {
+    db.execute("DELETE FROM keyless WHERE nonce = ?1", params![nonce]).map(drop)
+}
+
+/// Adds a purchase of an earlier release, which kept no record of what it had sent. One that had no claim can have gone
+/// out only in a stream.
+pub fn import(
+    db: &dyn Sql,
+    fingerprint: Fingerprint,
+    nonce: Nonce,
+    may_be_claimed: bool,
+) -> Result<()> {
+    let insert = "INSERT INTO keyless (nonce, fingerprint, touched_s, gateway, term, sendings, standing, is_closed)
+        VALUES (?1, ?2, ?3, ?4, 1, ?5, ?6, NOT ?5) ON CONFLICT (nonce) DO NOTHING";
+    db.execute(
+        insert,
+        params![nonce, fingerprint, db.now_s(), NOBODY, may_be_claimed, Standing::Open as i64],
+    )
+    .map(drop)
+}
+
+/// Forgets the purchases that no request can get any more. A held one stays for a day, since its gateway may be at work.
+pub fn prune(db: &dyn Sql) -> Result<()> {
+    let delete = "DELETE FROM keyless WHERE touched_s < ?1 AND (gateway = ?2 AND (sendings > 0 OR touched_s < ?3) OR touched_s < ?4)";
+    let ago = |seconds| db.now_s() - seconds;
+    db.execute(delete, params![ago(REPEATED_FOR_S), NOBODY, ago(OFFERED_FOR_S), ago(24 * 3600)])
+        .map(drop)
+}
+
+/// For books that have been restored or moved. Their original may have sent any of these answers since.
+pub fn forget_all(db: &dyn Sql) -> Result<()> {
+    db.execute("DELETE FROM keyless", params![]).map(drop)
+}
+
+/// How many purchases no request holds and no client can have seen.
+pub fn unsent(db: &dyn Sql) -> Result<u32> {
+    let count = "SELECT count(*) FROM keyless WHERE gateway = ?1 AND sendings = 0";
+    Ok(db.row(count, params![NOBODY], first)?.unwrap_or(0))
+}
+
+fn first<T: rusqlite::types::FromSql>(row: &Row) -> Result<T> {
+    row.get(0)
+}
