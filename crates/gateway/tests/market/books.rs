@@ -371,7 +371,7 @@ async fn an_answer_that_was_bought_elsewhere_is_not_delivered_until_it_is_in_the
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_that_ends_at_a_stop_string_is_known_to_be_whole() {
     let square = Square::open().await;
-    square.plain_server("server").await;
+    square.server("server", |_| {}).await;
     let gateway = start(&square, &square.party(PLENTY).await).await;
     for stop in ["aa", "bb"] {
         let request = json!({"stop": [stop], "logit_bias": {"97": 100}});

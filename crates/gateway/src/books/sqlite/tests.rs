@@ -438,33 +438,42 @@ fn a_copy_that_was_paused_stops_no_peer_and_replaces_nothing() {
     assert_eq!(location.count(), 2);
 }
 
+/// Nine of the writes find that a copy has been made while they were under way.
 #[test]
 fn each_write_takes_effect_once_while_peers_leave_generations_behind() {
     const WRITES: i64 = 150;
     let (_folder, location) = location();
+    let books = location.generations();
     let start = "INSERT INTO imports VALUES ('counter', 0, 0)";
     location.store().write(true, |db| db.execute(start, params![])).unwrap();
-    let count = "UPDATE imports SET last_serial = last_serial + 1 RETURNING last_serial";
-    let write = |store: &mut Store| {
-        store.write(false, |db| db.row(count, params![], |row| row.get::<i64>(0)))
+    let leave_behind = || {
+        let latest = books.latest().unwrap().unwrap();
+        while books.latest().unwrap() == Some(latest) {
+            let copy =
+                |draft: &generations::Draft| draft.copy(&damage::connect(&books.path(latest))?);
+            books.add(latest + 1, copy).unwrap();
+        }
+    };
+    let write = |store: &mut Store, round: i64| {
+        let pause = std::sync::Once::new();
+        let count = |db: &dyn Sql| {
+            if round % 50 == 25 {
+                pause.call_once(leave_behind);
+            }
+            let update = "UPDATE imports SET last_serial = last_serial + 1 RETURNING last_serial";
+            db.row(update, params![], |row| row.get::<i64>(0))
+        };
+        store.write(false, count).unwrap().0.unwrap()
+    };
+    let writer = || {
+        let mut store = location.store();
+        Vec::from_iter((0..WRITES).map(|round| write(&mut store, round)))
     };
     let mut counts = std::thread::scope(|scope| {
-        let writer = || {
-            let mut store = location.store();
-            Vec::from_iter((0..WRITES).map(|round| {
-                if round % 10 == 9 {
-                    let books = location.generations();
-                    let latest = books.latest().unwrap().unwrap();
-                    books.add(latest + 1, |draft| draft.copy_locked(&books.path(latest))).unwrap();
-                }
-                write(&mut store).unwrap().0.unwrap()
-            }))
-        };
         [(); 3].map(|()| scope.spawn(writer)).map(|it| it.join().unwrap()).concat()
     });
     counts.sort_unstable();
     assert_eq!(counts, Vec::from_iter(1..=3 * WRITES));
-    assert!(location.generations().latest().unwrap() > Some(0));
 }
 
 #[test]
