@@ -30,6 +30,15 @@ Three things were not in the first sketch:
 - **SQLite makes a removed draft again** when it opens it. Each draft therefore has a folder of its own, and is checked by its open file. Renaming the folder of drafts away looked like a quicker way to call them off, but a `link` that has already resolved its path would still succeed.
 - **A peer that is paused in a read** blocks nobody, but keeps the `-wal` from being reused, which would fill the disk. A writer moves on to a new generation once that file is over 64 MiB and longer than the database.
 
+Three real gateways shared books under load, on a crowded machine. A pause was kept whenever `/proc/locks` showed that its gateway held a write lock.
+
+| Run | Pauses | Longest wait of the others | Sold | Spending against the receipts |
+|---|---|---|---|---|
+| While selling, with 8 backups | 34 | 4.2 s | 1,105, with no error | Exact |
+| While starting, stopping or selling, with kills, after an upgrade from `89623a48` and a cleaned cache | 41 | 4.6 s | 570 | Exact |
+
+Those books were small. The copy of large ones was not timed, and sales wait for it.
+
 ## Damaged and swapped books
 
 The plan was to delete the note of progress. That was wrong: SQLite takes a damaged frame for the end of its log and opens an older, sound state, and nothing inside a database can show that it has gone back. A checkpoint after each commit would only narrow the loss, for two more flushes. So the note stays, as the one witness, and the stamps and the parser went.
