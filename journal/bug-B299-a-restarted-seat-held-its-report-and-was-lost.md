@@ -14,3 +14,4 @@ Every seat's report stuck at the first lie, and that spent the allowance which t
 **Fix.** The driver waives the challenge of a lie that its plan gives to nobody. To pass the accusation on with no challengers worked too, but a watcher that runs as its own process would have challenged it, and so changed the workload.
 
 **Test.** lab `audited_faults_keeps_every_promise` runs the unchanged workload. It needs eight quiet cores, so it is run by name.
+It held in 3 runs of 3 at `4e176512`, with `--history`, on eight cores of an idle 32-core EPYC: 2,847 to 2,910 answers, 705 to 719 games, and no forfeit.
