@@ -21,6 +21,7 @@ PRUNED = [*SAMPLED, "--retention", "10s"]
 FLAGS = {
     "agents": PRUNED,
     "calm": ["--round-trip", "80ms"],
+    "far-latch": ["--checked-share", "0.001", "--retention", "5s", "--round-trip", "165ms", "--judge-cores", "5"],
     "flood-transfer": ONE_CORE,
     "flood-transfers": ONE_CORE,
     "full-ports-storm": ["--checked-share", "0.001", "--retention", "10s"],
@@ -34,6 +35,7 @@ FLAGS = {
     "regions-small": ["--shipped", *SAMPLED, "--round-trip", "150ms"],
     "surge": ONE_CORE,
     "surge-small": ONE_CORE,
+    "watchers-4000": [*SAMPLED, "--retention", "5s", "--watcher-shares", "200", "--cache-mib", "16"],
 }
 
 
@@ -47,6 +49,7 @@ def summary(report: dict) -> str:
         f"{report['games']} games",
         *(f"{name} p99 {value:.3g} s" for name, value in p99.items() if value is not None),
         f"freeze {report['longest_freeze_s']:.3g} s",
+        f"pace {report['least_pace']}",
         f"check {judge['metered_check_us']} us metered",
         f"{judge['check_us']['max']} us read",
         f"{judge['largest_check_bytes']} B",

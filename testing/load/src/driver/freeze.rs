@@ -1,13 +1,17 @@
-//! How long log time stood still, though the judge had a majority.
+//! How long log time stood still, and how slowly it ran, though the judge had a majority.
 //!
 //! Log time is known only as far as some replica has reported it. Every doubt counts against the
 //! judge: while no replica answers, log time gains nothing, and a reading may have been reached at
 //! any time since the one before it.
 
+use std::time::Duration;
+
 use crate::clock::Moment;
 
 /// Log time is frozen for as long as it has gained less than this.
 const GAIN_MS: u64 = 1000;
+/// The pace of log time is measured over spans of this length.
+pub const PACE_SPAN: Duration = Duration::from_secs(10);
 
 /// What the driver has seen of the judge's clock and of its majority.
 #[derive(Default)]
@@ -41,13 +45,34 @@ impl ClockRecord {
 
     /// The longest span between `from` and `until` in which the judge had a majority, and log time
     /// gained under a second. A judge that keeps time scores a little over 1.
-    pub fn longest_freeze_s(&self, mut from: Moment, until: Moment) -> f64 {
-        let mut longest = 0f64;
-        for (lost, regained) in &self.minorities {
-            longest = longest.max(self.longest_within(from, until.min(*lost)));
-            from = regained.unwrap_or(until);
-        }
-        longest.max(self.longest_within(from, until))
+    pub fn longest_freeze_s(&self, from: Moment, until: Moment) -> f64 {
+        let spans = self.majorities(from, until);
+        spans.map(|(from, until)| self.longest_within(from, until)).fold(0.0, f64::max)
+    }
+
+    /// The least share of real time that log time gained in any [`PACE_SPAN`] between `from` and
+    /// `until` in which the judge had a majority. None if there was no such span.
+    pub fn least_pace(&self, from: Moment, until: Moment) -> Option<f64> {
+        // A span that begins between two rises gains at least as much as one that begins at the first.
+        let starts = self.majorities(from, until).flat_map(|(from, until)| {
+            let rises = self.rises.iter().map(|rise| rise.at).filter(move |&at| at > from);
+            [from].into_iter().chain(rises).take_while(move |&at| at + PACE_SPAN <= until)
+        });
+        let gain_ms = |at| self.log_time_ms(at + PACE_SPAN) - self.log_time_ms(at);
+        Some(starts.map(gain_ms).min()? as f64 / PACE_SPAN.as_millis() as f64)
+    }
+
+    /// The highest reading up to `at`.
+    fn log_time_ms(&self, at: Moment) -> u64 {
+        let seen = &self.rises[..self.rises.partition_point(|rise| rise.at <= at)];
+        seen.last().map_or(0, |rise| rise.log_time_ms)
+    }
+
+    /// The parts of the time from `from` to `until` in which the judge had a majority.
+    fn majorities(&self, from: Moment, until: Moment) -> impl Iterator<Item = (Moment, Moment)> {
+        let regained = self.minorities.iter().map(move |(_, regained)| regained.unwrap_or(until));
+        let lost = self.minorities.iter().map(move |(lost, _)| until.min(*lost));
+        [from].into_iter().chain(regained).zip(lost.chain([until]))
     }
 
     fn longest_within(&self, from: Moment, until: Moment) -> f64 {
@@ -114,5 +139,21 @@ mod tests {
             record.handle_majority(at(seconds), has_majority);
         }
         assert_eq!(record.longest_freeze_s(at(0), at(60)), 6.1);
+        assert_eq!(record.least_pace(at(0), at(60)), Some(0.5));
+    }
+
+    #[test]
+    fn the_least_pace_is_that_of_the_slowest_ten_seconds() {
+        assert_eq!(record(Some).least_pace(at(0), at(60)), Some(1.0));
+        assert_eq!(record(|wall_ms| Some(wall_ms / 4)).least_pace(at(0), at(60)), Some(0.25));
+        let stops_for_2_s = |wall_ms: u64| Some(wall_ms + 19_000 - wall_ms.clamp(19_000, 21_000));
+        assert_eq!(record(stops_for_2_s).least_pace(at(0), at(60)), Some(0.8));
+        let gone = record(|wall_ms| (wall_ms <= 50_000).then_some(wall_ms));
+        assert_eq!(gone.least_pace(at(0), at(60)), Some(0.0));
+    }
+
+    #[test]
+    fn a_run_of_under_ten_seconds_has_no_pace() {
+        assert_eq!(record(Some).least_pace(at(0), at(9)), None);
     }
 }

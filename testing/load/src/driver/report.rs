@@ -8,6 +8,7 @@ use tollgate_protocol::{AuditStatus, MAX_TRANSACTION_BYTES};
 
 use super::Run;
 use super::figures::{Figure, Spread, Wait, longest_outage_s};
+use super::freeze::PACE_SPAN;
 use super::mirror::MirrorReport;
 use super::monitor::JudgeReport;
 use super::readback::{Audits, Findings, Gains};
@@ -47,6 +48,7 @@ pub struct Report {
     reconnect_s: Spread,
     longest_outage_s: Figure,
     longest_freeze_s: Figure,
+    least_pace: Option<Figure>,
     transfers: Transfers,
     judge: JudgeReport,
     /// None if the replicas are not the driver's.
@@ -81,11 +83,16 @@ impl Run {
         findings: Findings,
     ) -> Report {
         let freeze_s = self.monitor.lock().clock.longest_freeze_s(zero, ended);
+        let least_pace = self.monitor.lock().clock.least_pace(zero, ended);
         let most_s = self.plan.workload.max_freeze().as_secs_f64();
         let mut tally = self.tally.lock();
         if freeze_s > most_s {
             let what = format!("log time took {freeze_s:.1} s to gain one, and may take {most_s}");
             tally.violations.add(Broken::Freeze, what);
+        }
+        if let Some(what) = self.plan.workload.min_pace.and_then(|it| miss_of_pace(least_pace, it))
+        {
+            tally.violations.add(Broken::Pace, what);
         }
         let missing = self.unfinished_purchases(&tally, zero, ended);
         note_violations(&mut tally, &judge, missing.len());
@@ -147,6 +154,7 @@ impl Run {
             reconnect_s: Spread::of(self.reconnections(tally, zero, ended).map(Wait::seconds)),
             longest_outage_s: Figure(longest_outage_s(&claims)),
             longest_freeze_s: Figure(freeze_s),
+            least_pace: least_pace.map(Figure),
             transfers: tally.transfers,
             judge,
             mirror,
@@ -231,6 +239,17 @@ impl Run {
             Wait { from, until: fights.try_fold(from, later) }
         };
         (0..).zip(&self.plan.workload.storms).map(span).collect()
+    }
+}
+
+/// Says how a run has missed its `floor`. One that is too short to have a pace has not shown that it keeps one.
+fn miss_of_pace(least_pace: Option<f64>, floor: f64) -> Option<String> {
+    match least_pace {
+        Some(pace) if pace >= floor => None,
+        Some(pace) => Some(format!(
+            "log time kept {pace} of its pace for {PACE_SPAN:?}, and must keep {floor}"
+        )),
+        None => Some(format!("`min_pace` needs a run in which the judge serves for {PACE_SPAN:?}")),
     }
 }
 
@@ -333,6 +352,9 @@ impl fmt::Display for Report {
         writeln!(f, "reconnection, s    {}", self.reconnect_s)?;
         writeln!(f, "longest outage     {:.2} s", self.longest_outage_s.0)?;
         writeln!(f, "longest freeze     {:.2} s", self.longest_freeze_s.0)?;
+        if let Some(Figure(pace)) = self.least_pace {
+            writeln!(f, "least pace         {pace:.2}")?;
+        }
         if let Transfers { tried: tried @ 1.., moved } = self.transfers {
             writeln!(f, "transfers          {moved} of {tried} moved the lead")?;
         }
@@ -356,4 +378,10 @@ impl fmt::Display for Report {
             violations => write!(f, "violations\n  {}", violations.join("\n  ")),
         }
     }
+}
+
+#[test]
+fn a_floor_fails_a_run_that_is_slower_or_too_short_to_tell() {
+    let misses = [Some(1.0), Some(0.95), Some(0.949), None].map(|it| miss_of_pace(it, 0.95));
+    assert_eq!(misses.map(|it| it.is_some()), [false, false, true, true]);
 }

@@ -20,6 +20,7 @@ use crate::clock::Moment;
 use crate::control::Stub;
 use crate::history::Tap;
 use crate::plan::{Member, Ticket, Wish};
+use crate::site::Site;
 
 /// The judge is fair between connections, so one alone would not crowd anyone.
 const CLIENTS: u32 = 16;
@@ -37,9 +38,11 @@ impl Run {
     /// Returns when every claim has had its answer.
     pub(super) async fn surge(self: &Arc<Self>, zero: Moment) -> Result<()> {
         let Some(surge) = &self.plan.workload.surge else { return Ok(()) };
+        let distant = self.on_site(Site::distant_view).transpose()?;
+        let cluster = distant.unwrap_or_else(|| self.tap.cluster());
         let tap = |number| {
             let name = format!("surge-{number}");
-            Tap::new(self.tap.cluster(), &name, self.recorder.clone(), self.clock.clone())
+            Tap::new(cluster.clone(), &name, self.recorder.clone(), self.clock.clone())
         };
         let taps = Vec::from_iter((0..surge.clients.map_or(CLIENTS, u32::from)).map(tap));
         let is_real = !self.plan.workload.has_made_up_surge();

@@ -125,6 +125,17 @@ impl Site {
         Ok(cluster)
     }
 
+    /// The cluster as the driver's own servers are to reach it: as distant as from any party, and never cut.
+    pub fn distant_view(&mut self) -> io::Result<Cluster> {
+        let mut cluster = self.layout.cluster().clone();
+        if self.relays.is_delaying() {
+            for addresses in &mut cluster.replicas {
+                addresses.parties = self.relays.open(&[], addresses.parties.clone())?.to_string();
+            }
+        }
+        Ok(cluster)
+    }
+
     /// Starts a share, and returns the relay in front of its servers if it needs one. With a `place`, it
     /// gets only a slice of the cores.
     pub fn start(

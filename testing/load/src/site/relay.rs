@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -21,6 +21,8 @@ use super::Host;
 
 /// How many reads may be on their way along one link.
 const IN_TRANSIT: usize = 1024;
+/// How many callers the kernel may keep waiting, which is as many as at a replica's own port.
+const BACKLOG: u32 = 4096;
 
 pub struct Relays {
     /// In each direction.
@@ -48,9 +50,10 @@ impl Relays {
 
     /// An address that leads to `target` while none of `ends` is cut.
     pub fn open(&mut self, ends: &[Host], target: String) -> io::Result<SocketAddr> {
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        listener.set_nonblocking(true)?;
-        let (address, listener) = (listener.local_addr()?, TcpListener::from_std(listener)?);
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let listener = socket.listen(BACKLOG)?;
+        let address = listener.local_addr()?;
         let link =
             Link { delay: self.delay, ends: ends.to_vec(), target, cut: self.cut.subscribe() };
         self.tasks.spawn(async move {

@@ -28,6 +28,8 @@ impl Workload {
         let has_shapes = shapes.iter().all(|shape| (0.0..=100.0).contains(shape));
         ensure!(has_shapes, "`burst_cv`, `server_zipf` and `user_zipf` go from 0 to 100");
         ensure!((0.0..=1.0).contains(&self.audit_share), "`audit_share` goes from 0 to 1");
+        let has_pace = self.min_pace.is_none_or(|pace| (0.0..=1.0).contains(&pace));
+        ensure!(has_pace, "`min_pace` goes from 0 to 1");
         ensure!((0.0..1.0).contains(&self.repeat_share), "`repeat_share` goes from 0 to under 1");
         let has_seats = self.audit_share == 0.0 || self.watchers <= MOST_SEATS;
         ensure!(has_seats, "with an `audit_share` there are at most {MOST_SEATS} `watchers`");
@@ -161,6 +163,7 @@ mod tests {
             ("\"backlog\"", r#""surge": {"made_up": true}, "backlog""#, "either"),
             ("anywhere", "somewhere", "somewhere"),
             ("\"limit_s\": 28", "\"limit_s\": -1", "seconds"),
+            ("\"limit_s\": 28", "\"limit_s\": 28, \"min_pace\": 95", "min_pace"),
             ("\"server_play\": [\"prompt\"]", "\"server_play\": [\"throw\"]", "throw"),
             ("[16, 0.6, 64]", "[16, 0.6, 2048]", "context"),
             (pause, r#""do": "pause", "on": "leader""#, "for_s"),

@@ -46,6 +46,11 @@ pub struct Workload {
     pub(crate) limit_s: Seconds,
     #[serde(skip_serializing_if = "Option::is_none")]
     max_freeze_s: Option<Seconds>,
+    // A floor catches a clock that runs slow and never freezes: one stuck at a quarter of its pace
+    // passed `max_freeze_s`. There is none by default, since faults and overload rightly slow log
+    // time. Set one where neither should. See journal/pace-of-log-time.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) min_pace: Option<f64>,
     #[serde(default)]
     pub(crate) storms: Vec<Storm>,
     #[serde(default)]
