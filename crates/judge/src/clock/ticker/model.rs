@@ -1,7 +1,8 @@
 //! A model check of the tick rule: two replicas take turns to lead, through stalls and floods.
 //!
 //! A deposed leader goes on believing that it leads, and its last ticks may yet be committed. The
-//! replicas are on one site, or so far apart that several ticks can be in flight.
+//! replicas are on one site, or so far apart that several ticks can be in flight, or so far that even
+//! a prompt commit outlasts the wait for a second tick.
 
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use super::{GRACE, TRUST_MS, Ticker};
 const MAX_STEP_MS: u64 = 40;
 const INTERVAL: Duration = Duration::from_millis(MAX_STEP_MS / 2);
 const FAR: Duration = Duration::from_millis(50);
+const BETWEEN_REGIONS: Duration = Duration::from_millis(170);
 const OUTAGE: Duration = Duration::from_secs(10);
 
 const NEVER_AHEAD: &str = "log time never outruns real time";
@@ -20,6 +22,7 @@ const BATCHES_GO_FIRST: &str = "at most one tick overtakes an admitted batch";
 const FEW_IN_FLIGHT: &str = "at most a step and a round trip of log time are in flight";
 const GRACE_IS_GIVEN: &str = "a new leader lets clients reconnect";
 const NEVER_FROZEN: &str = "neither a flood nor a slow judge stops the clock";
+const PACE_RETURNS: &str = "log time regains its pace once commits take only a round trip";
 const DEAF_STOPS: &str = "a leader that nobody can call soon stops the clock";
 
 /// How the model drives the ticker. All but the first are mistakes.
@@ -122,6 +125,24 @@ impl World {
             self.queue = vec![(self.now, 0)];
             self.poll(self.leader(), rule)
         })
+    }
+
+    /// The log time that the leader adds in the third second from now, if each tick commits after `distance`.
+    fn ticked_once_recovered(&self, distance: Duration) -> Duration {
+        let Replica { mut ticker, leading, .. } = self.replicas[self.leader()].clone();
+        let tick = |turns| {
+            let now = self.now + INTERVAL * turns;
+            while ticker.in_flight.front().is_some_and(|&(at, _)| at + distance <= now) {
+                ticker.handle_settled(now);
+            }
+            ticker.handle_quorum_probe();
+            ticker.handle_leading(now, leading);
+            Duration::from_millis(ticker.poll(now, None).unwrap_or(0))
+        };
+        let turns_a_second = 1000 / INTERVAL.as_millis() as u32;
+        Vec::from_iter((0..3 * turns_a_second).map(tick))[2 * turns_a_second as usize..]
+            .iter()
+            .sum()
     }
 
     /// The log time that the leader adds from now on, if its ticks commit and nobody can call it.
@@ -230,13 +251,19 @@ impl Model for Scope {
             Property::<Self>::always(FEW_IN_FLIGHT, |scope, world| {
                 world.replicas.iter().all(|replica| {
                     let later_ms = replica.ticks.iter().skip(1).map(|(step_ms, _)| step_ms).sum();
-                    let most = if scope.has_moves { scope.distance } else { 2 * INTERVAL };
-                    Duration::from_millis(later_ms) <= most
+                    let second_tick = if scope.has_moves { Duration::ZERO } else { 2 * INTERVAL };
+                    Duration::from_millis(later_ms) <= scope.distance.max(second_tick)
                 })
             }),
             Property::<Self>::always(GRACE_IS_GIVEN, |_, world| !world.ticked_in_grace),
             Property::<Self>::always(DEAF_STOPS, |scope, world| {
                 world.ticked_while_deaf_ms(scope.rule) < TRUST_MS + MAX_STEP_MS
+            }),
+            Property::<Self>::always(PACE_RETURNS, |scope, world| {
+                // Serving the queue leaves the ticker as it is, so worlds with an empty one stand for all.
+                scope.rule != Rule::Shipped
+                    || !world.queue.is_empty()
+                    || world.ticked_once_recovered(scope.distance) >= Duration::from_millis(950)
             }),
             Property::<Self>::always(NEVER_FROZEN, |scope, world| {
                 [INTERVAL, OUTAGE].map(|turn| world.clone().ticks_in_a_flood(turn, scope.rule))
@@ -280,6 +307,18 @@ fn log_time_keeps_its_promises_while_slow_ticks_overlap() {
         rule: Rule::Shipped,
         start,
         distance: Duration::ZERO,
+        waits: 3,
+        has_moves: false,
+    });
+}
+
+#[test]
+fn log_time_keeps_its_promises_after_slow_ticks_between_regions() {
+    let start = Instant::now();
+    check(Scope {
+        rule: Rule::Shipped,
+        start,
+        distance: BETWEEN_REGIONS,
         waits: 3,
         has_moves: false,
     });
@@ -359,6 +398,23 @@ fn with_no_moves() -> Ticker {
 fn slow_commits_that_no_move_waits_for_leave_a_quarter_of_the_pace() {
     for commit_ms in [160, 161, 250, 320] {
         assert_eq!((ticked_ms(with_no_moves(), |ms| ms + commit_ms) + 500) / 1000, 25);
+    }
+}
+
+/// A slow spell leads to second ticks. They must neither cost pace afterwards, nor be withheld from a slow judge.
+#[test]
+fn at_any_distance_a_slow_spell_leaves_no_trace_and_commits_of_320_ms_leave_a_quarter() {
+    for distance_ms in (0..=200).step_by(25) {
+        for commit_ms in (distance_ms + 2..=320).step_by(10) {
+            let [steady_ms, after_spell_ms] = [commit_ms, 500].map(|spell_ms| {
+                let mut ticker = with_no_moves();
+                ticker.handle_distance(Duration::from_millis(distance_ms));
+                ticked_ms(ticker, |ms| ms + if ms < 1500 { spell_ms } else { commit_ms })
+            });
+            let case = format!("{distance_ms} ms apart, with commits of {commit_ms}");
+            assert!(steady_ms >= 24_500, "{steady_ms} ms at {case}");
+            assert!(after_spell_ms + 3000 >= steady_ms, "{after_spell_ms} ms at {case}");
+        }
     }
 }
 
