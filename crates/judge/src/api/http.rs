@@ -74,22 +74,31 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
     Json(body)
 }
 
+impl Replica {
+    /// Whether parties should be sent here, or else what it lacks.
+    pub fn readiness(&self) -> Result<(), String> {
+        let lack = match self.status() {
+            Status { waiting_because: Some(why), .. } => &format!("rejoining: {why}"),
+            _ if !self.stall_guard.is_confirmed() => "it has stalled, and may have been replaced",
+            Status { is_cut_off: true, .. } => "no quorum can exchange large messages with it",
+            Status { leader: None, .. } => "there is no leader",
+            Status { is_unheard: true, .. } => "it cannot call the leader",
+            Status { lag, .. } if lag > LONGEST_LAG => &format!("it lags by {} s", lag.as_secs()),
+            Status { is_refilling: true, .. } => "it is fetching tokens from its peers",
+            _ => return Ok(()),
+        };
+        Err(lack.to_owned())
+    }
+}
+
 pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     let probes = Probes::default();
     replica.admission.latencies.publish(&probes);
     replica.clock.publish(&probes);
     let probed = replica.clone();
-    probes.ready_when(move || match probed.status() {
-        _ if book.is_shut_out() => Err("a peer has this replica at another address".to_owned()),
-        Status { waiting_because: Some(why), .. } => Err(format!("rejoining: {why}")),
-        Status { is_cut_off: true, .. } => {
-            Err("no quorum can exchange large messages with it".to_owned())
-        }
-        Status { leader: None, .. } => Err("there is no leader".to_owned()),
-        Status { is_unheard: true, .. } => Err("it cannot call the leader".to_owned()),
-        Status { lag, .. } if lag > LONGEST_LAG => Err(format!("it lags by {} s", lag.as_secs())),
-        Status { is_refilling: true, .. } => Err("it is fetching tokens from its peers".to_owned()),
-        _ => Ok(()),
+    probes.ready_when(move || match book.is_shut_out() {
+        true => Err("a peer has this replica at another address".to_owned()),
+        false => probed.readiness(),
     });
     for (place, Reading { name, help, is_total, .. }) in readings(replica).enumerate() {
         let (name, replica) = (format!("judge_{name}"), replica.clone());

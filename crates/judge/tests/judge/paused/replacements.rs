@@ -301,6 +301,20 @@ async fn three_frozen_replicas_go_on_without_two_that_are_dead() {
     assert!(hosts.issue(&[a, b, c], 5000).await);
 }
 
+/// A replica that wakes cannot yet know whether it has been replaced.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_been_frozen_is_not_ready_until_a_peer_has_confirmed_its_place() {
+    let (hosts, all @ [.., frozen]) = Hosts::founded().await;
+    sleep(SECOND).await;
+    let replica = &hosts[frozen].replica;
+    assert_eq!(replica.readiness(), Ok(()));
+    tokio::time::advance(3 * SECOND).await;
+    assert_eq!(replica.readiness(), Err("it has stalled, and may have been replaced".to_owned()));
+    assert!(hosts.issue(&all, 200).await);
+    sleep(SECOND).await;
+    assert_eq!(replica.readiness(), Ok(()));
+}
+
 /// A successor loses its disk, and is started once with the file from before its `replace`.
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_began_on_an_empty_disk_with_an_old_file_joins_once_it_has_the_new() {
