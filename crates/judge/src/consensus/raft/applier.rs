@@ -21,6 +21,10 @@ use crate::state::{AppliedEntry, Machine};
 const GROUP_BYTES: usize = 64 << 10;
 const GROUP_ENTRIES: usize = 256;
 
+/// A test that locks this holds each build up just after it has read the checkpoint, as a busy machine can.
+#[cfg(test)]
+pub(super) static BUILDS: tokio::sync::RwLock<()> = tokio::sync::RwLock::const_new(());
+
 /// A snapshot is no file of its own. Its rows are [chosen](super::choosing) when a peer needs them.
 pub enum SnapshotData {
     Incoming(Box<dyn Staged>),
@@ -126,6 +130,9 @@ impl RaftSnapshotBuilder<Types> for Applier {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, SnapshotData>> {
-        Ok(snapshot(*self.machine.checkpoints().borrow(), SnapshotData::Unread))
+        let checkpoint = *self.machine.checkpoints().borrow();
+        #[cfg(test)]
+        drop(BUILDS.read().await);
+        Ok(snapshot(checkpoint, SnapshotData::Unread))
     }
 }
