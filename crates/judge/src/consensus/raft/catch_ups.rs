@@ -13,7 +13,7 @@ use tollgate_wire::REPLICAS;
 
 use crate::ReplicaId;
 
-/// A transfer that has gained nothing for this long may be hung.
+/// A transfer that has gained nothing for this long may be hung, unless its voter is known to be slow.
 const STALL: Duration = Duration::from_secs(20);
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 /// Time for several of a rival's pre-votes.
@@ -31,9 +31,36 @@ pub struct CatchUps {
 struct Voter {
     /// When its transfer last gained, for as long as one is under way.
     gained_at: Weak<Mutex<Instant>>,
+    /// The longest that a transfer has gone without a gain before it was cut short, since the voter last caught up.
+    ///
+    /// An install shows no gain, so a slow one looks hung. The next gets twice as long, and so one finishes in the end.
+    stalled_for: Duration,
     /// How many campaigns in a row have given it up.
     defeats: u32,
     given_up_at: Option<Instant>,
+}
+
+/// This replica is sending a voter its log, until this is dropped.
+pub struct Transfer {
+    catch_ups: CatchUps,
+    voter: ReplicaId,
+    gained_at: Arc<Mutex<Instant>>,
+}
+
+impl Transfer {
+    /// The voter has caught up.
+    pub fn finish(self) {
+        let (catch_ups, voter) = (self.catch_ups.clone(), self.voter);
+        drop(self);
+        catch_ups.voters.lock()[voter as usize] = Voter::default();
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        let voter = &mut self.catch_ups.voters.lock()[self.voter as usize];
+        voter.stalled_for = voter.stalled_for.max(self.gained_at.lock().elapsed());
+    }
 }
 
 impl CatchUps {
@@ -46,11 +73,10 @@ impl CatchUps {
         Arc::strong_count(&self.held_ballots.lock()) > 1
     }
 
-    /// This replica sends `voter` its log until the result is dropped.
-    pub fn begin(&self, voter: ReplicaId) -> impl Sized + use<> {
+    pub fn begin(&self, voter: ReplicaId) -> Transfer {
         let gained_at = Arc::new(Mutex::new(Instant::now()));
         self.voters.lock()[voter as usize].gained_at = Arc::downgrade(&gained_at);
-        gained_at
+        Transfer { catch_ups: self.clone(), voter, gained_at }
     }
 
     pub fn handle_gain(&self, voter: ReplicaId) {
@@ -61,8 +87,10 @@ impl CatchUps {
 
     /// Whether any voter has lately taken a part of this replica's log, and needs more.
     pub fn is_gaining(&self) -> bool {
-        let voters = self.voters.lock();
-        voters.iter().filter_map(|it| it.gained_at.upgrade()).any(|at| at.lock().elapsed() < STALL)
+        self.voters.lock().iter().any(|voter| {
+            let limit = STALL.max(2 * voter.stalled_for);
+            voter.gained_at.upgrade().is_some_and(|at| at.lock().elapsed() < limit)
+        })
     }
 
     /// How long a transfer to `voter` may go on failing before it is given up.
@@ -71,10 +99,6 @@ impl CatchUps {
     /// end the transfers to the others, so this doubles each time.
     pub fn patience(&self, voter: ReplicaId) -> Duration {
         LEAST_PATIENCE * 2u32.saturating_pow(self.voters.lock()[voter as usize].defeats)
-    }
-
-    pub fn handle_caught_up(&self, voter: ReplicaId) {
-        self.voters.lock()[voter as usize].defeats = 0;
     }
 
     pub fn give_up(&self, voter: ReplicaId) {

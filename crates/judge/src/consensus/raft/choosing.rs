@@ -55,7 +55,9 @@ impl Chooser {
         let is_retry = is_retry && receiver.has_witness != Some(false);
         let mut footings = self.footings(follower, is_retry).await;
         let can_store = |it: &&Footing| it.admits_leader && it.last >= purged;
-        if 1 + footings.iter().filter(can_store).count() >= QUORUM {
+        // A candidate can commit no entry at which to hash, and its election waits for this snapshot.
+        let is_elected = self.log.state().vote.is_some_and(|vote| vote.elected);
+        if is_elected && 1 + footings.iter().filter(can_store).count() >= QUORUM {
             if let Some(export) = self.hashed_rows().await {
                 return Ok(export.into());
             }

@@ -123,19 +123,34 @@ async fn a_candidate_that_falls_silent_now_and_then_keeps_its_transfers() {
     bench.sells_within(40 * SECOND).await.unwrap();
 }
 
-/// Known issue B264. On disks that flush in 200 ms, an install takes 45 s.
+/// On disks that flush in 200 ms, an install takes 45 s, in which the candidate sees no gain. Each of the two
+/// holders may lose one campaign before it knows how slow the voters are.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a new term has ended their installs")]
-async fn a_replica_that_restarts_ends_no_other_voters_slow_install() {
-    let (mut bench, [.., slow, also_slow, restarting]) = Bench::after_power_cut(2, 0).await;
-    bench.lose(slow_snapshots(5 * SECOND));
-    let term = bench.wait_for_campaign().await;
-    [slow, also_slow].iter().for_each(|&id| bench.nodes[id].cpu.stall(Pool::Rules));
-    bench.nodes[restarting].replica.stop();
-    bench.unplug(restarting as ReplicaId);
-    sleep(30 * SECOND).await;
-    assert_eq!(bench.term(), term);
-    bench.restart_on_same_links(restarting, false).await;
-    sleep(10 * SECOND).await;
-    assert!(bench.term() == term, "a new term has ended their installs");
+async fn slow_installs_finish_though_a_third_voter_keeps_restarting() {
+    let (mut bench, [.., restarting]) = Bench::after_power_cut(2, 0).await;
+    // The last part has no rows, and the candidate takes it for sent.
+    bench.lose(|it| slow_snapshots(45 * SECOND)(it) && it.bytes < 200);
+    bench.wait_for_campaign().await;
+    for _ in 0..4 {
+        if bench.sells_within(30 * SECOND).await.is_ok() {
+            return;
+        }
+        bench.restart_on_same_links(restarting, false).await;
+    }
+    panic!("new terms keep ending the installs, and this is term {}", bench.term());
+}
+
+/// A third replica could store the next entry, and is slow to get the last few. The candidate must not wait for
+/// an entry at which all would hash their rows, since only a leader can commit one.
+#[tokio::test(start_paused = true)]
+async fn a_candidate_sends_its_snapshot_at_once_though_a_quorum_could_store_entries() {
+    let (mut bench, ids @ [_, _, third, ..]) = Bench::new().await.leave_behind(2).await;
+    bench.lose(move |it| it.to == third as ReplicaId && it.link == Link::Log);
+    sleep(MOMENT).await;
+    bench.nodes.iter().for_each(|node| node.replica.stop());
+    (0..5).for_each(|id| bench.unplug(id));
+    for id in ids {
+        bench.restart_on_same_links(id, false).await;
+    }
+    bench.sells_within(2 * SECOND).await.unwrap();
 }

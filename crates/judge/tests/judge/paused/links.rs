@@ -17,7 +17,7 @@ pub struct Packet {
     pub from: ReplicaId,
     pub to: ReplicaId,
     pub link: Link,
-    bytes: usize,
+    pub bytes: usize,
     pub called_at: Instant,
 }
 

@@ -38,12 +38,12 @@ impl Connection {
         let VoteRequest { vote, last_log_id, .. } = VoteRequest::<Types>::decode(campaign)?;
         let vote = VoteOf::<Types> { committed: true, ..vote };
         let catch_ups = &self.via.transfers.catch_ups;
-        let _sending = catch_ups.begin(self.peer);
+        let transfer = catch_ups.begin(self.peer);
         tokio::select! {
             biased;
             ballot = answers.next() => {
                 let ballot = ballot.ok_or_else(unexpected)??;
-                catch_ups.handle_caught_up(self.peer);
+                transfer.finish();
                 Ok(ballot)
             }
             Err(why) = self.ping_while_campaigning(vote, pings) => Err(why),
