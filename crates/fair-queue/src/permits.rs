@@ -8,11 +8,12 @@ use tokio::sync::oneshot;
 
 use crate::queue::{FairQueue, Policy, Ticket};
 
-/// A fixed number of permits, shared among owners of type `K`.
+/// A number of permits, shared among owners of type `K`.
 pub struct Permits<K>(Arc<Mutex<State<K>>>);
 
 struct State<K> {
-    free: usize,
+    count: usize,
+    held: usize,
     /// How many permits each waiter wants, and how to tell it that it has them.
     waiters: FairQueue<K, (u32, oneshot::Sender<()>)>,
 }
@@ -27,7 +28,15 @@ pub struct Permit<K: Copy + Ord> {
 impl<K: Copy + Ord> Permits<K> {
     /// Only the first class of `policy` is used.
     pub fn new(count: usize, policy: Policy) -> Self {
-        Self(Arc::new(State { free: count, waiters: FairQueue::new(policy) }.into()))
+        Self(Arc::new(State { count, held: 0, waiters: FairQueue::new(policy) }.into()))
+    }
+
+    /// Changes the number of permits. Those that are held beyond the new `count` lapse as they are given back.
+    pub fn resize(&self, count: usize) {
+        let mut state = self.0.lock();
+        if std::mem::replace(&mut state.count, count) < count {
+            state.grant();
+        }
     }
 
     /// Waits for `count` permits. `cost` is as much as is known in advance. A caller that gives up
@@ -56,7 +65,7 @@ impl<K: Copy + Ord> Drop for Permit<K> {
     fn drop(&mut self) {
         let mut state = self.state.lock();
         if state.waiters.cancel(self.ticket).is_none() {
-            state.free += self.count as usize;
+            state.held -= self.count as usize;
         }
         state.grant();
     }
@@ -64,10 +73,13 @@ impl<K: Copy + Ord> Drop for Permit<K> {
 
 impl<K: Copy + Ord> State<K> {
     fn grant(&mut self) {
-        while self.waiters.peek().is_some_and(|&(count, _)| count as usize <= self.free)
+        while self
+            .waiters
+            .peek()
+            .is_some_and(|&(count, _)| self.held + count as usize <= self.count)
             && let Some((count, grant)) = self.waiters.pop()
         {
-            self.free -= count as usize;
+            self.held += count as usize;
             // A waiter that has stopped listening is about to drop its permit.
             let _ = grant.send(());
         }
@@ -102,6 +114,22 @@ mod tests {
         };
         let (_, waited) = tokio::join!(crowd, busy);
         assert!(waited < 10 * 21, "five turns took {waited} of everybody's");
+    }
+
+    #[tokio::test]
+    async fn added_permits_go_to_waiters_and_removed_ones_lapse_when_given_back() {
+        let permits = Permits::new(1, Policy::PLAIN);
+        let acquire = |owner| permits.acquire(owner, 1, Duration::ZERO).boxed();
+        let first = acquire(0).await;
+        let mut waiting = [1, 2].map(acquire);
+        assert!(waiting.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
+        permits.resize(2);
+        let second = waiting[0].as_mut().now_or_never().unwrap();
+        permits.resize(1);
+        drop(first);
+        assert!(waiting[1].as_mut().now_or_never().is_none());
+        drop(second);
+        assert!(waiting[1].as_mut().now_or_never().is_some());
     }
 
     #[tokio::test]
