@@ -175,6 +175,8 @@ pub struct SlotQueue {
     pub first_turn: Option<Instant>,
     /// The latest turn that has been given.
     pub last_turn: Instant,
+    /// Whether a party that asked now would get in at once.
+    pub has_room: bool,
     /// A party that has no slot asks again well within this.
     pub retry_within: Duration,
 }
@@ -184,6 +186,9 @@ pub struct SlotQueue {
 /// While parties do not fit, log time advances in **rounds** of at most a quarter of a response
 /// window. Each round begins with a pause, until every party that was waiting could take its turn.
 /// Those who come later wait for the next round.
+///
+/// A port that has room again keeps nobody out, but a party that it refused may still be trying the other
+/// replicas. The round's log time is then spread over that pause, so the clock runs slow and does not stop.
 pub struct CrowdRounds {
     round_ms: u64,
     round: Option<Round>,
@@ -191,9 +196,16 @@ pub struct CrowdRounds {
     quiet_polls: u32,
 }
 
+#[derive(Default)]
 struct Round {
     began: LogTime,
     paused_polls: u32,
+    /// In how many of those the port had room. Each lets its part of the round pass.
+    roomy_polls: u32,
+    /// Whether a party has been evicted for want of memory, so that free slots show no room.
+    lacks_memory: bool,
+    /// Whether a party that it waits for may yet come.
+    is_waiting: bool,
     /// The last turn that it waits for. That is fixed once everybody has had the time to ask for one.
     last_turn: Option<Instant>,
 }
@@ -216,17 +228,23 @@ impl CrowdRounds {
         let has_evicted = std::mem::replace(&mut self.evictions, queue.evictions) < queue.evictions;
         let is_crowded = has_evicted || queue.is_awaited;
         self.quiet_polls = if is_crowded { 0 } else { self.quiet_polls.saturating_add(1) };
-        self.round.take_if(|round| log_time.since(round.began) >= self.round_ms);
-        if self.quiet_polls >= Self::RECONNECT_POLLS {
+        let is_quiet = self.quiet_polls >= Self::RECONNECT_POLLS;
+        let is_spent = |round: &Round| log_time.since(round.began) >= self.round_ms;
+        self.round.take_if(|round| is_spent(round) && (is_quiet || !round.is_waiting));
+        if is_quiet {
             return false;
         }
-        let new_round = Round { began: log_time, paused_polls: 0, last_turn: None };
-        let round = self.round.get_or_insert(new_round);
+        let round = self.round.get_or_insert(Round { began: log_time, ..Round::default() });
         if Self::POLL * round.paused_polls < queue.retry_within {
             round.paused_polls += 1;
-            return true;
+            round.lacks_memory |= has_evicted;
+            round.roomy_polls += u32::from(queue.has_room && !round.lacks_memory);
+            round.is_waiting = true;
+            let part = (Self::POLL * round.roomy_polls).div_duration_f64(queue.retry_within);
+            return log_time.since(round.began) as f64 >= part * self.round_ms as f64;
         }
         let last_turn = *round.last_turn.get_or_insert(queue.last_turn);
-        queue.first_turn.is_some_and(|turn| turn <= last_turn)
+        round.is_waiting = queue.first_turn.is_some_and(|turn| turn <= last_turn);
+        round.is_waiting
     }
 }

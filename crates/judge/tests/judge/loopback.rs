@@ -309,6 +309,7 @@ impl tollgate_judge::PortProbes for JammedPort {
             is_awaited: false,
             first_turn: None,
             last_turn: std::time::Instant::now(),
+            has_room: true,
             retry_within: std::time::Duration::ZERO,
         }
     }

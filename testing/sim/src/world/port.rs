@@ -88,6 +88,7 @@ impl PortProbes for Port {
             is_awaited: false,
             first_turn: None,
             last_turn: Instant::now().into_std(),
+            has_room: true,
             retry_within: Duration::ZERO,
         })
     }

@@ -46,11 +46,18 @@ impl PartyPort {
         let Arrival { stream, address, owner, opening, place, arrived_at, turn } = arrival;
         let Opening { ticket, rest } = opening;
         let slot_lost = Arc::default();
+        // In a rush, callers that only wait in line would fill the slots, and the clock would stop for the rest.
+        // Once the slots are full, a crowd must be turned away before it can lengthen the line.
+        let mut must_queue = !owner.is_stranger();
+        if must_queue && self.gate.has_room() {
+            self.wait_in_line(&stream, arrived_at).await?;
+            must_queue = false;
+        }
         let Ok(slot) = self.gate.admit(owner, &slot_lost).await else {
             let _ = (&stream).write(tollgate_wire::WAIT_ALERT);
             return None;
         };
-        if !owner.is_stranger() {
+        if must_queue {
             self.wait_in_line(&stream, arrived_at).await?;
         }
         let admit = async { Some(self.memory.admit(stream.try_into().ok()?, owner)) };

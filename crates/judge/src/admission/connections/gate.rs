@@ -115,6 +115,11 @@ impl Gate {
         Slot { slots: self.slots.clone(), number: self.slots.lock().take(party, evicted.clone()) }
     }
 
+    /// Whether many slots are free.
+    pub fn has_room(&self) -> bool {
+        self.slots.lock().has_room()
+    }
+
     /// How many slots are taken.
     pub fn slots_taken(&self) -> usize {
         self.slots.lock().taken()

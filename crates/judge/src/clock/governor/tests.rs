@@ -81,7 +81,14 @@ fn headcount(is_outage: bool) -> Headcount {
 
 fn queue(now: Instant, is_awaited: bool) -> SlotQueue {
     let retry_within = 12 * SECOND;
-    SlotQueue { evictions: 0, is_awaited, first_turn: None, last_turn: now, retry_within }
+    SlotQueue {
+        evictions: 0,
+        is_awaited,
+        first_turn: None,
+        last_turn: now,
+        has_room: false,
+        retry_within,
+    }
 }
 
 #[test]

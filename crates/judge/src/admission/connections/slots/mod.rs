@@ -96,6 +96,11 @@ impl<T> Slots<T> {
         self.taken.len()
     }
 
+    /// Whether an eighth of the slots is free. Fewer may be free only while they change hands.
+    pub fn has_room(&self) -> bool {
+        self.taken.len() * 8 <= self.capacity * 7
+    }
+
     /// Who is waiting, for the clock. `evictions` is passed through.
     pub fn queue(
         &mut self,
@@ -112,6 +117,7 @@ impl<T> Slots<T> {
             is_awaited: self.turned_away_at.keys().any(|&party| !is_served(party)),
             first_turn: turns.map(|(_, &at)| at).min(),
             last_turn: self.last_turn,
+            has_room: self.has_room(),
             retry_within: RETURN,
         }
     }

@@ -271,21 +271,26 @@ fn endless_evictions_slow_the_clock_however_they_are_timed() {
     }
 }
 
-/// Known issue Y1. In a rush a port is full for a moment, and one party that it refuses is then cut off.
+/// In a rush a port is full for a moment, and one party that it refuses is then cut off.
 #[test]
-#[should_panic(expected = "log time has stood for a port that has room")]
 fn log_time_soon_goes_on_though_a_party_that_was_refused_in_a_rush_never_asks_again() {
-    let began_at = Instant::now();
-    let mut slots = Slots::new(1, began_at);
-    let slot = slots.take(PartyKey([1; 32]), ());
-    assert!(!matches!(slots.request(began_at, PartyKey([2; 32])), Step::Admit(_)));
-    slots.release(slot);
+    let mut port = Port::new(1);
+    let slot = port.take(0);
+    assert!(port.ask(1, |key| key == 0).is_none());
+    port.slots.release(slot);
     let mut rounds = CrowdRounds::new(&GameParams::default());
-    let resumed_after = (0..)
-        .map(|polls| CrowdRounds::POLL * polls)
-        .find(|&after| !rounds.pauses(LogTime(0), slots.queue(began_at + after, 0, |_| false)));
-    assert!(
-        resumed_after < Some(Duration::from_secs(5)),
-        "log time has stood for a port that has room"
-    );
+    let mut log_time = LogTime(0);
+    let times = Vec::from_iter((0..400).map(|_| {
+        if !rounds.pauses(log_time, port.queue()) {
+            log_time = log_time.after(POLL.as_millis() as u64);
+        }
+        port.now += POLL;
+        log_time
+    }));
+    let polls = |span: Duration| span.div_duration_f64(POLL) as usize;
+    let gains = |times: &[LogTime]| times[times.len() - 1].since(times[0]) >= 1000;
+    let is_moving = times.windows(polls(Duration::from_secs(5))).all(gains);
+    assert!(is_moving, "log time has stood for a port that has room");
+    // The party may yet ask, so it must be outside for no more than a round.
+    assert!(times[polls(RETURN) - 1] <= LogTime(2500), "{:?}", times[polls(RETURN) - 1]);
 }

@@ -165,3 +165,19 @@ async fn a_party_whose_handshake_cannot_begin_in_time_is_hung_up_on_while_those_
     drop(turns);
     let _heartbeats = bench.listen(&parties[1], 0).await;
 }
+
+/// In a rush the line is long, and most of those in it have found another replica before their turn.
+#[tokio::test]
+async fn a_party_that_waits_for_its_handshake_at_a_port_with_room_takes_no_slot() {
+    let (bench, party) = (Bench::new().await, new_identity());
+    bench.bond(std::slice::from_ref(&party)).await;
+    let follower = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
+    let port = &bench.ports[follower as usize];
+    let _line = port.handshakes.acquire_many(HANDSHAKES_A_ROUND as u32).await.unwrap();
+    let _caller = bench.begin_handshake(Some(&party), follower).await;
+    until(|| {
+        assert_eq!(port.gate.slots_taken(), 0);
+        port.replica.machine.meters.parties_refused.get() > 0
+    })
+    .await;
+}
