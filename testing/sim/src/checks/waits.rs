@@ -15,8 +15,10 @@ use tollgate_protocol::{LogTime, PartyKey};
 
 use crate::world::{Conditions, Node, World};
 
-/// For how much log time a key has just fallen silent.
+/// For how much log time a key has just fallen silent, from when a replica can tell that it has.
 const MISSED_MS: u64 = 3000;
+/// A replica can tell after a rest, or after this if that is longer, and a round trip.
+const SHORTEST_SILENCE_MS: u64 = 300;
 /// A key that has been heard for so long is known to the leader to be back.
 const NOTICING_MS: u64 = 1000;
 /// The budget for outages, which grows back by a tenth of log time.
@@ -36,6 +38,8 @@ pub struct Waits {
 struct Silence {
     host: Node,
     since: LogTime,
+    /// Until this true time it may be only a pause between two pings, so `since` keeps up with log time.
+    evident_at_ms: u64,
     /// Whether a connection has ended with its replica, which so could read no goodbye.
     is_stranded: bool,
 }
@@ -93,18 +97,25 @@ impl Waits {
         for (key, host) in std::mem::take(&mut attendance.stranded) {
             let was_heard = self.heard_since_ms.remove(&key).is_some();
             let since = was_heard.then_some(now).or(self.silences.get(&key).map(|it| it.since));
-            let stranded = |since| (key, Silence { host, since, is_stranded: true });
+            let stranded =
+                |since| (key, Silence { host, since, evident_at_ms: 0, is_stranded: true });
             self.silences.extend(since.map(stranded));
         }
         let live = attendance.open.iter().filter(|it| conditions.can_talk(it.host, it.replica));
         let heard = BTreeSet::from_iter(live.map(|it| it.key));
+        let rest_ms = world.scenario.genesis.settings.rest_ms().max(SHORTEST_SILENCE_MS);
+        let evident_at_ms = world.now_ms() + rest_ms + 2 * world.scenario.step_ms;
         for visit in &attendance.open {
             if heard.contains(&visit.key) {
                 self.heard_since_ms.entry(visit.key).or_insert(world.now_ms());
             } else if self.heard_since_ms.remove(&visit.key).is_some() {
-                let silence = Silence { host: visit.host, since: now, is_stranded: false };
-                self.silences.entry(visit.key).or_insert(silence).since = now;
+                let silence =
+                    Silence { host: visit.host, since: now, evident_at_ms, is_stranded: false };
+                self.silences.entry(visit.key).or_insert(silence).evident_at_ms = evident_at_ms;
             }
+        }
+        for silence in self.silences.values_mut().filter(|it| world.now_ms() <= it.evident_at_ms) {
+            silence.since = now;
         }
         self.heard_since_ms.retain(|key, _| heard.contains(key));
 

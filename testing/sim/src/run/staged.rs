@@ -1,6 +1,7 @@
 //! Runs whose faults are staged by hand, so that any seed meets them.
 
 mod last_credits;
+mod pace;
 mod recoveries;
 mod seats;
 
