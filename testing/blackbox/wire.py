@@ -14,7 +14,8 @@ import weakref
 # Only the fields that are used. A star marks a repeated field, and a question mark one that may be absent.
 SCHEMA = {
     "Reply": "1 overview Overview, 2 models Models, 3 account AccountReply, 5 answer AnswerReply, 6 story StoryReply,"
-             "7 transcripts TranscriptPage, 8 duties DutyPage, 10 staffing StaffingReply, 22 refused refusal",
+             "7 transcripts TranscriptPage, 8 duties DutyPage, 10 staffing StaffingReply, 22 refused refusal, 23 missing AnswerPage",
+    "AnswerPage": "2 next int",
     "StaffingReply": "1 models *Staffing",
     "Staffing": "4 seat_bond int",
     "Overview": "1 now int, 2 settings Settings, 3 terms Terms, 5 counts Counts, 7 issued int, 8 burned int, 15 pruned_before int",
@@ -289,7 +290,9 @@ class Line:
 
     def ask(self, query, timeout=2):
         if replies := list(self.messages("Ask", query, timeout)):
-            return decode("Reply", replies[0])
+            reply = decode("Reply", replies[0])
+            if not reply["missing"]:
+                return reply
         raise Unavailable
 
     def submit(self, batch, timeout):

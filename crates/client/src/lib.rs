@@ -69,6 +69,7 @@ use crate::priority_reads::ReadScheduler;
 pub use crate::relayed::Relay;
 pub use crate::rollback_check::Landmark;
 use crate::routes::{Route, Router};
+pub use crate::sample::Noted;
 use crate::stats::Counters;
 pub use crate::stats::Stats;
 use crate::timings::Work;

@@ -1,7 +1,7 @@
 //! Asking the judge. Every reply is linearizable, and every call waits until it has one.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -10,7 +10,7 @@ use tollgate_protocol::{
     Identity, LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView,
     Query, ReadRequest, Refusal, Reply, Scope, Staffing, Transcript,
 };
-use tollgate_wire::ReplicaId;
+use tollgate_wire::{ReplicaId, Unavailable};
 
 use crate::connection::Connection;
 use crate::rollback_check::Landmark;
@@ -29,6 +29,10 @@ const THIRD_WORD: Duration = Duration::from_secs(2);
 /// On a slow link it gets more: four round trips for a connection, a first heartbeat and the query,
 /// and two to spare.
 const THIRD_WORD_TRIPS: u32 = 6;
+
+/// How long the other replicas have to show tokens that one is missing. That one has asked them all itself, so
+/// this helps only if it cannot reach the one that has them.
+const SEARCH_ELSEWHERE: Duration = Duration::from_secs(10);
 
 /// Only its kind is logged, since it may hold prompts.
 fn log_stray(reply: &Reply) {
@@ -163,22 +167,60 @@ impl Client {
         true
     }
 
-    /// The reply of any replica but the `barred`, and the connection that it came on.
+    /// The reply of any replica but the `barred`, and the connection that it came on. It waits for tokens
+    /// that are [missing](Reply::Missing).
     pub(crate) async fn query_apart_from(
         &self,
         barred: &[ReplicaId],
         query: Query,
     ) -> (Arc<Connection>, Reply) {
+        self.query_until(barred, query, |reply| !matches!(reply, Reply::Missing(_))).await
+    }
+
+    /// One page of the transcripts of `answers`, or those of them that are [missing](Reply::Missing). Such a
+    /// reply names at least one. If it names all, nothing else waits, so other replicas are asked first.
+    pub(crate) async fn query_transcripts(
+        &self,
+        barred: &[ReplicaId],
+        answers: &[AnswerNo],
+    ) -> (Arc<Connection>, Reply) {
+        let query = Query::Transcripts(Scope::Only(answers.to_vec()));
+        let count_missing = |reply: &Reply| {
+            let Reply::Missing(missing) = reply else { return None };
+            let missing = BTreeSet::from_iter(missing);
+            Some(answers.iter().filter(|it| missing.contains(it)).count())
+        };
+        let first =
+            self.query_until(barred, query.clone(), |it| count_missing(it) != Some(0)).await;
+        if count_missing(&first.1) != Some(answers.len()) {
+            return first;
+        }
+        let barred = [barred, &[first.0.replica]].concat();
+        let is_better =
+            |it: &Reply| count_missing(it).is_none_or(|it| (1..answers.len()).contains(&it));
+        timeout(SEARCH_ELSEWHERE, self.query_until(&barred, query, is_better))
+            .await
+            .unwrap_or(first)
+    }
+
+    /// A reply that is not `wanted` counts as a replica's failure to answer.
+    async fn query_until(
+        &self,
+        barred: &[ReplicaId],
+        query: Query,
+        wanted: impl Fn(&Reply) -> bool,
+    ) -> (Arc<Connection>, Reply) {
         let read = self.0.read_progress.enter();
         let _place = self.0.reads.place().await;
-        let (router, query) = (&self.0.router, &query);
+        let router = &self.0.router;
+        let (query, wanted) = (&query, &wanted);
         loop {
             let turn = self.0.reads.take().await;
             let route = router.route_apart_from(barred).await;
-            let first = self.ask_once(&route, query);
+            let first = self.ask_once(&route, query, wanted);
             let spare = |route: Route| async move {
                 let route = Some(route).filter(|it| !barred.contains(&it.connection.replica))?;
-                self.ask_once(&route, query).await
+                self.ask_once(&route, query, wanted).await
             };
             let (way, term) = (route.connection.replica, route.term);
             if let Some(reply) = router.with_spares(Work::Query, way, term, first, spare).await {
@@ -189,12 +231,21 @@ impl Client {
         }
     }
 
-    async fn ask_once(&self, route: &Route, query: &Query) -> Option<(Arc<Connection>, Reply)> {
+    async fn ask_once(
+        &self,
+        route: &Route,
+        query: &Query,
+        wanted: impl Fn(&Reply) -> bool,
+    ) -> Option<(Arc<Connection>, Reply)> {
         let mut asking = route.connection.judge.query(query.clone());
         let reply = match self.0.router.while_good(route, &mut asking).await {
             Some(reply) => reply,
             None => route.connection.while_flowing(asking).await?,
         };
+        let reply = reply.and_then(|reply| match wanted(&reply) {
+            true => Ok(reply),
+            false => Err(Unavailable("it is missing some of these tokens".to_owned())),
+        });
         if let Err(why) = &reply {
             tracing::debug!(replica = route.connection.replica, %why, "a query was turned away");
             sleep(RETRY_PAUSE).await;
@@ -294,39 +345,61 @@ impl Client {
         self.0.has_warned.call_once(|| tracing::warn!("{refusal}"));
     }
 
-    /// The transcripts of all those `answers` that exist, have not been pruned, and may be read just now.
+    /// The transcripts of all those `answers` that exist, have not been pruned, and can be read just now.
     /// It is refused if the judge withholds them all.
     pub async fn try_transcripts_of(
         &self,
         answers: Vec<AnswerNo>,
     ) -> Result<Vec<Transcript>, Refusal> {
-        let refused = &OnceLock::new();
-        let page = |scope| async move {
-            self.try_transcripts(scope).await.unwrap_or_else(|refusal| {
-                self.warn_once(refused.get_or_init(|| refusal));
-                Page { items: vec![], next: None }
-            })
-        };
-        let found = all_pages(Scope::Only(answers), page).await;
-        refused.get().filter(|_| found.is_empty()).cloned().map_or(Ok(found), Err)
+        let Shown { found, refusal, .. } = self.shown_transcripts(answers).await;
+        refusal.filter(|_| found.is_empty()).map_or(Ok(found), Err)
     }
 
     /// The transcripts of all those `answers` that exist and have not been pruned. If any is withheld, it
-    /// waits until the connection's key may read it.
+    /// waits until the connection's key may read it. If any is missing, it waits until that is found or void.
     pub async fn transcripts_of(&self, mut answers: Vec<AnswerNo>) -> Vec<Transcript> {
         let mut all = vec![];
         // The judge refuses a query only if it withholds every answer, so the rest are asked for by themselves.
         loop {
-            match self.try_transcripts_of(answers.clone()).await {
-                Ok(found) if found.is_empty() => return all,
-                Ok(found) => {
-                    let shown = BTreeSet::from_iter(found.iter().map(|it| it.answer));
-                    answers.retain(|answer| !shown.contains(answer));
-                    all.extend(found);
-                }
-                Err(_) => sleep(ADMISSION_POLL).await,
+            let Shown { found, refusal, is_any_missing } =
+                self.shown_transcripts(answers.clone()).await;
+            if !found.is_empty() {
+                let shown = BTreeSet::from_iter(found.iter().map(|it| it.answer));
+                answers.retain(|answer| !shown.contains(answer));
+                all.extend(found);
+            } else if refusal.is_some() || is_any_missing {
+                sleep(ADMISSION_POLL).await;
+            } else {
+                return all;
             }
         }
+    }
+
+    async fn shown_transcripts(&self, mut answers: Vec<AnswerNo>) -> Shown {
+        let mut shown = Shown::default();
+        while !answers.is_empty() {
+            let named = answers.len().min(NAMED_ANSWERS);
+            match self.query_transcripts(&[], &answers[..named]).await.1 {
+                Reply::Transcripts(Page { items, next }) => {
+                    shown.found.extend(items);
+                    answers.drain(..next.map_or(named, |covered| named.min(covered as usize)));
+                }
+                Reply::Missing(missing) => {
+                    let missing = BTreeSet::from_iter(missing);
+                    answers.retain(|answer| !missing.contains(answer));
+                    shown.is_any_missing = true;
+                }
+                Reply::Refused(refusal) => {
+                    self.warn_once(shown.refusal.get_or_insert(refusal));
+                    answers.drain(..named);
+                }
+                other => {
+                    log_stray(&other);
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+        shown
     }
 
     /// One page of the notes of claims, `from` one on.
@@ -356,6 +429,15 @@ impl Client {
     async fn pending_move_page(&self, party: PartyKey, scope: Scope) -> Page<PendingMove> {
         ask!(self, Query::PendingMoves { party, scope: scope.clone() } => PendingMoves)
     }
+}
+
+/// What the judge shows just now of some answers' transcripts.
+#[derive(Default)]
+struct Shown {
+    found: Vec<Transcript>,
+    /// Why it has withheld a whole page, if it has.
+    refusal: Option<Refusal>,
+    is_any_missing: bool,
 }
 
 async fn all_pages<T, F: Future<Output = Page<T>>>(

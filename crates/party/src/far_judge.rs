@@ -35,6 +35,8 @@ pub struct FarJudge {
     pub cut_at: Arc<Mutex<Option<Instant>>>,
     /// The wrong answers that are open, in order. It has no other to be checked.
     pub lies: Vec<AnswerNo>,
+    /// Those of them whose tokens it cannot get.
+    pub missing: Arc<Mutex<Vec<AnswerNo>>>,
     /// Every transaction that it has been sent, and when that was sent.
     pub transactions: Arc<Mutex<Vec<(Transaction, Instant)>>>,
     /// What it says to a challenge that is in time, if it takes none.
@@ -60,6 +62,7 @@ impl FarJudge {
             cut_at,
             lies,
             transactions,
+            missing: Arc::default(),
             challenge_refusal: Arc::default(),
             tokens_trip: trip,
             now: LogTime(0),
@@ -291,7 +294,10 @@ impl Judge for FarJudge {
                 Reply::ClaimNotes(Page { items, next: None })
             }
             Query::Transcripts(Scope::Only(named)) => {
-                Reply::Transcripts(Page { items: self.lies(|it| named.contains(it)), next: None })
+                let mut missing = self.missing.lock().unwrap().clone();
+                missing.retain(|it| named.contains(it));
+                let page = Page { items: self.lies(|it| named.contains(it)), next: None };
+                if missing.is_empty() { Reply::Transcripts(page) } else { Reply::Missing(missing) }
             }
             other => unimplemented!("{other:?}"),
         };

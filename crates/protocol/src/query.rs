@@ -54,6 +54,7 @@ pub enum Query {
     ///
     /// Those that the connection's key [may not read](crate::Access) are left out. The query is
     /// [refused](Reply::Refused) if it names only such answers, or if its scope is open and the key is not admitted.
+    /// If the replica cannot get the tokens of some answers that it names, the reply says [which](Reply::Missing).
     Transcripts(Scope),
     /// One transcript, if the request's signer may read it. The reply is as for [`Transcripts`](Self::Transcripts).
     SignedRead(Box<Signed<ReadRequest>>),
@@ -97,6 +98,9 @@ pub enum Reply {
     PendingMoves(Page<PendingMove>),
     /// The asker may not have these transcripts.
     Refused(Refusal),
+    /// The replica cannot get the tokens of these answers just now, and they may yet need a check. The other
+    /// answers that the query names can be asked for without them.
+    Missing(Vec<AnswerNo>),
 }
 
 impl Query {

@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use tollgate_client::{Client, News};
+use tollgate_client::{Client, News, Noted};
 use tollgate_player_runtime::{Audit, Challenger, PlayerRuntime, SpareWork};
 use tollgate_protocol::{
     AnswerNo, ClaimNote, Event, LogTime, Overview, PartyKey, Prefix, Topics, Transcript,
@@ -19,6 +20,7 @@ use crate::handful::Handful;
 use crate::head_start::HeadStart;
 use crate::prefetch::{Fetch, Prefetch};
 use crate::reporting::Marks;
+use crate::set_aside::SetAside;
 use crate::worklist::{Read, Worklist};
 use crate::{Config, Progress};
 
@@ -31,12 +33,15 @@ const HANDFUL_POSITIONS: u32 = 256;
 /// Of the answers that wait for their audits, so many of the oldest are looked at each time.
 const AUDITS_AT_ONCE: usize = 64;
 
+/// So many of the answers that are set aside are asked about in one query.
+const LOOKED_FOR_AT_ONCE: usize = 512;
+
 /// What came of a handful of answers.
 struct Finding {
     first: AnswerNo,
     /// The server of each that is wrong.
     liars: Vec<PartyKey>,
-    audited: Vec<AnswerNo>,
+    audited: Vec<ClaimNote>,
 }
 
 /// A handful that the workers have been given.
@@ -60,9 +65,8 @@ pub(crate) struct Checker {
     /// Each handful that a worker has, by its oldest answer.
     in_hand: BTreeMap<AnswerNo, InHand>,
     /// Answers that were left to their audits. They are not dealt with until those are done.
-    in_audit: BTreeSet<AnswerNo>,
-    /// Those whose audits were taken away, until they are in hand again.
-    unaudited: BTreeSet<AnswerNo>,
+    in_audit: BTreeMap<AnswerNo, ClaimNote>,
+    set_aside: SetAside,
     progress: Progress,
     was_behind: bool,
     /// Whether it has a new seat, and has yet to go back for the closed windows.
@@ -90,7 +94,7 @@ impl Checker {
             ROOM_NOTES,
         )
         .counting_misses_from(config.first_unseen);
-        let (in_hand, in_audit, unaudited, progress, was_behind) = Default::default();
+        let (in_hand, in_audit, set_aside, progress, was_behind) = Default::default();
         Self {
             client,
             player_runtime,
@@ -101,7 +105,7 @@ impl Checker {
             marks,
             in_hand,
             in_audit,
-            unaudited,
+            set_aside,
             progress,
             was_behind,
             is_to_rewind: false,
@@ -116,7 +120,7 @@ impl Checker {
         };
         let mut reads = JoinSet::<Update>::new();
         let mut fetches = JoinSet::new();
-        let mut rereads = JoinSet::new();
+        let mut looks = JoinSet::<(Vec<_>, _)>::new();
         let (sender, mut findings) = mpsc::unbounded_channel();
         let mut reading_ahead = JoinSet::new();
         if let Some(overview) = overview {
@@ -129,10 +133,8 @@ impl Checker {
             tokio::select! {
                 biased;
                 Some(Ok(update)) = reads.join_next() => update(&mut self.worklist),
-                Some(Ok((answer, found))) = rereads.join_next() => {
-                    self.check_unaudited(answer, found, sender.clone());
-                }
-                Some(Ok((fetch, found))) = fetches.join_next() => self.handle_fetched(fetch, found),
+                Some(Ok((asked, missing))) = looks.join_next() => self.handle_look(&asked, &missing),
+                Some(Ok((fetch, noted))) = fetches.join_next() => self.handle_fetched(fetch, noted),
                 () = self.marks.newly_seated() => self.is_to_rewind = true,
                 news = feed.next() => self.handle_news(news),
                 Some(finding) = findings.recv() => self.handle_finding(finding),
@@ -141,13 +143,8 @@ impl Checker {
                 self.handle_finding(finding);
             }
             self.review_audits();
-            if let Some(&answer) =
-                self.unaudited.first().filter(|_| rereads.is_empty() && self.has_room())
-            {
-                let client = self.client.clone();
-                rereads.spawn(
-                    async move { (answer, client.transcripts_of(vec![answer]).await.pop()) },
-                );
+            if let Some((notes, pause)) = self.set_aside.poll_look() {
+                looks.spawn(self.look_for(notes, pause));
             }
             let now = self.client.now();
             self.worklist.handle_reports(self.marks.passed_before());
@@ -160,7 +157,7 @@ impl Checker {
             // No answer may be in hand twice, so what it has must end first.
             let is_idle =
                 self.in_hand.is_empty() && self.prefetch.count() == 0 && fetches.is_empty();
-            if self.is_to_rewind && is_idle && reads.is_empty() && self.unaudited.is_empty() {
+            if self.is_to_rewind && is_idle && reads.is_empty() {
                 self.is_to_rewind = false;
                 self.worklist.rewind(now, &self.config.checked, ROOM_NOTES);
             }
@@ -168,7 +165,9 @@ impl Checker {
                 && self.prefetch.has_room(Instant::now())
                 && let Some(note) = self.worklist.take(now)
             {
-                if !self.in_audit.contains(&note.answer) && !self.unaudited.contains(&note.answer) {
+                if !self.in_audit.contains_key(&note.answer)
+                    && !self.set_aside.contains(note.answer)
+                {
                     self.prefetch.choose(note);
                 }
             }
@@ -198,64 +197,86 @@ impl Checker {
         if let News::Events { events, .. } = &news {
             for fallen in events.iter().filter(|event| matches!(event, Event::Settled { .. })) {
                 self.prefetch.forget(fallen.answer(), Instant::now());
+                self.set_aside.forget(fallen.answer());
             }
         }
         self.worklist.handle_news(news);
         self.progress.is_following = true;
     }
 
-    fn fetch(&self, fetch: Fetch) -> impl Future<Output = (Fetch, Vec<Transcript>)> + use<> {
+    fn fetch(&self, fetch: Fetch) -> impl Future<Output = (Fetch, Noted)> + use<> {
         let client = self.client.clone();
         let player_runtime = self.player_runtime.clone();
         let head_start = self.head_start.clone();
         async move {
             let manifest = &player_runtime.setup().manifest;
             let early = head_start.map(|it| it.transcripts_of(&fetch.notes, manifest));
-            let found = match OptionFuture::from(early).await.flatten() {
-                Some(found) => found,
+            let noted = match OptionFuture::from(early).await.flatten() {
+                Some(found) => Noted { found, missing: vec![] },
                 None => client.noted_transcripts(&fetch.notes, &manifest.image).await,
             };
-            (fetch, found)
+            (fetch, noted)
         }
     }
 
     /// If the judge has dropped an answer's tokens, that was settled long ago.
-    fn handle_fetched(&mut self, fetch: Fetch, found: Vec<Transcript>) {
-        (found.len()..fetch.notes.len()).for_each(|_| self.worklist.count_missed());
+    fn handle_fetched(&mut self, fetch: Fetch, Noted { found, missing }: Noted) {
+        (found.len() + missing.len()..fetch.notes.len()).for_each(|_| self.worklist.count_missed());
+        for note in missing {
+            let answer = note.answer;
+            tracing::warn!(%answer, "the judge cannot get this answer's tokens; checking the others");
+            self.set_aside.insert(note);
+        }
         let wanted = found.into_iter().map(Arc::new).filter(&*self.config.replays).collect();
         self.prefetch.handle_fetched(fetch, wanted, Instant::now());
     }
 
-    fn can_be_challenged(&self, transcript: &Transcript, now: LogTime) -> bool {
-        transcript.window_closes_at > now || self.worklist.is_held(transcript.window_closes_at)
+    /// Gives the `notes` back, with the answers among them whose tokens the judge is missing.
+    fn look_for(
+        &self,
+        notes: Vec<ClaimNote>,
+        pause: Duration,
+    ) -> impl Future<Output = (Vec<ClaimNote>, BTreeSet<AnswerNo>)> + use<> {
+        let client = self.client.clone();
+        let manifest = self.player_runtime.setup().manifest.clone();
+        async move {
+            tokio::time::sleep(pause).await;
+            let mut missing = BTreeSet::new();
+            for notes in notes.chunks(LOOKED_FOR_AT_ONCE) {
+                let noted = client.noted_transcripts(notes, &manifest.image).await;
+                missing.extend(noted.missing.iter().map(|note| note.answer));
+            }
+            (notes, missing)
+        }
+    }
+
+    /// Answers that are no longer `missing` go the usual way. No answer may be in hand twice, so one that the
+    /// worklist may give out again waits for that.
+    fn handle_look(&mut self, asked: &[ClaimNote], missing: &BTreeSet<AnswerNo>) {
+        let now = self.client.now();
+        let worklist = &self.worklist;
+        let waits = |note: &ClaimNote| {
+            worklist.awaits(note.answer)
+                || missing.contains(&note.answer) && worklist.is_open(note.window_closes_at, now)
+        };
+        for note in self.set_aside.handle_look(asked, waits) {
+            if missing.contains(&note.answer) {
+                self.worklist.give_up(note.answer, note.window_closes_at);
+            } else {
+                self.prefetch.choose(note);
+            }
+        }
     }
 
     /// An audit is taken away when its seat is lost or barred, and nobody else may replay the answer.
     fn review_audits(&mut self) {
-        for answer in Vec::from_iter(self.in_audit.iter().take(AUDITS_AT_ONCE).copied()) {
-            match self.player_runtime.audit_of(answer) {
+        for note in Vec::from_iter(self.in_audit.values().take(AUDITS_AT_ONCE).copied()) {
+            match self.player_runtime.audit_of(note.answer) {
                 Some(Audit::Owed) => continue,
                 Some(Audit::Done) => self.progress.checked += 1,
-                None => _ = self.unaudited.insert(answer),
+                None => self.set_aside.insert(note),
             }
-            self.in_audit.remove(&answer);
-        }
-    }
-
-    /// If the judge has dropped its tokens, it was settled long ago.
-    fn check_unaudited(
-        &mut self,
-        answer: AnswerNo,
-        found: Option<Transcript>,
-        sender: mpsc::UnboundedSender<Finding>,
-    ) {
-        self.unaudited.remove(&answer);
-        match found {
-            Some(transcript) if self.can_be_challenged(&transcript, self.client.now()) => {
-                self.check(vec![transcript.into()], sender)
-            }
-            Some(transcript) => self.worklist.give_up(answer, transcript.window_closes_at),
-            None => self.worklist.count_missed(),
+            self.in_audit.remove(&note.answer);
         }
     }
 
@@ -273,7 +294,7 @@ impl Checker {
     fn take_handful(&mut self, now: LogTime) -> Option<Vec<Arc<Transcript>>> {
         let (mut handful, mut positions) = (vec![], 0);
         while let Some(transcript) = self.prefetch.take(Instant::now()) {
-            if !self.can_be_challenged(&transcript, now) {
+            if !self.worklist.is_open(transcript.window_closes_at, now) {
                 self.worklist.give_up(transcript.answer, transcript.window_closes_at);
                 continue;
             }
@@ -306,7 +327,7 @@ impl Checker {
     fn handle_finding(&mut self, Finding { first, liars, audited }: Finding) {
         let answers = self.in_hand.remove(&first).expect("it was handed out").answers;
         self.progress.checked += answers - audited.len() as u64;
-        self.in_audit.extend(audited);
+        self.in_audit.extend(audited.into_iter().map(|note| (note.answer, note)));
         self.progress.wrong += liars.len() as u64;
         liars.into_iter().for_each(|liar| self.worklist.suspect(liar.into()));
     }
@@ -314,14 +335,14 @@ impl Checker {
     fn update_progress(&mut self) {
         let (lag_ms, missed) = (self.worklist.lag_ms(), self.worklist.missed());
         let in_hand = self.in_hand.values().map(|handful| handful.answers);
-        let put_off = (self.in_audit.len() + self.unaudited.len() + self.prefetch.count()) as u64;
+        let put_off = (self.in_audit.len() + self.set_aside.count() + self.prefetch.count()) as u64;
         let backlog = self.worklist.backlog() + in_hand.sum::<u64>() + put_off;
-        let firsts = [self.in_hand.keys().next(), self.unaudited.first(), self.prefetch.oldest()];
+        let firsts = [self.in_hand.keys().next(), self.set_aside.oldest(), self.prefetch.oldest()];
         let unchecked =
             firsts.into_iter().flatten().copied().fold(self.worklist.frontier(), Ord::min);
         // An audit keeps its own answer pending, so no report need wait for one.
         self.marks.set_first_unchecked(if self.is_to_rewind { AnswerNo(0) } else { unchecked });
-        let frontier = self.in_audit.first().map_or(unchecked, |&first| first.min(unchecked));
+        let frontier = self.in_audit.keys().next().map_or(unchecked, |&first| first.min(unchecked));
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
             tracing::warn!(missed, "windows have closed unchecked");
         }

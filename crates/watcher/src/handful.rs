@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tollgate_player::Trace;
 use tollgate_player_runtime::{Challenger, Check, PlayerRuntime};
-use tollgate_protocol::{AnswerNo, PartyKey, Transcript};
+use tollgate_protocol::{ClaimNote, PartyKey, Transcript};
 
 use crate::{Checked, Config};
 
@@ -19,7 +19,7 @@ pub(crate) struct Handful {
     /// The server of each that was wrong.
     pub liars: Vec<PartyKey>,
     /// Those that were left to their audits.
-    pub audited: Vec<AnswerNo>,
+    pub audited: Vec<ClaimNote>,
 }
 
 impl Handful {
@@ -45,7 +45,10 @@ impl Handful {
                 self.liars.push(transcript.server);
                 (self.accuse)(transcript);
             }
-            Check::Audited => self.audited.push(transcript.answer),
+            Check::Audited => {
+                let summary = transcript.summary(&self.player_runtime.setup().manifest.image);
+                self.audited.push(summary.expect("it was held against its note").note());
+            }
             Check::Right => self.checked.insert(transcript.answer),
             // That game may time out, and a later life must then find the lie again.
             Check::Challenged => {}

@@ -8,7 +8,7 @@
 //!
 //! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
-//! The `prefetch` has their tokens ready in time.
+//! The `prefetch` has their tokens ready in time, and those that cannot be checked yet are `set_aside`.
 //! Finality waits for a seat's `reports` of how far it has got, which `reporting` sends.
 //! The [`role`] is the process around them.
 
@@ -21,6 +21,7 @@ mod prefetch;
 mod reporting;
 mod reports;
 pub mod role;
+mod set_aside;
 mod shortlist;
 mod sweep;
 mod triage;

@@ -58,6 +58,11 @@ impl Sweep {
         answer >= self.next && !self.ahead.contains(answer)
     }
 
+    /// Whether `answer` has not been dealt with, wherever it is.
+    pub fn has_pending(&self, answer: AnswerNo) -> bool {
+        self.awaits(answer) || self.queue.contains_key(&answer)
+    }
+
     /// Takes in the next answer.
     pub fn push(&mut self, note: ClaimNote) {
         assert_eq!(note.answer, self.next, "the sweep leaves no answer out");

@@ -26,7 +26,7 @@ fn three() -> Vec<Transcript> {
 
 async fn fetch(party: Party) -> Vec<Transcript> {
     let notes = Vec::from_iter(three().iter().map(|it| it.summary(&image()).unwrap().note()));
-    party.client().noted_transcripts(&notes, &image()).await
+    party.client().noted_transcripts(&notes, &image()).await.found
 }
 
 /// A page that covers only the first answer that was named.

@@ -68,6 +68,6 @@ async fn sample(client: Client, remainder: u64, fetched: Arc<AtomicUsize>) {
             }
             next = feed.try_next();
         }
-        fetched.fetch_add(client.noted_transcripts(&sample, &image).await.len(), Relaxed);
+        fetched.fetch_add(client.noted_transcripts(&sample, &image).await.found.len(), Relaxed);
     }
 }

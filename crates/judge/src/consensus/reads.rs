@@ -124,6 +124,7 @@ impl Reads {
 
     /// The second half. A query keeps its place until it has run, even if its asker has given up.
     pub async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+        let names_answers = matches!(query, Query::Transcripts(Scope::Only(_)));
         let (query, reader) = match query {
             Query::SignedRead(request) => {
                 if let Err(refusal) = request.verify(self.machine.genesis.cluster) {
@@ -158,7 +159,9 @@ impl Reads {
         };
         let mut reply = match reply.map_err(|_| self.unavailable("has stopped"))? {
             RulesReply::Whole(reply) => reply,
-            RulesReply::Headers(page) => return self.add_payloads(page, asker.key()).await,
+            RulesReply::Headers(page) => {
+                return self.add_payloads(page, asker.key(), names_answers).await;
+            }
         };
         if is_for_receipt && let Reply::Answer(Some(view)) = &mut reply {
             let root = ReceiptRoot::alone(&view.receipt, view.server);
@@ -168,15 +171,21 @@ impl Reads {
         Ok(reply)
     }
 
+    /// Only a query that `names_answers` can be asked again without those whose tokens are missing.
     async fn add_payloads(
         &self,
         page: Page<KeptClaim>,
         owner: Owner,
+        names_answers: bool,
     ) -> Result<Reply, Unavailable> {
         let mut turn = self.readers.take(owner, 1).await;
-        let items = self.payloads.transcripts(page.items, move || turn.begin()).await;
-        let items = items.map_err(|_| self.unavailable("lacks some of these tokens"))?;
-        Ok(Reply::Transcripts(Page { items, next: page.next }))
+        match self.payloads.transcripts(page.items, move || turn.begin()).await {
+            Ok(search) if search.missing.is_empty() => {
+                Ok(Reply::Transcripts(Page { items: search.found, next: page.next }))
+            }
+            Ok(search) if names_answers => Ok(Reply::Missing(search.missing)),
+            _ => Err(self.unavailable("lacks some of these tokens")),
+        }
     }
 
     fn unavailable(&self, why: &str) -> Unavailable {

@@ -9,24 +9,31 @@ use tollgate_rules::{Rules, Store};
 use super::disk::PayloadDisk;
 use super::fetch::Fetcher;
 
-/// Like [`search`], but it leaves out only answers that are settled. A watcher reports past what is left out. So
-/// if the tokens of a pending answer are lost, it fails until the leader has had that answer voided.
+/// What a search for the tokens of some claims has come to.
+pub struct Search {
+    pub found: Vec<Transcript>,
+    /// The answers whose tokens were not found.
+    pub missing: Vec<AnswerNo>,
+    /// Whether every replica has said that it lacks those. They are then lost, or have been deleted meanwhile.
+    is_final: bool,
+}
+
+/// Like [`search`], but a settled answer that no replica has does not count as missing. A watcher reports past
+/// such an answer. A pending one stays missing until the leader has had it voided.
 pub async fn read(
     disk: &PayloadDisk,
     fetcher: &Fetcher,
     claims: Vec<KeptClaim>,
     begin: impl FnMut() + Send + 'static,
-) -> io::Result<Vec<Transcript>> {
-    let (found, lost) = search(disk, fetcher, claims, begin).await?;
-    if lost.is_empty() {
-        return Ok(found);
+) -> io::Result<Search> {
+    let search = search(disk, fetcher, claims, begin).await?;
+    if search.missing.is_empty() || !search.is_final {
+        return Ok(search);
     }
-    let pending = disk.machine.with_rules(|rules| pending_claims(rules, lost)).await?;
-    if pending.is_empty() {
-        return Ok(found);
-    }
-    pending.iter().for_each(|claim| disk.misses.note(claim.summary.answer));
-    Err(io::Error::other("the payload of a pending answer is lost"))
+    let pending = disk.machine.with_rules(|rules| pending_claims(rules, search.missing)).await?;
+    let missing = Vec::from_iter(pending.iter().map(|claim| claim.summary.answer));
+    missing.iter().for_each(|&answer| disk.misses.note(answer));
+    Ok(Search { missing, ..search })
 }
 
 /// Those of `answers` that are pending, and whose payloads no replica has. Fails if a silent peer may have one.
@@ -39,7 +46,8 @@ pub async fn lost_and_pending(
     if claims.is_empty() {
         return Ok(vec![]);
     }
-    Ok(search(disk, fetcher, claims, || {}).await?.1)
+    let Search { missing, is_final, .. } = search(disk, fetcher, claims, || {}).await?;
+    if is_final { Ok(missing) } else { Err(io::Error::other("no peer that answers has a payload")) }
 }
 
 fn pending_claims(rules: &Rules<impl Store>, answers: Vec<AnswerNo>) -> Vec<KeptClaim> {
@@ -52,8 +60,7 @@ fn has_status(rules: &Rules<impl Store>, answer: AnswerNo, status: Status) -> bo
     matches!(rules.query(&query), Reply::Answer(Some(view)) if view.status == status)
 }
 
-/// The transcripts of `claims`, with what this replica lacks fetched from its peers, and the answers that every
-/// replica lacks. Those are lost, or have been deleted meanwhile. Fails if a silent peer may have one.
+/// The transcripts of `claims`, with what this replica lacks fetched from its peers. Void answers are left out.
 ///
 /// The job that reads the disk calls `begin` as it starts, and keeps it until it has run.
 async fn search(
@@ -61,7 +68,7 @@ async fn search(
     fetcher: &Fetcher,
     claims: Vec<KeptClaim>,
     mut begin: impl FnMut() + Send + 'static,
-) -> io::Result<(Vec<Transcript>, Vec<AnswerNo>)> {
+) -> io::Result<Search> {
     let reading = disk.with_store(move |store| {
         begin();
         claims.into_iter().map(|claim| Ok((claim, read_transcript(store, &claim)?))).collect()
@@ -82,20 +89,13 @@ async fn search(
     let wanted = Vec::from_iter(wanted);
     wanted.iter().filter_map(|&(_, answer)| answer).for_each(|it| disk.bindings.suspect(it));
     let (fetched, is_final) = fetcher.fetch_answers(wanted).await;
-    if !is_final {
-        return Err(io::Error::other("no peer that answers has a payload"));
-    }
     let join_fetched = |claim: KeptClaim| {
         let (_, payload) = fetched.iter().find(|(answer, _)| *answer == claim.summary.answer.0)?;
         Some(claim.join(unpack(payload.packed())?))
     };
-    let mut transcripts = Vec::with_capacity(own.len());
-    let mut lost = vec![];
-    for (claim, found) in own {
-        match found.or_else(|| join_fetched(claim)) {
-            Some(transcript) => transcripts.push(transcript),
-            None => lost.push(claim.summary.answer),
-        }
-    }
-    Ok((transcripts, lost))
+    let read = own.into_iter().filter_map(|(claim, own)| own.or_else(|| join_fetched(claim)));
+    let found = Vec::from_iter(read);
+    let mut missing = Vec::from_iter(lacking.iter().map(|claim| claim.summary.answer));
+    missing.retain(|&answer| found.iter().all(|it| it.answer != answer));
+    Ok(Search { found, missing, is_final })
 }

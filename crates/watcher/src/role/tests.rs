@@ -500,6 +500,32 @@ fn a_watcher_that_is_restarted_as_it_goes_back_for_waiting_lies_goes_back_again(
     watcher.live(async |_| watcher.until_every_lie_is_challenged().await);
 }
 
+#[test]
+fn an_answer_whose_tokens_are_missing_holds_up_no_other_and_is_checked_once_they_are_found() {
+    const MISSING: AnswerNo = AnswerNo(3);
+    for is_seated_late in [false, true] {
+        let watcher = Replacement::new(MANY_LIES);
+        watcher.judge.missing.lock().unwrap().push(MISSING);
+        if !is_seated_late {
+            watcher.live(async |_| sleep(40 * TRIP).await);
+            watcher.grant_seat();
+        }
+        let script = async |probes: &Probes| {
+            if is_seated_late {
+                sleep(40 * TRIP).await;
+                watcher.grant_seat();
+            }
+            let others = || watcher.judge.lies.iter().filter(|&&it| it != MISSING);
+            until(async || watcher.challenged().iter().eq(others())).await;
+            sleep(40 * TRIP).await;
+            assert_eq!(backlog(probes), 1);
+            watcher.judge.missing.lock().unwrap().clear();
+            watcher.until_every_lie_is_challenged().await;
+        };
+        watcher.live(script);
+    }
+}
+
 /// An operator goes by that figure to deny the seat that holds the lies.
 #[test]
 fn the_backlog_counts_each_waiting_lie_until_the_judge_has_taken_its_challenge() {

@@ -267,14 +267,24 @@ impl Worklist {
         self.passed_before = passed_before;
     }
 
+    /// Whether the watcher can still challenge an answer.
+    pub fn is_open(&self, window_closes_at: LogTime, now: LogTime) -> bool {
+        window_closes_at > now || self.is_held(window_closes_at)
+    }
+
     /// Whether an answer waits for the watcher's report, so that its window does not matter.
-    pub fn is_held(&self, window_closes_at: LogTime) -> bool {
+    fn is_held(&self, window_closes_at: LogTime) -> bool {
         window_closes_at >= self.passed_before.after(self.settings.challenge_window_ms)
     }
 
     /// An answer that was taken has turned out to be settled.
     pub fn count_missed(&mut self) {
         self.missed += 1;
+    }
+
+    /// Whether it may yet give `answer` out, as it does again after a [rewind](Self::rewind).
+    pub fn awaits(&self, answer: AnswerNo) -> bool {
+        self.sweep.has_pending(answer)
     }
 
     pub fn claimed(&self) -> AnswerNo {

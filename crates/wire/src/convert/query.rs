@@ -185,6 +185,9 @@ impl Convert<proto::Reply> for Reply {
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
             Self::Access(access) => Kind::Access(access.to_proto()),
             Self::Refused(refusal) => Kind::Refused(refusal.to_proto()),
+            Self::Missing(answers) => {
+                Kind::Missing(Page { items: answers.clone(), next: None }.to_proto())
+            }
             Self::ClaimNotes(page) => Kind::ClaimNotes(page.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
             Self::LateServers(page) => Kind::LateServers(page.to_proto()),
@@ -207,6 +210,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
             Kind::Access(access) => Self::Access(get(access)?),
             Kind::Refused(refusal) => Self::Refused(get(refusal)?),
+            Kind::Missing(page) => Self::Missing(Page::<AnswerNo>::from_proto(page)?.items),
             Kind::ClaimNotes(page) => Self::ClaimNotes(get(page)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
             Kind::LateServers(page) => Self::LateServers(get(page)?),

@@ -165,13 +165,14 @@ impl Actor {
     }
 
     /// Requires that `replica` has the tokens of `answer`, unless their retention is over. The tap
-    /// compares them with those that were claimed. None if the replica does not answer.
+    /// compares them with those that were claimed. None if the replica does not answer, or cannot get them yet.
     async fn read_back(&self, replica: Node, answer: AnswerNo) -> Option<()> {
         let (world, judge) = (&self.world, self.interface().judge(replica));
         let kept_until = world.history.lock().tokens_kept_until(answer, &world.scenario);
         let ask =
             async |query| timeout(Duration::from_secs(15), judge.query(query)).await.ok()?.ok();
-        let read = ask(Query::Transcripts(Scope::Only(vec![answer]))).await?;
+        let read = ask(Query::Transcripts(Scope::Only(vec![answer]))).await;
+        let read = read.filter(|reply| !matches!(reply, Reply::Missing(_)))?;
         if !matches!(read, Reply::Transcripts(page) if page.items.len() == 1)
             && let Reply::Overview(Overview { now, .. }) = ask(Query::Overview).await?
         {

@@ -70,9 +70,8 @@ async fn a_void_answer_holds_up_no_read_while_a_replica_is_down() {
     }
 }
 
-/// Known issue B242. A watcher's checks wait behind this read, and the later answer's window is open meanwhile.
+/// The silent replica may have the tokens, so the lost answer cannot be voided.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a later answer became final behind the lost one")]
 async fn a_lost_answer_keeps_no_later_one_from_its_reader_while_a_replica_is_down() {
     let settings = GameParams { challenge_window_ms: 40_000, ..GameParams::default() };
     let bench = Bench::with(Genesis { settings, ..genesis() }).await;
@@ -88,8 +87,12 @@ async fn a_lost_answer_keeps_no_later_one_from_its_reader_while_a_replica_is_dow
     tokio::select! {
         biased;
         () = until_final => panic!("a later answer became final behind the lost one"),
-        found = bench.client.transcripts_of(vec![lost, kept]) => {
-            assert_eq!(Vec::from_iter(found.iter().map(|it| it.answer)), [kept]);
+        found = bench.client.try_transcripts_of(vec![lost, kept]) => {
+            assert_eq!(Vec::from_iter(found.unwrap().iter().map(|it| it.answer)), [kept]);
         }
     }
+    let query = Query::Transcripts(Scope::Only(vec![lost, kept]));
+    assert_eq!(bench.roles()[0].replica.query(query).await, Ok(Reply::Missing(vec![lost])));
+    let waiting = timeout(30 * SECOND, bench.client.transcripts_of(vec![lost])).await;
+    assert!(waiting.is_err(), "the lost answer is taken for a pruned one");
 }

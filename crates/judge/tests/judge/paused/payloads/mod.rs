@@ -76,8 +76,11 @@ impl Bench {
 impl Node {
     async fn read(&self, answer: AnswerNo) -> Result<Option<[Vec<Token>; 2]>, Unavailable> {
         let query = Query::Transcripts(Scope::Only(vec![answer]));
-        let Reply::Transcripts(mut page) = self.replica.query(query).await? else { panic!() };
-        Ok(page.items.pop().map(|it| [it.prompt, it.output]))
+        match self.replica.query(query).await? {
+            Reply::Transcripts(mut page) => Ok(page.items.pop().map(|it| [it.prompt, it.output])),
+            Reply::Missing(missing) if missing == [answer] => Err(Unavailable("missing".into())),
+            other => panic!("{other:?}"),
+        }
     }
 
     async fn assert_reads(&self, sales: &Sales) {
