@@ -53,4 +53,4 @@ Two more failed in a whole run of CI, each because it waited for the wrong sign.
 - An interrupted backup left its draft behind, once.
 - A keyed retry at a gateway with full books was delivered, and never listed there, once.
 - Wiped replicas whose flushes took 0.4 s answered no HTTP after 70 s, once.
-- By reading: a seat that gives up its backlog also reports past calls for volunteers ([fixed](reports-with-two-times.md)), and a hung `--data` blocks a restarting server's defence.
+- By reading: a seat that gives up its backlog also reports past calls for volunteers ([fixed](reports-with-two-times.md)), and a hung `--data` blocks a restarting server's defence ([fixed](hung-data-directory.md)).

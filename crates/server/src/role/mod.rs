@@ -123,17 +123,12 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         let obligations =
             Obligations { client: client.clone(), key: party.key(), side: Side::Server };
         obligations.check(&manifest, args.retire).await?;
-        // An outbox that cannot be opened is reported by the sales, since it must not stop the defence.
-        let outbox = FileOutbox::open(args.outbox()).ok();
-        if let Some(outbox) = &outbox {
-            check_outbox(outbox, &obligations, manifest.root()).await?;
-        }
 
         let has_pending_moves = async || obligations.open().await.is_some();
         let (engine, setup) =
             args.hardware.open(model.clone(), &manifest, has_pending_moves, probes).await?;
 
-        // Deadlines on earlier answers are running, so defence starts before anything can fail.
+        // Deadlines on earlier answers are running, so defence starts before anything can fail or hang.
         let Conduct { runner, mut setup, speeds, cheats } =
             hooks.adapt_server(&client, &engine, honest(&engine, setup));
         let (soundness, (fallen, falls)) = (Arc::<Soundness>::default(), mpsc::unbounded_channel());
@@ -142,6 +137,10 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         }
         let player_runtime = PlayerRuntime::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &player_runtime);
+        let outbox = open_outbox(args.outbox(), probes).await;
+        if let Some(outbox) = &outbox {
+            check_outbox(outbox, &obligations, manifest.root()).await?;
+        }
         // Once the key has retired, the judge takes no claim from it.
         if let Some(outbox) = outbox.filter(|_| args.retire) {
             let claimant = Claimant { party: party.clone(), target_stake: Credits(args.stake) };
@@ -212,6 +211,14 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             result
         })
     })
+}
+
+/// An outbox that cannot be opened is reported by the sales, since it must not stop the defence. If its disk
+/// hangs, the probes say what the server is waiting for.
+async fn open_outbox(path: PathBuf, probes: &Probes) -> Option<FileOutbox> {
+    let why = format!("defending, and reading {} before it sells", path.display());
+    probes.ready_when(move || Err(why.clone()));
+    tokio::task::spawn_blocking(|| FileOutbox::open(path).ok()).await.ok()?
 }
 
 /// Refuses a change of model while the outbox has a finished run on the old one, which could then never be

@@ -107,10 +107,14 @@ impl<'a> Local<'a> {
 
     /// Runs a dead node's `argv` and any `more`, until it is ready.
     pub fn restart(&mut self, name: &str, more: &[&str]) {
+        self.restart_unready(name, more);
+        self.restarted.wait_ready(Duration::from_secs(300)).unwrap();
+    }
+
+    pub fn restart_unready(&mut self, name: &str, more: &[&str]) {
         let mut node = self.node(name).clone();
         node.argv.extend(more.iter().map(|&argument| argument.to_owned()));
         self.restarted.start(node).unwrap();
-        self.restarted.wait_ready(Duration::from_secs(300)).unwrap();
     }
 
     pub fn restarted_pid(&self, name: &str) -> u32 {

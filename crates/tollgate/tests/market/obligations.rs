@@ -324,3 +324,28 @@ fn a_watcher_is_ready_only_while_it_is_admitted() {
     run(dir, &format!("operator admit {key}")).unwrap();
     watcher.wait_until("ready");
 }
+
+/// To open a pipe that nobody writes to hangs, as a read from a lost mount does.
+#[test]
+fn a_restarted_server_defends_its_answers_though_its_data_directory_hangs() {
+    let dir = tempfile::tempdir().unwrap();
+    // A watcher would defend the answer too.
+    let mut local = Local::up(dir.path(), "--watchers 0 --challenge-window 5m");
+    let challenger = Hand::join(&local);
+    let cluster = challenger.party.client().cluster();
+    let id = local.buy("server-0");
+    local.kill("server-0");
+    let data = local.node("server-0").data.clone();
+    for file in [format!("relocations/{cluster:.16}/replica-0-1.toml"), format!("outbox/{id}")] {
+        let pipe = data.join(file);
+        std::fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+    }
+    let game = challenger.challenge(&id);
+    local.restart_unready("server-0", &[]);
+    game.play_out();
+    let answer = local.api(&format!("answers/{id}"), None);
+    assert_eq!(answer["status"], "pending");
+    let (_, why) = get(&format!("{}/readyz", local.node("server-0").http)).unwrap();
+    assert!(why.contains("outbox"), "{why}");
+}

@@ -9,6 +9,7 @@ mod memory;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -16,6 +17,9 @@ use tollgate_protocol::Identity;
 
 use self::memory::Memory;
 use crate::{Addresses, Cluster, FileError, Relocation, ReplicaId};
+
+/// How long a party waits for a folder in which it remembers addresses. Its deadlines run meanwhile.
+const DISK_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A cluster whose addresses are kept up to date. Clones share what they learn.
 #[derive(Clone)]
@@ -65,13 +69,21 @@ impl From<Cluster> for Directory {
 
 impl Directory {
     /// Follows the cluster file at `file`, which is never written to. What it learns is kept under
-    /// each of `folders`, and any one of them is enough to recall it from.
+    /// each of `folders`, and any one of them is enough to recall it from. One that hangs is passed over.
     pub fn open(
         file: &Path,
         folders: impl IntoIterator<Item = PathBuf>,
     ) -> Result<Self, FileError> {
+        Self::open_within(DISK_PATIENCE, file, folders)
+    }
+
+    fn open_within(
+        patience: Duration,
+        file: &Path,
+        folders: impl IntoIterator<Item = PathBuf>,
+    ) -> Result<Self, FileError> {
         let cluster = Cluster::read(file)?;
-        let memory = Memory::new(folders, cluster.genesis.cluster);
+        let memory = Memory::new(folders, cluster.genesis.cluster, patience);
         let recalled = memory.recall();
         let directory = Self { file: Some(file.into()), memory: memory.into(), ..cluster.into() };
         recalled.into_iter().for_each(|relocation| directory.learn(relocation));
@@ -85,7 +97,8 @@ impl Directory {
     /// It remembers no address of its own but one that it was started at. Any later one is its
     /// successor's, and two processes that claimed one address could both vote.
     pub fn open_as(replica: ReplicaId, file: &Path, data: &Path) -> Result<Self, FileError> {
-        let directory = Self::open(file, [data.to_owned()])?;
+        // A replica can do nothing without that disk.
+        let directory = Self::open_within(Duration::MAX, file, [data.to_owned()])?;
         Ok(Self { memory: directory.memory.except(replica).into(), ..directory })
     }
 
