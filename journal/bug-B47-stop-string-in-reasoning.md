@@ -23,4 +23,21 @@ If a stop string ended it in its reasoning, the retry shows that string and says
 |---|---|
 | A key that was reused with a new stop string of one token got a 200, since the id no longer has that token | Fixed: a claim that goes past such a token is another request's. gateway `a_chats_key_that_is_reused_with_a_stop_string_of_one_token_is_refused` |
 | A retry across the upgrade showed a stop string that had ended the reasoning, and said `length` | **Open,** with no test. I began to read every answer that has another id with the earlier search, but a retry on another day has another id too |
-| A string still counts in white space before `<think>`, and in a tag of several tokens | **Open.** The option that I rejected above would cure it, and changes the rules. protocol `a_stop_string_does_not_count_in_white_space_before_reasoning` is expected to fail |
+| A string still counts in white space before `<think>`, and in a tag of several tokens | Fixed [below](#before-the-reasoning) |
+
+## Before the reasoning
+
+While an output is only white space or the start of `<think>`, nobody knows whether it is an answer. A chat that stopped at a newline ended there, empty and paid for, if its model wrote a newline before the tag.
+
+| Option | Gain | Why not |
+|---|---|---|
+| Count no match in that part | Simplest, and bills nothing more | Every chat may reason. So an answer that begins with a newline, or with `<b>`, would run past its stop string, on any model |
+| Keep that part, and search it once the answer has begun | Right | The white space has no bound, and a replica must check a claim in bounded steps |
+| **Leave the match pending** | Right, with one counter | A string at the very start of an answer costs the tokens up to the first that shows it to be an answer, usually one |
+
+A pending string ends the run at the first character of the answer, and is forgotten if reasoning begins. The gateway still cuts the text where the string began. I had rejected this for that one token. An empty answer is worse.
+
+**Claims from before.** A payload is checked again whenever a replica repairs it, and a server may hold an unclaimed run across the upgrade. A new search would refuse both. So the rule's byte for "the prompt has begun reasoning" has a third value, which new orders use.
+A rule with the old value is searched as before. The id leaves the rule out, so a retry still finds its purchase.
+
+**Tests.** protocol `a_stop_string_does_not_count_in_white_space_before_reasoning`, which was expected to fail, and the three after it; gateway `a_stop_string_cuts_the_answer_and_nothing_that_leads_up_to_it`.

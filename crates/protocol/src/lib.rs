@@ -95,7 +95,9 @@ pub use span::Span;
 pub use speed::Speed;
 pub use status::{By, Side, Status, Verdict};
 pub use steps::STEP_TOKENS;
-pub use stops::{Reasoning, StopRule, StopScanner, StopSearch, StopString, StopText, TokenKind};
+pub use stops::{
+    Reasoning, ReasoningStart, StopRule, StopScanner, StopSearch, StopString, StopText, TokenKind,
+};
 pub use tariff::Tariff;
 pub use tollgate_merkle::Root;
 pub use tollgate_vm::{Image, MAX_TOKENS, NodeIndex, Salt, Sampling, StepIndex, Task, Token};

@@ -222,7 +222,7 @@ impl Stops {
     /// The most bytes of text that a string has matched, and that string. Once one is complete, only such count.
     fn longest_match(&self) -> Option<(usize, &str)> {
         let matches = self.search.matches();
-        let counted = matches.filter(|(it, bytes)| !self.has_stopped() || *bytes == it.text.len());
+        let counted = matches.filter(|(it, bytes)| !self.has_stopped() || *bytes >= it.text.len());
         let in_text = |bytes| self.is_text.iter().take(bytes).filter(|&&it| it).count();
         counted
             .map(|(it, bytes)| (if it.sees_names { in_text(bytes) } else { bytes }, &*it.text))
@@ -274,6 +274,36 @@ mod tests {
             let shown: String = whole.split_inclusive(|_| true).map(|it| stopper.push(kind(it), it.as_bytes())).collect();
             prop_assert_eq!(stopper.has_stopped(), expected.is_some());
             prop_assert_eq!(shown + &stopper.finish(), expected.unwrap_or(text(&whole)));
+        }
+    }
+
+    proptest! {
+        /// The answer is shown up to its first stop string, however the tokens split it.
+        #[test]
+        fn a_stop_string_cuts_the_answer_and_nothing_that_leads_up_to_it(
+            stops in vec("[ab< \n]{1,2}", 1..3),
+            blank in "[ \n]{0,3}",
+            has_reasoning: bool,
+            answer in "[ab<][ab< \n]{0,6}",
+            token_bytes in 1..4_usize,
+        ) {
+            let (lead, answer) = match has_reasoning {
+                true => (format!("{blank}<a> b\n</a>{blank}"), answer),
+                false => (String::new(), blank + &answer),
+            };
+            let first_end = |stop: &String| answer.find(stop).map(|at| (at + stop.len(), at));
+            let cut = stops.iter().filter_map(first_end).min().map(|(_, at)| at);
+
+            let start = tollgate_protocol::ReasoningStart::InOutput;
+            let reasoning = Some(Reasoning { open: "<a>".into(), close: "</a>".into(), start });
+            let mut stopper = Stops::new(StopText { reasoning, ..StopText::plain(stops.clone()) });
+            let mut shown = String::new();
+            for token in format!("{lead}{answer}").as_bytes().chunks(token_bytes) {
+                shown += &stopper.push(TokenKind::Text, token);
+            }
+            shown += &stopper.finish();
+            prop_assert_eq!(shown, lead + &answer[..cut.unwrap_or(answer.len())]);
+            prop_assert_eq!(stopper.has_stopped(), cut.is_some());
         }
     }
 }

@@ -18,7 +18,7 @@ use tollgate_merkle::Domain;
 use tollgate_meter::{Unit, charge};
 
 use self::abridge::Abridger;
-pub use self::search::{Reasoning, StopSearch, StopString, StopText, TokenKind};
+pub use self::search::{Reasoning, ReasoningStart, StopSearch, StopString, StopText, TokenKind};
 use self::table::{Entry, Groups, Index, PAGE_TOKENS, Table};
 use crate::steps::{STEP_BYTES, Steps};
 use crate::{BadPayload, Root, Salt, Task, Token, encode, encoded_len};

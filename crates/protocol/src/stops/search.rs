@@ -1,7 +1,11 @@
 //! The search for stop strings in an output's text. Buyer, server and judge all run this one.
 //!
 //! A control token has no text. Only the strings that name one see its name. The other strings apply to the answer
-//! alone, so they count neither in a model's reasoning nor in the white space after that.
+//! alone, so they count neither in a model's reasoning nor in the white space around that.
+//!
+//! While an output is only white space or the start of the opening tag, nobody knows whether it is an answer.
+//! A string that is completed there is *pending*. It ends the run once the answer has begun, and is forgotten
+//! if reasoning begins.
 
 use std::io;
 
@@ -33,8 +37,20 @@ pub struct Reasoning {
     pub open: String,
     /// Ends it.
     pub close: String,
-    /// Whether the prompt has begun it.
-    pub has_begun: bool,
+    /// Where the output starts.
+    pub start: ReasoningStart,
+}
+
+/// Whether an output starts in reasoning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum ReasoningStart {
+    /// It may begin reasoning, but a string that comes first ends the run at once. Orders said so before
+    /// version 40 of the rules, and their stored claims are still checked by it.
+    UnlessStopped,
+    /// The prompt has begun the reasoning.
+    InPrompt,
+    /// It may begin reasoning.
+    InOutput,
 }
 
 /// What a token's spelling stands for.
@@ -113,6 +129,8 @@ pub struct StopSearch {
     /// The start of a character whose end has not come yet.
     unfinished: Vec<u8>,
     last_read: String,
+    /// While a string is pending, the bytes of text that have come since.
+    past_pending: Option<usize>,
     has_stopped: bool,
     comparisons: usize,
 }
@@ -129,7 +147,9 @@ impl StopSearch {
             structural |= u16::from(sought.counts_in_reasoning(string)) << index;
         }
         let (section, close) = match &sought.reasoning {
-            Some(Reasoning { has_begun: true, close, .. }) => (Section::Reasoning, &**close),
+            Some(Reasoning { start: ReasoningStart::InPrompt, close, .. }) => {
+                (Section::Reasoning, &**close)
+            }
             Some(Reasoning { close, .. }) => (Section::Start(0), &**close),
             None => (Section::Answer, ""),
         };
@@ -143,12 +163,13 @@ impl StopSearch {
             structural,
             unfinished: vec![],
             last_read: String::new(),
+            past_pending: None,
             has_stopped: false,
             comparisons: 0,
         }
     }
 
-    /// Takes the next token. Gives the characters that it completes, up to the end of a stop string.
+    /// Takes the next token. Gives the characters that it completes, as far as the search has read.
     /// Bytes that can never be UTF-8 become U+FFFD.
     pub fn push(&mut self, kind: TokenKind, spelling: &[u8]) -> &str {
         if kind != TokenKind::Text {
@@ -172,10 +193,11 @@ impl StopSearch {
         &self.last_read
     }
 
-    /// The output has ended. Gives U+FFFD if that was inside a character.
+    /// The output has ended. Gives U+FFFD if that was inside a character. A pending string now counts.
     pub fn finish(&mut self) -> &str {
         let rest = std::mem::take(&mut self.unfinished);
         self.read(&String::from_utf8_lossy(&rest), true);
+        self.has_stopped |= self.past_pending.is_some();
         &self.last_read
     }
 
@@ -184,9 +206,14 @@ impl StopSearch {
         self.has_stopped
     }
 
-    /// Each string, with how many of its first bytes are at the end of what has been read.
+    /// Each string, with how many bytes have been read since its match began. That is more than its length
+    /// if it has been pending.
     pub fn matches(&self) -> impl Iterator<Item = (&StopString, usize)> {
-        self.sought.strings.iter().zip(self.matchers.iter().map(|it| it.matched))
+        let strings = self.sought.strings.iter().zip(&self.matchers).enumerate();
+        strings.map(|(index, (string, matcher))| {
+            let is_pending = matcher.is_complete() && self.structural & 1 << index == 0;
+            (string, matcher.matched + self.past_pending.filter(|_| is_pending).unwrap_or(0))
+        })
     }
 
     /// Its work so far: one for each byte, and one for each string that the byte was held against.
@@ -198,12 +225,30 @@ impl StopSearch {
         let mut rest = piece;
         while let Some(character) = rest.chars().next().filter(|_| !self.has_stopped) {
             let is_answer = is_text && self.follow_section(character, rest);
-            let counted = if is_answer { u16::MAX } else { self.structural };
+            let is_undecided = self.is_undecided();
+            let counted =
+                if is_answer && self.past_pending.is_none() { u16::MAX } else { self.structural };
             let (read, unread) = rest.split_at(character.len_utf8());
-            read.bytes().for_each(|byte| self.compare(byte, counted, is_text));
+            let found =
+                read.bytes().fold(0, |found, it| found | self.compare(it, counted, is_text));
+            match &mut self.past_pending {
+                Some(bytes) if is_text => *bytes += read.len(),
+                None if found & !self.structural != 0 && is_undecided => {
+                    self.past_pending = Some(0)
+                }
+                _ => {}
+            }
+            let ends_answer = !is_undecided && (found != 0 || self.past_pending.is_some());
+            self.has_stopped = ends_answer || found & self.structural != 0;
             rest = unread;
         }
         piece[..piece.len() - rest.len()].clone_into(&mut self.last_read);
+    }
+
+    /// Whether a string that was completed now would be pending.
+    fn is_undecided(&self) -> bool {
+        let start = self.sought.reasoning.as_ref().map(|it| it.start);
+        matches!(self.section, Section::Start(_)) && start == Some(ReasoningStart::InOutput)
     }
 
     /// Says whether `character`, with which the `rest` of a token begins, may belong to the answer.
@@ -229,20 +274,24 @@ impl StopSearch {
 
     fn begin_reasoning(&mut self) {
         self.section = Section::Reasoning;
+        self.past_pending = None;
         bits(self.begun & !self.structural).for_each(|index| self.matchers[index].matched = 0);
         self.begun &= self.structural;
     }
 
-    fn compare(&mut self, byte: u8, counted: u16, is_text: bool) {
+    /// Gives a bit for each of the `counted` strings that `byte` completes.
+    fn compare(&mut self, byte: u8, counted: u16, is_text: bool) -> u16 {
+        let mut found = 0;
         self.comparisons += 1;
         for index in bits((self.begun | self.starting_with[usize::from(byte)]) & counted) {
             self.comparisons += 1;
             if is_text || self.sought.strings[index].sees_names {
                 let matcher = &mut self.matchers[index];
-                self.has_stopped |= matcher.push(byte);
+                found |= u16::from(matcher.push(byte)) << index;
                 self.begun = self.begun & !(1 << index) | u16::from(matcher.matched > 0) << index;
             }
         }
+        found
     }
 }
 
@@ -276,6 +325,10 @@ impl Matcher {
             self.matched = self.borders[self.matched].into();
         }
         self.matched += usize::from(self.pattern[self.matched] == byte);
+        self.is_complete()
+    }
+
+    fn is_complete(&self) -> bool {
         self.matched == self.pattern.len()
     }
 }

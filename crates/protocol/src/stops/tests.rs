@@ -19,9 +19,14 @@ fn spelling() -> impl Strategy<Value = (TokenKind, Vec<u8>)> {
 fn text() -> impl Strategy<Value = StopText> {
     let string = "[abé<>/ \n#\u{fffd}]{1,3}|</a>"
         .prop_map(|text: String| StopString { sees_names: text.contains('#'), text });
-    let reasoning = |has_begun| Reasoning { open: "<a>".into(), close: "</a>".into(), has_begun };
-    (vec(string, 1..4), any::<Option<bool>>())
-        .prop_map(move |(strings, begun)| StopText { strings, reasoning: begun.map(reasoning) })
+    let starts =
+        vec![ReasoningStart::UnlessStopped, ReasoningStart::InPrompt, ReasoningStart::InOutput];
+    (vec(string, 1..4), proptest::option::weighted(0.75, select(starts)))
+        .prop_map(|(strings, start)| StopText { strings, reasoning: start.map(reasoning) })
+}
+
+fn reasoning(start: ReasoningStart) -> Reasoning {
+    Reasoning { open: "<a>".into(), close: "</a>".into(), start }
 }
 
 proptest! {
@@ -99,7 +104,7 @@ fn neither_a_server_nor_a_replica_takes_strings_that_are_past_their_limits() {
     let long = "a".repeat(StopText::MAX_BYTES + 1);
     let plain = |strings: &[&str]| StopText::plain(strings.iter().map(|&it| it.to_owned()));
     let closed_by = |tag: &str| {
-        let reasoning = Reasoning { open: "<".into(), close: tag.into(), has_begun: true };
+        let reasoning = Reasoning { close: tag.into(), ..reasoning(ReasoningStart::InPrompt) };
         StopText { reasoning: Some(reasoning), ..plain(&["a"]) }
     };
     let with = |text| StopRule { text, ..StopRule::clone(&rule("a", "a")) };
@@ -111,13 +116,40 @@ fn neither_a_server_nor_a_replica_takes_strings_that_are_past_their_limits() {
     assert!(with(plain(&[&long[1..]; 4])).serves(1030));
 }
 
+/// How many of `tokens` a search for `stop` reads, if it stops.
+fn stop_after(start: ReasoningStart, stop: &str, tokens: &[&str]) -> Option<usize> {
+    let reasoning = Some(reasoning(start));
+    let mut search = StopSearch::new(StopText { reasoning, ..StopText::plain([stop.into()]) });
+    let stops = |token: &&str| {
+        search.push(TokenKind::Text, token.as_bytes());
+        search.has_stopped()
+    };
+    tokens.iter().position(stops).map(|last| last + 1)
+}
+
 #[test]
-#[should_panic(expected = "it has stopped before the reasoning")]
 fn a_stop_string_does_not_count_in_white_space_before_reasoning() {
-    let reasoning = Reasoning { open: "<a>".into(), close: "</a>".into(), has_begun: false };
-    let mut search =
-        StopSearch::new(StopText { reasoning: Some(reasoning), ..StopText::plain(["\n".into()]) });
-    search.push(TokenKind::Text, b"\n");
-    search.push(TokenKind::Text, b"<a>");
-    assert!(!search.has_stopped(), "it has stopped before the reasoning");
+    let tokens = ["\n", "<a>", "x\n", "</a>", "\n", "y", "\n", "z"];
+    assert_eq!(stop_after(ReasoningStart::InOutput, "\n", &tokens), Some(7));
+}
+
+#[test]
+fn a_stop_string_does_not_count_in_an_opening_tag_of_several_tokens() {
+    let tokens = ["<", "a", ">", "x", "</a>", "y", "a"];
+    assert_eq!(stop_after(ReasoningStart::InOutput, "a", &tokens), Some(7));
+}
+
+#[test]
+fn a_stop_string_at_the_start_of_an_answer_ends_the_run_once_it_is_known_to_be_one() {
+    assert_eq!(stop_after(ReasoningStart::InOutput, "\n", &["\n", " ", "y", "z"]), Some(3));
+    assert_eq!(stop_after(ReasoningStart::InOutput, "<", &["<", "b", "z"]), Some(2));
+    assert_eq!(stop_after(ReasoningStart::InOutput, "y", &[" ", "y", "z"]), Some(2));
+}
+
+#[test]
+fn the_rule_of_an_order_from_before_version_40_stops_where_it_did() {
+    let stored = encode(&("<a>", "</a>", false));
+    let start = borsh::from_slice::<Reasoning>(&stored).unwrap().start;
+    assert_eq!(stop_after(start, "\n", &["\n", "<a>"]), Some(1));
+    assert_eq!(encode(&reasoning(ReasoningStart::InPrompt)), encode(&("<a>", "</a>", true)));
 }

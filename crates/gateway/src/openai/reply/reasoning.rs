@@ -5,7 +5,7 @@
 
 use tollgate_constraints::REASONING_TAGS;
 use tollgate_model_import::Tokenizer;
-use tollgate_protocol::{Reasoning, Token, TokenKind};
+use tollgate_protocol::{Reasoning, ReasoningStart, Token, TokenKind};
 
 use crate::openai::request::{Endpoint, Request};
 use crate::openai::stop::spelling;
@@ -37,12 +37,12 @@ impl Section {
 
     /// Tells a search for stop strings about the reasoning of an output that begins here.
     pub fn reasoning(self) -> Option<Reasoning> {
-        let has_begun = self == Self::Reasoning;
-        (self != Self::Answer).then(|| Reasoning {
-            open: OPEN.into(),
-            close: CLOSE.into(),
-            has_begun,
-        })
+        let start = match self {
+            Self::Start => ReasoningStart::InOutput,
+            Self::Reasoning => ReasoningStart::InPrompt,
+            Self::Answer => return None,
+        };
+        Some(Reasoning { open: OPEN.into(), close: CLOSE.into(), start })
     }
 
     /// How many tokens of an `output` that begins here are reasoning, with its tags.
