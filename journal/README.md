@@ -52,6 +52,7 @@ and [rejoining](rejoining.md).
 | [load-on-the-tree](load-on-the-tree.md) | What `load` and the history check hold against the tree, where it shows them less, and how prompts are repeated |
 | [archive-tree](archive-tree.md) | The archive, step proofs and the explorer on the game tree, beside the games of earlier releases |
 | [finality](finality.md) | Finality waits for the seats' reports, and a challenger's timeout forces an audit |
+| [hung-data-directory](hung-data-directory.md) | A server defends its answers while its `--data` hangs |
 | [reports-with-two-times](reports-with-two-times.md) | A seat reports its answers and its calls apart, so giving up a backlog lets no right answer fall |
 | [carrier](carrier.md) | Payloads that ride with the leader's appends, against pushes without repeated prefixes |
 | [payload-durability](payload-durability.md) | Flush before append, entries whose payloads are gone, refills, and three copies against five |
@@ -583,7 +584,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B278](bug-B278-410-beside-a-choice-on-order.md) | A keyed retry got a 410 while another choice was on order | [Yes](../README.md#known-issues) |
 | [B279](bug-B279-key-reused-with-an-audit.md) | A key that was reused with an audit paid for choices that it never got | No |
 | [B237](bug-B237-closed-stream-paid-whole-twice.md) | A closed stream whose server was cut off was paid whole twice | No |
-| [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | [Yes](../README.md#known-issues) |
+| [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | No |
 | [B243](bug-B243-what-a-void-cost.md) | A void cost a buyer its audit, and a volunteer its bond | No |
 | [B260](bug-B260-a-long-tick-forgot-an-outage.md) | A long tick made the judge forget an outage | No |
 | [B261](bug-B261-a-long-tick-failed-purchases.md) | A long tick failed sound purchases | No |

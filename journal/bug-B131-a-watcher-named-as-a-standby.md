@@ -8,7 +8,7 @@
 
 **Fix.** A key with a seat always gets a game of its own.
 To do so for all keys was rejected. A standby of `630d404a` still sends Volunteer, so until it was upgraded it would lock bonds, play none of those games, and let its server's answers fall.
-The first fix took every admitted key for a watcher too. An independent test showed just that loss for an old standby that had been admitted. The test is rules `an_admitted_standby_of_an_earlier_release_locks_no_bond`.
+The first fix took every admitted key for a watcher too. An independent test showed just that loss for an old standby that had been admitted. That test went [with the act Volunteer](reports-with-two-times.md).
 
 **The rest.** A named watcher with no seat still enrolled in vain, since no rule can tell its Volunteer from an old standby's. So a watcher now sends a new act, Defend, which always starts a game of its own. Volunteer means what it did.
 

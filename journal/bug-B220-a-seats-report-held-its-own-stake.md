@@ -12,4 +12,6 @@ To excuse a seat from the calls on answers that it has challenged needs no act. 
 
 **Cost.** One more act for each report of a seat that is behind, and 12 bytes for each model. A watcher of your own that does not send it holds timeouts as before.
 
-**Tests.** The model check `frontier::timeouts` has the act. rules `a_seat_that_reports_calls_alone_lets_a_silent_cheater_fall_and_no_lie_become_final`; watcher `calls_are_reported_alone_only_while_the_reports_of_answers_trail`.
+**Tests.** The model check `frontier::timeouts` has the act. rules `a_seat_that_reports_calls_alone_lets_a_silent_cheater_fall_and_no_lie_become_final`.
+
+That act has since become [the second time of every report](reports-with-two-times.md).

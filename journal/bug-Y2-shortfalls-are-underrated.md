@@ -23,3 +23,13 @@ That test's rates are made up: a 7B server has 20 floors on the shortest move, a
 | Sell no answer whose further moves fall short | Calculated at those rates, with the usual margin: no prompt of under 8 tokens could be sold. The limit grows with the speed, so a GPU would refuse ordinary chats until all its answers had settled |
 | Declare no more than the rate of the shortest answers | It would undo [the speed of long batches](speed-of-long-batches.md) |
 | Give a further move its fixed work at floor speed | It is sound, and is left to try. That time must be paid for, so every fee, bond and collateral of a fast server would rise. Not built |
+
+## A second look at the cures
+
+The third cure was worked out for the rules of version 40, and not built. On that 7B server the fixed work is about 4.6 s at floor speed, and a further move needs 0.1 s.
+So accomplices who scatter would give a stalling cheater 50 times the delay for each move, and every fee would have to pay for those 4.6 s. The factor is the server's speed, so it is worst on a GPU.
+
+| Cure | Why not |
+|---|---|
+| Count a further move as at least one batch, at the declared speed | Only very short answers get dearer. But the VM's steps run on the processor, so a GPU's shortest move can outlast its batch. It narrows the gap, and does not close it |
+| Have a server declare a second speed, for its shortest move | It is sound, and gives just the time that is needed. It changes Declare, each account's row, the quote and the model of the deadline rule. This is the one to build |

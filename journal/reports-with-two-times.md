@@ -41,4 +41,5 @@ Making the fixture found that no upgrade from `89623a48` worked at first. That r
 | The judge | rules `a_seat_that_reports_past_every_answer_can_still_save_one_whose_call_it_has_not_answered` |
 | The watcher | `a_seat_that_gives_up_its_backlog_reports_past_no_call_that_it_has_not_answered` |
 | Every order of events | game-tree `frontier::timeouts`, whose honest seat now reports the answers up to any time |
+| Real parties | The simulator's kind `backlogs`, and its planted bug `yielding-seat-passes-a-call` |
 | The upgrade | The fixture `89623a48.tar.gz`, in upgrade `releases` and tollgate `upgrades` |

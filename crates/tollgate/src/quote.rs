@@ -187,7 +187,11 @@ impl fmt::Display for Report {
             "Slower ones lose more, or their seats. Through the slowest, it comes within {}.",
             span(self.through_slowest_volunteer_verdict_s)
         )?;
-        writeln!(f, "A seat that does not report adds up to {}.", span(self.absent_seat_adds_s))?;
+        writeln!(
+            f,
+            "A seat that does not answer the call for volunteers adds up to {}, once.",
+            span(self.absent_seat_adds_s)
+        )?;
         write!(f, "False challengers can buy more time. The buyer is refunded with the challenge.")
     }
 }

@@ -154,6 +154,12 @@ fn a_lost_servers_timeouts_wait_for_seats_that_were_away_when_volunteers_were_ca
 }
 
 #[test]
+fn a_lost_servers_timeouts_wait_for_seats_that_have_given_up_a_backlog_of_answers() {
+    let events = ["servers lost", "volunteers that won"];
+    assert_holds_through(&conduct(Kind::Backlogs, 16, cores()), &events);
+}
+
+#[test]
 fn nothing_is_lost_if_a_party_is_admitted_permitted_or_named_late_or_only_at_times() {
     let events = [
         "changes of admission",

@@ -142,7 +142,8 @@ impl History {
         let is_live =
             |&&node: &&Node| self.away_since(node, claimed_at) <= spare_ms || is_awaited(node);
         // A volunteer is given the time of one replay, so it needs a core to spare.
-        let has_time = scenario.party_machine.is_none() || scenario.kind == Kind::Orphans;
+        let has_time = scenario.party_machine.is_none()
+            || matches!(scenario.kind, Kind::Orphans | Kind::Backlogs);
         if let Some(watcher) = scenario
             .watchers
             .iter()

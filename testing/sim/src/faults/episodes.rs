@@ -203,6 +203,7 @@ impl Nemesis {
             | Kind::Orphans
             | Kind::Finality
             | Kind::Calls
+            | Kind::Backlogs
             | Kind::Consents => (&[HAND_OVER][..], [3000, 6000, 24_000]),
         };
         let (episodes, gap_ms) = (rng.some_of(episodes), rng.choose(&gaps_ms));

@@ -92,6 +92,45 @@ impl Scenario {
         self.reporting = Some(Reporting { absent: self.watchers.clone(), away_at_ms, away_ms });
     }
 
+    /// Every answer is right, since a seat that gives up its backlog lets lies through.
+    pub(super) fn return_to_a_backlog(&mut self, rng: &SharedRng) {
+        const LOST_AT_MS: u64 = 3000;
+        const AWAY_MS: u64 = 7000;
+        const PROMPT_TOKENS: usize = 27;
+        self.slow_the_replays(rng);
+        self.manifest.floor.decode_ns = 200_000_000;
+        self.manifest.floor.prefill_ns = self.manifest.floor.decode_ns;
+        let settings = &mut self.genesis.settings;
+        settings.challenge_window_ms = 4000;
+        settings.response_window_ms = 3000;
+        settings.allowance_ms = AWAY_MS + 1000;
+        self.genesis.terms.audit_share_ppm = 0;
+        self.watcher_stake += seat_bond(self.genesis.terms, &self.manifest);
+        self.auditing = Some(Auditing::default());
+        self.plays = vec![Play::Prompt];
+        self.server_lost_at_ms = Some(LOST_AT_MS);
+
+        // The calls for the lost server's answers fall in this span.
+        let away_at_ms = rng.within(28_000..=42_000);
+        self.trouble_ms = away_at_ms + AWAY_MS;
+        self.reporting =
+            Some(Reporting { absent: self.watchers.clone(), away_at_ms, away_ms: AWAY_MS });
+        let tariff = self.tariff();
+        for (nth, errand) in self.errands.iter_mut().enumerate() {
+            let (seller, at_ms) = match nth {
+                0..4 => (Node::SERVER, rng.within(0..=LOST_AT_MS / 2)),
+                _ => (Node::CHEATER, away_at_ms + rng.within(0..=1000)),
+            };
+            errand.at_ms = at_ms;
+            let purchase = &mut errand.purchase;
+            purchase.servers.retain(|listing| listing.endpoint == seller.to_string());
+            purchase.servers.iter_mut().for_each(|listing| listing.tariff = tariff);
+            purchase.prompt.resize(PROMPT_TOKENS, 0);
+            // The cheater lies only if the seed is odd.
+            purchase.sampling.seed &= !1;
+        }
+    }
+
     /// The holder of each seat that is taken before the first sale. No other is ever taken in such a run.
     pub fn first_seats(&self) -> impl Iterator<Item = &(Node, Identity)> {
         let sits = |node| node == Node::ATTACKER || self.watchers.contains(&node);

@@ -96,6 +96,9 @@ pub enum Kind {
     /// The honest server is lost for good, and every seat is away from the call for volunteers until after
     /// its deadlines. Only when asked for.
     Calls,
+    /// As `Calls`, but a replay outlasts a window. So the seats return to a backlog of answers, which they give
+    /// up before they have answered the call. Only when asked for.
+    Backlogs,
 }
 
 /// What the servers' standby is like.
@@ -128,7 +131,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 26] = [
+    const ALL: [Self; 27] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -155,6 +158,7 @@ impl Kind {
         Self::Consents,
         Self::Rematches,
         Self::Calls,
+        Self::Backlogs,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -191,7 +195,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, batches, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, tokens, consents, rematches, calls, orphans and finality",
+             vouches, salvages, tokens, consents, rematches, calls, backlogs, orphans and finality",
         )
     }
 }

@@ -201,6 +201,7 @@ impl Scenario {
             Kind::Orphans => scenario.lose_the_server(&rng),
             Kind::Finality => scenario.send_the_watchers_away(&rng),
             Kind::Calls => scenario.miss_the_call_for_volunteers(&rng),
+            Kind::Backlogs => scenario.return_to_a_backlog(&rng),
             Kind::Consents => scenario.withhold_consents(&rng),
             Kind::Rematches => scenario.allow_for_second_games(),
             Kind::Standby => scenario.name_a_standby(&rng),
