@@ -58,6 +58,8 @@ and [rejoining](rejoining.md).
 | [payload-durability](payload-durability.md) | Flush before append, entries whose payloads are gone, refills, and three copies against five |
 | [claim-split](claim-split.md) | A claim is a public header, and a payload that is named by what the header states |
 | [private-prompts](private-prompts.md) | Who may read tokens at the judge, a mirror, the explorer and a gateway; and TLS to servers |
+| [sealed-evidence](sealed-evidence.md) | Keeping step proofs and contradictions from strangers, while anyone can still run a mirror |
+| [explorer-false-statements](explorer-false-statements.md) | A stopped clock, a move that nobody made, and other things that the pages got wrong |
 | [salt](salt.md) | No public hash confirms a guess: the salt, masked outputs, and passes that reveal nothing |
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
@@ -489,7 +491,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N22](bug-N22-second-founding.md) | An old image of the operator's directory founds a second judge | [Yes](../README.md#known-issues) |
 | [N23](bug-N23-final-early-from-the-oldest-release.md) | An upgrade from 81b9cd0 makes pending answers final early | No |
 | [N24](bug-N24-cheating-that-costs-nothing.md) | Two kinds of cheating cost nothing | [Yes](../README.md#known-issues) |
-| [N25](bug-N25-prefixes-shared-by-api-keys.md) | API keys of one user shared cached prefixes | [Yes](../README.md#known-issues) |
+| [N25](bug-N25-prefixes-shared-by-api-keys.md) | API keys of one user shared cached prefixes | No |
 | [N26](bug-N26-hung-file-system.md) | A hung file system holds up a gateway | No |
 | [N27](bug-N27-runs-that-are-not-paid.md) | A server can do work that is never paid | [Yes](../README.md#known-issues) |
 | [N28](bug-N28-misleading-messages.md) | Three messages misled | No |

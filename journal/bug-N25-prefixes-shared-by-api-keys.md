@@ -16,6 +16,6 @@ A watcher therefore reads each turn of a chat whole, which prices and deadlines 
 | No prefixes for ordered audits alone | A small audit that queues behind an unaudited guess times that guess |
 | A tag of the API key in the task's salt | It would change the id of every purchase across the upgrade, and link a key's published answers |
 
-**Still open.** What a step proof reveals is unchanged. A false challenger can steer its game to the step that reads the prompt, and anyone may ask for that game's proof. player `no_step_proof_shows_a_private_prompt` is expected to fail.
+**Fixed later.** A step proof or a contradiction showed anyone some tokens, and a false challenger could steer its game to the step that reads the prompt. Both are now [sealed](sealed-evidence.md), and player `no_step_proof_shows_a_private_prompt` passes.
 
 **Tests.** `a_sale_keeps_its_prompt_only_for_its_own_buyer` and `only_requests_with_one_api_key_and_cache_salt_share_prefixes`.

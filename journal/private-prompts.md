@@ -47,7 +47,7 @@ Several API keys may share one user, whom the judge cannot tell apart. So the ga
 
 ## What still leaks
 
-- **A dispute.** A step proof is public, and opens the few leaves of 128 bytes that one instruction touches. A leaf may hold 32 tokens, activations, or the header with the salt, which then confirms guesses. A contradiction shows the streamed tokens, and 16 claimed ones. Only a party that could already read the answer can start a game.
+- **A dispute.** Step proofs and contradictions were public, and showed tokens. They are now [sealed](sealed-evidence.md), and that entry says what a game still shows.
 - Keys, lengths, times and prices.
 - Whatever an earlier release has logged, which was public and has no salt.
 

@@ -296,7 +296,7 @@ class Line:
         raise Unavailable
 
     def submit(self, batch, timeout):
-        for message in self.messages("Submit", field(1, 1) + field(2, batch) + field(4, 38), timeout, last=False):
+        for message in self.messages("Submit", field(1, 1) + field(2, batch) + field(4, 40), timeout, last=False):
             self._send((0, 1, self.stream, b""))
             return decode("Ack", message)
         raise Unavailable
@@ -392,6 +392,11 @@ def is_signed(public, message, signature):
     return _encode(functools.reduce(_add, (row[byte] for row, byte in terms))) == signature[:32]
 
 
+def withheld(act: bytes) -> bytes:
+    """An act as it is signed. One of this rig's step proofs, which show no transition, has a seal in place of its bytes."""
+    return act[:91] + b"\1" + derive("tollgate 1 sealed evidence", act[92:]) if act[:1] == b"\4" else act
+
+
 class Signer:
     """An Ed25519 key for tests. It is not constant-time."""
 
@@ -402,7 +407,8 @@ class Signer:
 
     def batch(self, cluster, acts, secret=None):
         body, secret = struct.pack("<I", len(acts)) + b"".join(acts), secret or os.urandom(16)
-        message = derive("tollgate 2 batch", cluster + self.public + body) + derive("tollgate 2 batch secret hash", secret)[:16]
+        signed = body[:4] + b"".join(map(withheld, acts))
+        message = derive("tollgate 2 batch", cluster + self.public + signed) + derive("tollgate 2 batch secret hash", secret)[:16]
         return body + secret + self.public + self.sign(message)
 
     def read_request(self, cluster, no):
@@ -443,7 +449,7 @@ def act(kind, *values):
     if kind == "pick":
         no, _round, segment, assertion, cuts = values
         return struct.pack("<BQIBBI", 2, no, assertion, segment, 0, cuts) + b"\x09" * 16 * cuts
-    layout = {"challenge": (1, "QB"), "prove": (4, "QII64x"), "stake": (6, "Q"), "declare": (12, "QI")}[kind]
+    layout = {"challenge": (1, "QB"), "prove": (4, "QI79xI64x"), "stake": (6, "Q"), "declare": (12, "QI")}[kind]
     return struct.pack("<B" + layout[1], layout[0], *values)
 
 

@@ -16,6 +16,8 @@ use crate::{checkpoints, schema};
 const FORMAT_3: u32 = 3;
 /// The last before the game tree. It had one game for each challenger, and no frontiers in its head.
 const FORMAT_5: u32 = 5;
+/// It had no table of unchecked verdicts, since nothing was withheld from a mirror, and no stop of the clock in its head.
+const FORMAT_7: u32 = 7;
 const TABLES: [&str; 11] = [
     "singles",
     "models",
@@ -29,6 +31,8 @@ const TABLES: [&str; 11] = [
     "picks",
     "intervals",
 ];
+/// Those that came with the game tree. `sales` is left out, since triggers fill it from the answers.
+const TREE_TABLES: [&str; 4] = ["starts", "assertions", "proofs", "turns"];
 /// The write-ahead log stays small, since it can be emptied after so many rows.
 const TRANSACTION_ROWS: usize = 50_000;
 
@@ -37,7 +41,7 @@ const TRANSACTION_ROWS: usize = 50_000;
 pub fn convert(old: &Path, new: &Path, genesis: &Genesis) -> Result<()> {
     let Some((old, format)) = open(old)? else { return Ok(()) };
     let (db, mark) = schema::open_to_write(new, genesis)?;
-    for table in TABLES {
+    for table in TABLES.into_iter().chain(TREE_TABLES.into_iter().filter(|_| format == FORMAT_7)) {
         let mut names = old.prepare("SELECT name FROM pragma_table_info(?)")?;
         let names = names.query_map([table], |row| row.get(0))?;
         let columns: Vec<String> = names.collect::<rusqlite::Result<_>>()?;
@@ -62,14 +66,16 @@ pub fn convert(old: &Path, new: &Path, genesis: &Genesis) -> Result<()> {
     if schema::single::<Genesis>(&db, "genesis")? != *genesis {
         return Err(Error::Foreign);
     }
-    recopy_pending(&db)
+    if format == FORMAT_7 { Ok(()) } else { recopy_pending(&db) }
 }
 
 fn open(directory: &Path) -> Result<Option<(Connection, u32)>> {
-    match schema::open_format_to_read(directory, FORMAT_5) {
-        Err(Error::Absent) => return Ok(None),
-        Err(Error::Foreign) => {}
-        db => return Ok(Some((db?, FORMAT_5))),
+    for format in [FORMAT_7, FORMAT_5] {
+        match schema::open_format_to_read(directory, format) {
+            Err(Error::Absent) => return Ok(None),
+            Err(Error::Foreign) => {}
+            db => return Ok(Some((db?, format))),
+        }
     }
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
     let db = Connection::open_with_flags(directory.join(schema::FILE), flags)?;
@@ -87,13 +93,17 @@ fn copy_row(
     mut values: Vec<Value>,
 ) -> Result<()> {
     match (source, &mut values[..]) {
-        (("games", _), game) => return copy_game(db, game),
         // It counts the old file's.
         (("singles", _), [Value::Text(name), _]) if name == "checkpoints" => return Ok(()),
         (("singles", _), [Value::Text(name), Value::Blob(head)]) if name == "head" => {
-            let Head { frontiers, publications, .. } = Head::default();
-            head.extend(encode(&(frontiers, publications)));
+            let Head { frontiers, publications, clock_stop, .. } = Head::default();
+            if source.1 != FORMAT_7 {
+                head.extend(encode(&(frontiers, publications)));
+            }
+            head.extend(encode(&clock_stop));
         }
+        ((_, FORMAT_7), _) => {}
+        (("games", _), game) => return copy_game(db, game),
         (("tokens", _), [_, Value::Blob(task), ..]) => task.extend(encode(&Salt::NONE)),
         (("models", FORMAT_3), [_, Value::Blob(manifest)]) => manifest.push(0),
         _ => {}

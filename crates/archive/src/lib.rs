@@ -31,7 +31,8 @@ pub use crate::read::accounts::Parties;
 pub use crate::read::answers::Answers;
 pub use crate::read::search::Found;
 pub use crate::records::{
-    Account, Answer, Assertion, Audit, Branch, Commitment, Deviation, EarlierGame, Earnings,
-    Ending, Game, GameId, Gap, Head, Party, Pick, Proof, Round, Seats, Signature, Tokens, Turn,
+    Account, Answer, Assertion, Audit, Branch, ClockStop, Commitment, Deviation, EarlierGame,
+    Earnings, Ending, FetchedProofs, Game, GameId, Gap, Head, Party, Pick, Proof, Round, Seats,
+    Signature, Tokens, Turn, Unchecked, WithheldProof,
 };
 pub use crate::write::{Batch, Flush, Recorder, State};

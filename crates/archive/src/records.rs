@@ -1,12 +1,13 @@
 //! What the archive holds.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountView, AnswerNo, AssertionNo, AuditStatus, By, Counts, Credits, Fingerprint, Funds,
     HistoryRound, Interval, Lengths, LogTime, Offer, OutputKey, PartyKey, Receipt, Record, Root,
-    Side, Speed, Status, Task, Token, Transcript, Verdict,
+    Seal, Sealed, Side, Speed, Status, Task, Token, Transcript, Verdict,
 };
 use tollgate_vm::{Image, MAX_STOP_TOKENS};
 
@@ -35,6 +36,17 @@ pub struct Head {
     pub frontiers: Vec<LogTime>,
     /// How many answers had been published.
     pub publications: u64,
+    /// Set while the replicas say that log time stands still.
+    pub clock_stop: Option<ClockStop>,
+}
+
+/// Log time stands still, though the judge has a leader.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockStop {
+    /// For how long the mirror has seen it do so.
+    pub span_ms: u64,
+    /// The leader's name for the cause, if the mirror has heard it.
+    pub cause: Option<String>,
 }
 
 impl Head {
@@ -366,10 +378,33 @@ pub struct Assertion {
 pub struct Proof {
     /// The root that the run starts with, to which every fingerprint is bound.
     pub start_root: Root,
-    /// The proof.
-    pub bytes: Vec<u8>,
+    /// The proof. Show it only to those who may read its answer.
+    pub bytes: Sealed<Arc<[u8]>>,
     /// When it was checked. None if that was in a [`Gap`].
     pub at: Option<LogTime>,
+}
+
+/// A step proof of which the archive has only the seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WithheldProof {
+    /// The answer.
+    pub answer: AnswerNo,
+    /// The step.
+    pub assertion: AssertionNo,
+    /// What the proof must hash to.
+    pub seal: Seal,
+}
+
+/// Withheld step proofs, each with its bytes unless the judge has pruned them.
+pub type FetchedProofs = Vec<(WithheldProof, Option<Arc<[u8]>>)>;
+
+/// The verdicts that rest on a step proof or a contradiction which was withheld from the mirror.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unchecked {
+    /// How many there are.
+    pub count: u64,
+    /// The answers of the latest, newest first.
+    pub latest: Vec<AnswerNo>,
 }
 
 /// A path in an answer's game tree.

@@ -16,7 +16,9 @@ use crate::records::Head;
 
 pub const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
+/// The `assertion` of a contradiction, in the table `unchecked`.
+pub const CONTRADICTION: i64 = -1;
 /// How long a reader waits for the recovery after a kill, and the writer for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -129,7 +129,7 @@ CREATE TRIGGER move_sale AFTER UPDATE OF status ON answers BEGIN
     SET price = price + excluded.price, collateral = collateral + excluded.collateral;
 END;
 
--- The first root of each run that is public or overturned. It binds the task and the prompt, so tokens from
+-- The first root of each run that is public, overturned or has a proven step. It binds the task and the prompt, so tokens from
 -- anywhere can be held against it. Those of a public answer are wanted until the mirror has asked for them.
 CREATE TABLE starts (
     answer INTEGER PRIMARY KEY,
@@ -191,6 +191,7 @@ CREATE TABLE assertions (
 );
 
 -- The proof of each step that the judge has run, with the root to which its fingerprints are bound.
+-- A `proof` of 32 bytes is the seal of one that was withheld. The others may show tokens of private answers.
 CREATE TABLE proofs (
     answer INTEGER NOT NULL,
     assertion INTEGER NOT NULL,
@@ -200,6 +201,22 @@ CREATE TABLE proofs (
     checksum INTEGER AS (checksum(answer, assertion, at, start_root, proof)) STORED,
     UNIQUE (answer, assertion)
 );
+
+-- The verdicts whose evidence was withheld from the mirror, numbered from 1. `assertion` is the step that was
+-- proven, or -1 for a contradiction. A published answer's proof is wanted until the mirror has asked for it.
+CREATE TABLE unchecked (
+    number INTEGER PRIMARY KEY,
+    answer INTEGER NOT NULL,
+    assertion INTEGER NOT NULL,
+    is_wanted INTEGER NOT NULL,
+    checksum INTEGER AS (checksum(number, answer, assertion, is_wanted)) STORED,
+    UNIQUE (answer, assertion)
+);
+CREATE INDEX wanted_proofs ON unchecked (number) WHERE is_wanted;
+CREATE TRIGGER want_proofs AFTER UPDATE OF is_public ON answers
+WHEN NEW.is_public AND NOT OLD.is_public BEGIN
+    UPDATE unchecked SET is_wanted = true WHERE answer = NEW.number AND assertion >= 0;
+END;
 
 -- For each answer in dispute, the move that its server owes, or else one that another player owes.
 CREATE TABLE turns (

@@ -209,6 +209,7 @@ mod tests {
 
     fn heartbeat(epoch: u64, leader: Option<ReplicaId>) -> Heartbeat {
         Heartbeat {
+            pause: None,
             term: epoch * TERMS_PER_EPOCH + 1,
             leader,
             now: LogTime(0),

@@ -149,7 +149,14 @@ mod tests {
     use super::*;
 
     fn heartbeat(now_ms: u64, lag_ms: u64) -> Heartbeat {
-        Heartbeat { term: 1, leader: Some(0), now: LogTime(now_ms), lag_ms, history: None }
+        Heartbeat {
+            term: 1,
+            leader: Some(0),
+            now: LogTime(now_ms),
+            lag_ms,
+            history: None,
+            pause: None,
+        }
     }
 
     #[test]

@@ -282,9 +282,14 @@ impl Router {
         let mut known = lock(&self.known);
         let heartbeat = match known.epochs.handle_heartbeat(connection.replica, heartbeat) {
             Age::Current => heartbeat,
-            Age::Foreign => {
-                Heartbeat { term: 0, leader: None, now: LogTime(0), lag_ms: 0, history: None }
-            }
+            Age::Foreign => Heartbeat {
+                term: 0,
+                leader: None,
+                now: LogTime(0),
+                lag_ms: 0,
+                history: None,
+                pause: None,
+            },
             Age::New => {
                 known.health = Health::new(known.connections.len() as u64, self.settings);
                 known.shunned_until.fill(None);

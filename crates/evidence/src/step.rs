@@ -107,7 +107,7 @@ impl SavedStep {
     /// The last step of a game's `history`, if it has been proven.
     pub fn of(answer: AnswerId, manifest: &Manifest, history: &GameHistory) -> Option<Self> {
         let last = *history.rounds.last()?;
-        Self::new(answer, manifest, history.start_root, last, history.proof.clone()?)
+        Self::new(answer, manifest, history.start_root, last, history.open_proof()?)
     }
 
     /// The step that the `last` assertion of a game has picked, with its `proof`. None if it has

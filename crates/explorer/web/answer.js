@@ -3,7 +3,7 @@
 import { card, facts, h, notice, show, table } from "./dom.js";
 import { pager, place } from "./lists.js";
 import { follow } from "./live.js";
-import { followText } from "./text.js";
+import { followText, hasExpired } from "./text.js";
 import {
   auditPill,
   count,
@@ -13,6 +13,7 @@ import {
   isUnchecked,
   outcome,
   party,
+  pill,
   plural,
   role,
   span,
@@ -50,12 +51,14 @@ export function answerPage(main, name) {
     if (target.name === "rerun" && rightCard === offerToRunAgain) runAgain();
   });
   const draw = (latest) => {
-    const hasNewReaders = latest.is_public !== answer?.is_public;
+    const hasNewReaders =
+      latest.is_public !== answer?.is_public || hasExpired(latest) !== hasExpired(answer);
     answer = latest;
     document.title = `Answer #${answer.number} · Tollgate`;
     const heading = h("h1", `Answer #${count(answer.number)}`);
-    const title = h("div.title", heading, status(answer), auditPill(answer, "audit "));
-    show(top, title, standing(answer), gapNote(answer), choicesNote(answer));
+    const visibility = answer.is_public && pill("pending", "public");
+    const title = h("div.title", heading, status(answer), auditPill(answer, "audit "), visibility);
+    show(top, title, standing(answer), gapNote(answer), uncheckedNote(answer), choicesNote(answer));
     show(rest, games(answer), h("div.columns", receipt(answer), checks(answer)));
     if (hasNewReaders) followText(answer, onText, (...parts) => text || show(texts, parts));
     const isOver = answer.status !== "pending" && !answer.is_uncopied;
@@ -113,24 +116,27 @@ function offerToRunAgain() {
  * Has the explorer run an overturned answer's order. `draw` is given a function that makes a card of
  * the right output so far, and that output. A private answer needs its `transcript`.
  */
-export function followRightText({ id }, transcript, draw) {
+export function followRightText(answer, transcript, draw) {
   const onRun = (right) => {
     const body = () => [
       quote(right.output, "final", right.same_tokens),
-      h("p.aside.note", remark(right)),
+      h("p.aside.note", remark(right, answer)),
     ];
     draw(() => card(RIGHT_TITLE, plural(right.output.length, "token"), body()), right);
     return right.is_over;
   };
   const missing = (why) => draw(() => card(RIGHT_TITLE, null, h("p.empty", why)));
   const options = transcript && { method: "POST", body: transcript };
-  follow(`answers/${id}/right-text`, 500, onRun, missing, null, options);
+  follow(`answers/${answer.id}/right-text`, 500, onRun, missing, null, options);
 }
 
-function remark({ output, same_tokens, is_over, is_whole, has_claimed_root }) {
+function remark({ output, same_tokens, is_over, is_whole, has_claimed_root }, { was_sent_otherwise }) {
   if (!is_over) return "The explorer is running the order again…";
   if (!is_whole) return "The order is too long for the explorer to run to its end.";
-  if (has_claimed_root) return "The claim was right. It fell because of what its server did next.";
+  if (has_claimed_root && was_sent_otherwise) {
+    return "The server claimed this output, but sent its buyer a false one.";
+  }
+  if (has_claimed_root) return "The claim was right. It fell all the same, for the reason above.";
   if (same_tokens < output.length) {
     return `The explorer ran the order again. The two part at token ${count(same_tokens + 1)}.`;
   }
@@ -185,6 +191,12 @@ export function gapNote({ has_gap, is_uncopied, was_pruned }) {
   );
 }
 
+export function uncheckedNote({ has_unchecked_verdict }) {
+  const words = "The evidence for a verdict on this answer was withheld from the mirror, so it ";
+  const link = h("a", { href: "/mirror" }, "could not check that verdict");
+  return has_unchecked_verdict && h("p.banner.disputed", words, link, ".");
+}
+
 export function gameLink(answer, { id }) {
   return h("a.more", { href: `/answers/${answer.id}/games/${id}` }, "See the game");
 }
@@ -236,6 +248,11 @@ function auditCause({ is_ordered, forced_by }) {
   return is_ordered ? "the buyer" : "the judge's draw";
 }
 
+function textExpiry(answer) {
+  if (!answer.text_expires_at) return null;
+  return [hasExpired(answer) ? "Text expired" : "Text expires", exactly(answer.text_expires_at)];
+}
+
 function checks({ audit, model, status, ...answer }) {
   const isOpen = answer.window_closes_at.log_ms > answer.log_time_ms;
   const none = ["None was ordered or drawn.", model.seats === 0 && " The model has no auditor."];
@@ -246,6 +263,7 @@ function checks({ audit, model, status, ...answer }) {
       status === "final" ? "Paid" : "Overturned",
       exactly(answer.settled_at),
     ],
+    !answer.is_public && textExpiry(answer),
     ["Audit", audit ? AUDIT_WORDS[audit.status] : none],
     audit && ["Asked for by", auditCause(audit)],
     audit?.auditor && ["Auditor", party(audit.auditor)],

@@ -43,7 +43,7 @@ function caption(round, above) {
     isNew && h("h3", QUESTIONS[round.scale], within && h("span", within)),
     h(
       "div.caption",
-      h("b", round.role[0].toUpperCase() + round.role.slice(1)),
+      h("b", round.is_cut ? round.role[0].toUpperCase() + round.role.slice(1) : "Challenged"),
       h("span", plural(round.end - round.start, round.scale)),
     ),
   ];

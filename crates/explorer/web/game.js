@@ -1,10 +1,11 @@
 // One game: from the whole run to one instruction, and what came of running it.
 
-import { gapNote } from "./answer.js";
+import { gapNote, uncheckedNote } from "./answer.js";
 import { card, facts, h, notice, show, tile } from "./dom.js";
 import { funnel } from "./funnel.js";
 import { place } from "./lists.js";
 import { follow } from "./live.js";
+import { followText } from "./text.js";
 import { count, harmless, hash, outcome, party, role, when, whoseTurn } from "./words.js";
 
 /** How many tokens are shown on either side of those in dispute. */
@@ -15,12 +16,25 @@ const BRANCH = place("to");
 
 export function gamePage(main, answer, name) {
   const path = `answers/${answer}/games/${name}`;
-  let [game, text] = [];
-  const draw = () => game && show(main, page(game, text, path));
+  // `offer` has the buyer's way to the `step` of a private answer. It is kept apart, so that no redraw empties its form.
+  const [top, offer, rest] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  main.append(top, offer, rest);
+  let [game, text, step] = [];
+  const proofPath = `${path}/proof?${BRANCH}`;
+  const draw = () => {
+    const shown = game.ruling ? { ruling: game.ruling, href: `/api/${proofPath}` } : step;
+    const known = { ...game, ruling: shown?.ruling };
+    const [story, earlier] = [game.story, game.earlier_story].map((it) => withRoles(it, game.answer));
+    show(top, narrowing(known, story, text, shown?.href));
+    show(rest, details(known, story, earlier));
+    if (shown) offer.remove();
+  };
   const onGame = (latest) => {
     const hasOpened = latest.answer.is_public && !game?.answer.is_public;
-    if (hasOpened) follow(`answers/${answer}/text`, 1000, onText, () => {});
+    const hasPrivateProof = latest.has_proof && !game?.has_proof && !latest.answer.is_public;
     game = latest;
+    if (hasOpened) follow(`answers/${answer}/text`, 1000, onText, () => {});
+    if (hasPrivateProof) followText(game.answer, offerStep, onOffer);
     document.title = `A game on answer #${game.answer.number} · Tollgate`;
     draw();
     return game.answer.status !== "pending" && !game.answer.is_uncopied;
@@ -30,19 +44,45 @@ export function gamePage(main, answer, name) {
     draw();
     return true;
   };
-  follow(`${path}?${BRANCH}`, 400, onGame, (why) => show(main, notice("No such game", why)));
+  const onOffer = (...parts) => offer.replaceChildren(...parts);
+  const offerStep = ({ transcript }) => {
+    const button = h("button", "Show the instruction");
+    const options = { method: "POST", body: transcript };
+    button.addEventListener("click", () => follow(proofPath, 1000, onStep, null, null, options));
+    onOffer(h("p.aside", SHOWING_WORDS), h("p", button));
+  };
+  const onStep = ({ ruling, file }) => {
+    step = { ruling, href: URL.createObjectURL(new Blob([file])) };
+    draw();
+    return true;
+  };
+  const missing = (why) => show(top, notice("No such game", why));
+  // A settled answer can still be published, and its proof then shows.
+  const redraw = (latest) => onGame(latest) && (!latest.is_proven || latest.ruling !== null);
+  const address = `${path}?${BRANCH}`;
+  follow(address, 400, onGame, missing).then(() => follow(address, 2000, redraw, missing));
 }
 
-function page(game, text, path) {
+const SHOWING_WORDS =
+  "To know that you may see it, the explorer must see your prompt. It does not keep it.";
+
+/** What stands in the place of a ruling that is not shown. */
+function unshownStep({ is_proven, has_proof, answer }) {
+  if (!is_proven) {
+    const doubt = answer.has_gap ? ", as far as the mirror knows" : "";
+    return h("p.unproven", `The step has not been proven${doubt}.`);
+  }
+  const words = answer.is_public
+    ? "The judge has run this step. The mirror does not have its proof."
+    : "The judge has run this step. Its proof is private, since it may show tokens.";
+  const command = h("code", `tollgate answer ${answer.number} --save-proof FILE`);
+  return h("p.unproven", words, !has_proof && [" Its buyer can save it with ", command]);
+}
+
+function narrowing(game, story, text, proofUrl) {
   const { answer, ruling } = game;
-  const [story, earlier] = [game.story, game.earlier_story].map((it) => withRoles(it, answer));
   const back = h("a", { href: `/answers/${answer.id}` }, `answer #${count(answer.number)}`);
-  const ending = ruling
-    ? judgement(ruling, story, path)
-    : h(
-        "p.unproven",
-        `The step has not been proven${answer.has_gap ? ", as far as the mirror knows" : ""}.`,
-      );
+  const ending = ruling ? judgement(ruling, story, proofUrl) : unshownStep(game);
   return [
     h(
       "div",
@@ -50,9 +90,15 @@ function page(game, text, path) {
       h("div.title", h("h1", headline(game, story)), outcome(game)),
     ),
     gapNote(answer),
+    uncheckedNote(answer),
     BRANCH !== "" && h("p.banner.pending", "This branch of the answer's tree may be another game's."),
     figures(game),
     h("section.card", h("div", text && tokens(text, story.at(-1))), funnel(story, ending)),
+  ];
+}
+
+function details(game, story, earlier) {
+  return [
     verdict(game),
     moves("Moves", story, game),
     earlier.length > 0 && moves("Moves before the upgrade started it again", earlier, game),
@@ -82,14 +128,16 @@ function withRoles(rounds, { server }) {
 }
 
 /** A step that a volunteer has lost says nothing about the server's claim. */
-function headline({ winner, is_excused, ruling, place }, story) {
+function headline({ winner, is_excused, ruling, is_proven, place }, story) {
   const node = h("em", story.at(-1).node);
   if (ruling?.winner === "server") return ["Challenger refuted: ", node];
   if (ruling) return [story[0].role === "volunteer" ? "Volunteer refuted: " : "Caught: ", node];
+  if (is_proven) return ["Decided at one step: ", node];
+  if (!story[0].is_cut) return winner || is_excused ? "Ended before any move" : "No move yet";
   return [winner || is_excused ? "Ended at " : "Narrowed to ", h("em", place)];
 }
 
-function figures({ story, nodes, rounds, resumptions, round_bound, ruling, answer }) {
+function figures({ story, nodes, rounds, resumptions, round_bound, ruling, is_proven, answer }) {
   const steps = story.find((round) => round.scale === "step");
   return h(
     "div.tiles",
@@ -98,7 +146,7 @@ function figures({ story, nodes, rounds, resumptions, round_bound, ruling, answe
     tile("The game", count(rounds), `rounds, of at most ${round_bound}${resumptions ? `; timeouts before it went on: ${resumptions}` : ""}`),
     ruling
       ? tile("The judge", count(ruling.proof_bytes), "bytes, for one instruction", "disputed")
-      : tile("The judge", "–", "has run no instruction"),
+      : tile("The judge", is_proven ? "1" : "–", is_proven ? "instruction" : "has run no instruction"),
   );
 }
 
@@ -125,7 +173,7 @@ function tokens({ prompt, output }, round) {
   );
 }
 
-function judgement(ruling, story, path) {
+function judgement(ruling, story, proofUrl) {
   const [, offset, instruction = ruling.instruction] =
     ruling.instruction.match(/^(0x\w+): (.*)/) ?? [];
   const operand = ({ register, before, after }) =>
@@ -152,7 +200,7 @@ function judgement(ruling, story, path) {
     ),
     h(
       "p.aside",
-      h("a", { href: `/api/${path}/proof?${BRANCH}`, download: "" }, "Save the step proof"),
+      h("a", { href: proofUrl, download: "proof.json" }, "Save the step proof"),
       " and check it offline with ",
       h("code", "tollgate verify FILE"),
     ),
@@ -181,8 +229,9 @@ function moves(title, story, { started_at }) {
       facts([["At the start", root(agreed)], ...segments.map(row)]),
     );
   };
-  const rounds = story.filter(({ segments }) => segments.length).map(round);
-  return card(title, ["began ", when(started_at)], h("div.moves", rounds));
+  const rounds = story.filter(({ segments, is_cut }) => segments.length && is_cut).map(round);
+  const list = rounds.length ? h("div.moves", rounds) : h("p.empty", "Nobody has made a move.");
+  return card(title, ["began ", when(started_at)], list);
 }
 
 function otherSteps({ other_steps }) {
@@ -191,7 +240,7 @@ function otherSteps({ other_steps }) {
 }
 
 function verdict(game) {
-  const { winner, by, ruling, answer } = game;
+  const { winner, by, is_proven, answer } = game;
   if (game.is_outcome_unknown) {
     return h("p.banner.pending", "The game is over. The judge had pruned it when this mirror came back.");
   }
@@ -210,6 +259,6 @@ function verdict(game) {
     return h("p.banner.overturned", `The ${role(game, answer)} ${how}${loss}.`);
   }
   const shared =
-    by === "step" && !ruling && " Another game got there first, and won for all that were in play.";
+    by === "step" && !is_proven && " Another game got there first, and won for all that were in play.";
   return h("p.banner.overturned", answer.settlement, shared);
 }

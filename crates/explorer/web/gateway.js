@@ -4,6 +4,9 @@
 import { send } from "./live.js";
 
 const KEY_SLOT = "tollgate-api-key";
+/** How long the gateway may be silent before a page says so. */
+export const SILENCE_MS = 4000;
+export const SILENT = "The gateway has not answered yet. It may be busy, or stopped. Still waiting…";
 
 /** The key that this tab has signed in with, or "". */
 export const apiKey = () => sessionStorage.getItem(KEY_SLOT) ?? "";

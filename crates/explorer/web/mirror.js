@@ -2,7 +2,7 @@
 
 import { card, facts, h, show, table, tile } from "./dom.js";
 import { follow, report } from "./live.js";
-import { clock, count, exactly, harmless, hash, plural, span, when } from "./words.js";
+import { answerLink, clock, count, exactly, harmless, hash, plural, span, when } from "./words.js";
 
 /** Replicas sign, and a mirror writes, every second. */
 const STALE_MS = 5000;
@@ -16,7 +16,7 @@ const listeners = [];
 /** Has `draw` called with the mirror's state, each time that it is read. */
 export const onMirror = (draw) => listeners.push(draw);
 
-/** On every page, says so if what is shown is out of date or the judge has broken its rules. */
+/** On every page, says so if what is shown is out of date, or the mirror has found something. */
 export function watchMirror() {
   let latest;
   const draw = (mirror) => {
@@ -42,7 +42,7 @@ function behind({ signatures, verified }) {
 
 function trouble(mirror) {
   if (mirror.has_stopped) {
-    return `The judge has broken its rules, and the mirror has stopped. ${harmless(mirror.deviation)}`;
+    return `The mirror has stopped. ${harmless(mirror.deviation)}`;
   }
   if (mirror.is_stale) {
     return `The mirror has written nothing for ${span(mirror.age_ms)}. These pages may be out of date.`;
@@ -53,9 +53,30 @@ function trouble(mirror) {
   const entries = behind(mirror);
   if (entries > LAG_ENTRIES)
     return `The mirror is catching up, with ${count(entries)} entries to go.`;
-  return (
-    mirror.deviation !== null && `A replica has broken the rules. ${harmless(mirror.deviation)}`
-  );
+  const reports = [
+    mirror.deviation !== null && `The mirror has found a deviation. ${harmless(mirror.deviation)}`,
+    mirror.clock_stop && clockStop(mirror.clock_stop),
+  ];
+  return reports.filter(Boolean).join(" ");
+}
+
+/** By the name that the leader gives each cause of a pause. */
+const PAUSE_CAUSES = {
+  no_quorum_probe: "its leader cannot reach enough of the other replicas",
+  port_unreachable: "parties may be unable to connect to its leader",
+  port_crowded: "parties are waiting to connect to its leader",
+  parties_absent: "most servers and watchers have fallen silent",
+  buyers_unread: "its leader has yet to read buyers' requests",
+  follower_lag: "some replicas are behind with parties' moves",
+  slow_commits: "its replicas are slow to store entries",
+  queued_moves: "moves are waiting to enter its log",
+  grace: "it is giving parties time to reconnect",
+};
+
+function clockStop({ span_ms, cause }) {
+  const why = Object.hasOwn(PAUSE_CAUSES, cause) ? `, because ${PAUSE_CAUSES[cause]}` : "";
+  return `The judge's clock has stood still for at least ${span(span_ms)}${why}. Every deadline and
+    countdown waits for it, and what is bought meanwhile may show here only once it runs.`;
 }
 
 export function mirrorPage(main) {
@@ -76,6 +97,7 @@ export function mirrorPage(main) {
         tile("Gaps", count(mirror.gaps.length), "where it took a snapshot"),
         tile("To copy", count(mirror.uncopied), "answers from a snapshot"),
       ),
+      mirror.unchecked_verdicts > 0 && unchecked(mirror),
       replicas(mirror),
       models(mirror),
       gaps(mirror),
@@ -87,17 +109,29 @@ export function mirrorPage(main) {
 const LEAD = `A mirror checks the judge, by running the rules itself on the log that the replicas have signed.
 These pages show the history that it has kept.`;
 
-function verdict({ deviation, has_stopped }) {
-  if (deviation === null) return h("p.banner.final", "The mirror has found no deviation.");
+function verdict({ deviation, has_stopped, unchecked_verdicts }) {
+  if (deviation === null) {
+    const scope = unchecked_verdicts > 0 ? " in what it could check" : "";
+    return h("p.banner.final", `The mirror has found no deviation${scope}.`);
+  }
   const evidence = [
     has_stopped
       ? "The pages end where the mirror stopped."
       : "The mirror follows the other replicas.",
-    " The evidence is in its data directory, and ",
+    " Any evidence that it names is in its data directory, and ",
     h("code", "tollgate verify"),
-    " checks it offline.",
+    " checks that offline.",
   ];
-  return h("p.banner.overturned", `Deviation: ${harmless(deviation)}`, h("br"), evidence);
+  return h("p.banner.overturned", harmless(deviation), h("br"), evidence);
+}
+
+function unchecked({ unchecked_verdicts, unchecked_answers }) {
+  const note = `The step proofs and contradictions of a private market go only to admitted readers, and this
+    mirror was not one. For these verdicts it has the replicas' word for what the evidence shows.`;
+  const link = (number) => [" ", answerLink({ id: number, number })];
+  const latest = h("p", "The latest are on these answers:", [...new Set(unchecked_answers)].map(link));
+  const total = plural(unchecked_verdicts, "verdict");
+  return card("Verdicts that it could not check", total, latest, h("p.aside.note", note));
 }
 
 export function replicas(mirror) {

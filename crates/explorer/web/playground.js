@@ -2,14 +2,13 @@
 
 import { followRightText, games, standing } from "./answer.js";
 import { card, h, notice, show } from "./dom.js";
-import { apiKey, callGateway, keepApiKey } from "./gateway.js";
+import { SILENCE_MS, SILENT, apiKey, callGateway, keepApiKey } from "./gateway.js";
 import { follow } from "./live.js";
+import { onMirror, unstaffed } from "./mirror.js";
 import { followText } from "./text.js";
 import { count, harmless, status } from "./words.js";
 
 const PURCHASE_SLOT = "tollgate-purchase";
-/** How long the gateway may be silent before the page says so. */
-const SILENCE_MS = 4000;
 const QUESTION = "What is the capital of France, and what is it known for?";
 
 export function playgroundPage(main) {
@@ -18,6 +17,8 @@ export function playgroundPage(main) {
   const linked = new URLSearchParams(location.hash.slice(1)).get("key");
   if (linked) keepApiKey(linked);
   history.replaceState(null, "", location.pathname);
+  // A tab that is on this page already does not load it again for such a link.
+  addEventListener("hashchange", () => location.reload());
 
   const offer = (gateway, { rows }) => {
     const listed = rows.filter((row) => row.offer?.is_listed);
@@ -36,8 +37,10 @@ export function playgroundPage(main) {
 function open(main, gateway, servers) {
   const [form, result] = [orderForm(servers), h("div")];
   const lead =
-    "Ask an honest server or a cheater. A watcher runs every answer again, and disputes a wrong one.";
-  main.append(h("div", h("div.title", h("h1", "Playground")), h("p.aside", lead)), form, result);
+    "Ask an honest server or a cheater. A wrong answer falls if a watcher runs it again and disputes it.";
+  const warnings = h("div.stack");
+  onMirror((mirror) => show(warnings, unstaffed(mirror)));
+  main.append(h("div", h("div.title", h("h1", "Playground")), h("p.aside", lead)), warnings, form, result);
   const begin = async (purchase) => {
     const box = h("div.stack");
     result.replaceChildren(box);
@@ -123,8 +126,7 @@ async function buy(box, gateway, purchase) {
 }
 
 function ask(box, gateway, { order, idempotencyKey }) {
-  const words = "The gateway has not answered yet. It may be busy, or stopped. Still waiting…";
-  const silence = h("p.banner.disputed", { role: "status" }, words);
+  const silence = h("p.banner.disputed", { role: "status" }, SILENT);
   const timer = setTimeout(() => box.append(silence), SILENCE_MS);
   return callGateway(gateway, "chat/completions", order, idempotencyKey).finally(() => {
     clearTimeout(timer);
@@ -151,7 +153,7 @@ function showOutcome(box, { completion, failure, payer }, tryAgain) {
   show(box, completion && outputCard(completion.text));
   if (failure) {
     const isLie = failure.code === "overturned";
-    const words = isLie ? "The server has cheated, so discard its output." : failure.message;
+    const words = isLie ? "The answer has been overturned, so discard its output." : failure.message;
     box.append(h("p.banner.overturned", { role: "alert" }, harmless(words)));
     const isForGood = isLie || (failure.status < 500 && failure.status !== 429);
     if (!isForGood && payer === apiKey()) {

@@ -12,7 +12,9 @@ export function searchPage(main) {
   document.title = "Search · Tollgate";
   const q = new URLSearchParams(location.search).get("q") ?? "";
   document.querySelector("header input").value = q;
-  follow(`search?${new URLSearchParams({ q })}`, 1000, ({ answers, parties }) => {
+  // An id may be pasted with its quotes, or in the address of its page.
+  const id = q.match(/\b[0-9a-f]{64}\b/i)?.[0];
+  follow(`search?${new URLSearchParams({ q: id ?? q })}`, 1000, ({ answers, parties }) => {
     const paths = [
       ...answers.map(({ id }) => `/answers/${id}`),
       ...parties.map(({ key }) => `/parties/${key}`),

@@ -34,7 +34,7 @@ impl LocalHost {
     }
 }
 
-/// An entry that has passed every check that needs no state.
+/// An entry that has passed every check that needs no state, but for those of withheld evidence.
 pub struct CheckedEntry {
     entry: LogEntry,
     commands: Vec<Command>,
@@ -48,7 +48,7 @@ impl CheckedEntry {
         for command in Command::all_in(&record.commands) {
             let command = command?;
             if let Command::Rules(entry) = &command {
-                entry.check_form(genesis.cluster, &mut signatures, &mut ())?;
+                entry.check_given_form(genesis.cluster, &mut signatures)?;
             }
             commands.push(command);
         }
@@ -151,6 +151,11 @@ impl LogReplayer {
     pub fn next_snapshot(&self) -> impl Future<Output = Option<(Head, Export)>> + use<> {
         let rows = self.machine.next_hashed_rows();
         async { rows.await.ok() }
+    }
+
+    /// Whether anyone may read every answer, by the entries that have been applied.
+    pub fn is_public(&self) -> bool {
+        self.machine.progress().borrow().is_public
     }
 
     /// As a replica's feed.

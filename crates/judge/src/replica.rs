@@ -418,6 +418,17 @@ fn refuse_empty_source(machine: &Machine, host: &Host, roster: &Roster) -> Resul
     Ok(())
 }
 
+impl Replica {
+    /// The signed log, as a connection that has proven the key `reader` may have it.
+    pub(crate) fn log_for(
+        &self,
+        reader: Option<PartyKey>,
+        request: LogRequest,
+    ) -> BoxStream<'static, LogPart> {
+        self.until_stopped(self.publisher.clone().serve(request, reader))
+    }
+}
+
 async fn open_machine(config: Config, host: Host, halt: Halt) -> Result<Machine, Stopped> {
     let opening = host.cpu.clone().run(Pool::Rules, move || host.open_machine(&config, halt));
     opening.await.map_err(|error| Stopped::Broken(error.to_string()))?
@@ -447,6 +458,6 @@ impl Judge for Replica {
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
-        self.until_stopped(self.publisher.clone().serve(request))
+        self.log_for(self.party, request)
     }
 }

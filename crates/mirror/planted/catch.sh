@@ -32,7 +32,7 @@ until_true() { for _ in $(seq 600); do "$@" 2>/dev/null && return; sleep 0.2; do
 says() { [[ $(curl -fs "$http/v1/status" | pick "bool($1)") == True ]]; }
 is_gone() { ! curl -s "$1/livez" >/dev/null; }
 
-# The variable, who has it, the kind of deviation, and what the mirror's status must come to.
+# The variable, who has it, the kind of deviation, what the mirror's status must come to, and whether it is admitted.
 run() {
     dir=$scratch/$1-$2
     env $([[ $2 == alone ]] || echo "$1=1") "$altered" up --dir "$dir" --port 0 --cheaters 1 >/dev/null 2>&1 &
@@ -41,7 +41,8 @@ run() {
     # The cluster's own mirror has been altered too, so an honest one takes its port.
     kill -9 "$(node mirror-0 "it['pid']")"
     until_true is_gone "$http"
-    "$honest" mirror --cluster "$dir/cluster.toml" --data "$dir/honest" --http "${http#http://}" 2>"$dir/honest.log" &
+    "$honest" mirror --cluster "$dir/cluster.toml" --data "$dir/honest" --http "${http#http://}" \
+        ${5:+--key "$dir/mirror-0.key"} 2>"$dir/honest.log" &
     if [[ $2 == alone ]]; then
         kill -9 "$(node judge-4 "it['pid']")"
         until_true is_gone "$(node judge-4 "it['http']")"
@@ -58,5 +59,6 @@ run() {
 
 run WRONG_VERDICT all wrong_result "it['stopped']"
 run FORGE_AN_ACT all forged_entry "it['stopped']"
+run MISSTATE_A_STEP all forged_entry "it['stopped']" admitted
 run CREATE_CREDITS all wrong_result "it['stopped']"
 run WRONG_VERDICT alone wrong_result "it['deviants'] == [4] and it['verified'] > it['deviation']['entry']"

@@ -9,13 +9,16 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tollgate_protocol::{Head, REPLICAS, Refusal, Signable, Signed, Snapshot};
+use tollgate_judge_state::CheckedEntry;
+use tollgate_judge_state::state::{withhold_commands, withhold_rows};
+use tollgate_protocol::{Genesis, Head, REPLICAS, Refusal, Signable, Signed, Snapshot};
+use tollgate_wire::Record;
 
 use crate::base::Base;
 use crate::evidence::{Charge, is_fork, is_same_log, write_header};
 use crate::folder::Folder;
 use crate::frames;
-use crate::log::{Log, Signatures};
+use crate::log::{Log, Signatures, Stored};
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
 use crate::status::{Deviation, Status};
@@ -234,9 +237,10 @@ async fn file(
     let after = after.unwrap_or(base.head(&parts.genesis).index);
     let (folder, log, history) = (parts.folder.clone(), parts.log.clone(), parts.history.clone());
     let (base, saved) = (base.clone(), status.clone());
+    let genesis = parts.genesis.clone();
     let saving = parts.on_disk(move || {
         let mut file = folder.create(&evidence)?;
-        write_evidence(&mut file, &charge, (&base, &*folder), (&log, after))?;
+        write_evidence(&mut file, &genesis, &charge, (&base, &*folder), (&log, after))?;
         file.commit()?;
         tracing::error!(stopped = saved.stopped, "{told}");
         history.map_or(Ok(()), |history| history.note_deviation(told, saved.stopped))?;
@@ -253,22 +257,37 @@ async fn file(
     if status.stopped { std::future::pending().await } else { Ok(()) }
 }
 
+/// The file is for strangers, so step proofs and contradictions are withheld from it. An entry stays whole only
+/// if that is needed to show that it is forged: its proof does not show what it states.
 fn write_evidence(
     file: &mut dyn Write,
+    genesis: &Genesis,
     charge: &Charge,
     (base, folder): (&Base, &dyn Folder),
     (log, mut after): (&Log, u64),
 ) -> io::Result<()> {
     write_header(file, charge)?;
     if charge.base().is_some() {
-        match base.rows(folder)? {
-            Some(mut rows) => _ = io::copy(&mut rows, file)?,
-            None => frames::write_rows(file, &[])?,
+        if let Some(mut frames) = base.rows(folder)? {
+            while let Some(mut rows) = frames::read_rows(&mut frames)? {
+                withhold_rows(&mut rows);
+                frames::write_rows(file, &rows)?;
+            }
         }
+        frames::write_rows(file, &[])?;
     }
     let Some(last) = charge.last_entry() else { return Ok(()) };
+    let is_forged = |record: &Record| {
+        matches!(charge, Charge::Forgery { .. })
+            && CheckedEntry::new(genesis, record.clone()).is_err()
+    };
+    let shown = |Stored { record, .. }| {
+        let public =
+            Record { commands: withhold_commands(&record.commands).into_owned().into(), ..record };
+        if is_forged(&record) && !is_forged(&public) { record } else { public }
+    };
     loop {
-        let records = Vec::from_iter(log.read(after, last)?.into_iter().map(|it| it.record));
+        let records = Vec::from_iter(log.read(after, last)?.into_iter().map(shown));
         frames::write_records(file, &records)?;
         after += records.len() as u64;
         if records.is_empty() {

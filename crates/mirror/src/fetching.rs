@@ -4,6 +4,7 @@
 //! anybody. A source that sends others, or none, costs a few seconds and is left for the next.
 //! So is one that is slower than the log, since the replicas purge what a mirror is too late for.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep};
 use tollgate_judge_state::STRETCH_BYTES;
+use tollgate_judge_state::state::{lacks_evidence, withhold_commands};
 use tollgate_protocol::Head;
 use tollgate_rules::FORMAT;
 use tollgate_wire::{LogPart, LogRequest, Record};
@@ -72,6 +74,8 @@ enum Miss {
     Wrong,
     Slow,
     NoRoom,
+    /// It has withheld evidence that this mirror may read.
+    Withheld,
 }
 
 /// Returns only if the disk fails, or the judge has gone where the mirror cannot follow.
@@ -111,6 +115,12 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
                 after = parts.tip().index,
                 "a source has sent other entries than were signed; if all do, see that this mirror \
                  is of the judge's release"
+            );
+        }
+        if is_from_replica && miss == Some(Miss::Withheld) && misses.is_power_of_two() {
+            tracing::warn!(
+                "a replica has withheld a step proof or a contradiction; if all do, have the \
+                 operator admit this mirror's key, or run it without one"
             );
         }
         if miss == Some(Miss::NoRoom) && misses.is_power_of_two() {
@@ -183,7 +193,9 @@ async fn follow(
             lag: Duration::ZERO,
         });
         let mut stretch = Stretch::after(parts, &tip);
-        if let Err(miss) = reader.fetch(&mut stretch, &tip, &target[0].body).await? {
+        let needs_evidence = parts.is_admitted || parts.log_replayer.is_public();
+        if let Err(miss) = reader.fetch(&mut stretch, &tip, &target[0].body, needs_evidence).await?
+        {
             return stretch.discard().await.map(|()| Some(miss));
         }
         // A mirror that was paused finds its upstream's heads and entries waiting, however old they are.
@@ -241,12 +253,16 @@ impl Reader {
         stretch: &mut Stretch<'_>,
         tip: &Head,
         end: &Head,
+        needs_evidence: bool,
     ) -> io::Result<Result<(), Miss>> {
-        let (mut log, mut bytes) = (tip.log, 0);
+        let mut log = tip.log;
+        // Where heads fall depends on the length of entries without their evidence.
+        let mut public_bytes = 0;
+        let mut bytes = 0;
         let per_head = STRETCH_BYTES as usize + MAX_ENTRY_BYTES;
         let heads = (end.number - tip.number) as usize;
         let cap_bytes = if end.epoch() > tip.epoch() { usize::MAX } else { MAX_STRETCH_BYTES };
-        let most_bytes = cap_bytes.min(per_head.saturating_mul(heads));
+        let most_public_bytes = per_head.saturating_mul(heads);
         self.patience.add(TIME_PER_STRETCH);
         for index in tip.index + 1..=end.index {
             let record = match self.next().await {
@@ -254,11 +270,19 @@ impl Reader {
                 Err(miss) => return Ok(Err(miss)),
             };
             bytes += size_of::<Record>() + record.commands.len();
-            log = Head::link(FORMAT, log, record.term, record.index, &record.commands);
+            let public = withhold_commands(&record.commands);
+            public_bytes += size_of::<Record>() + public.len();
+            log = Head::link(FORMAT, log, record.term, record.index, &public);
             let is_last = index == end.index;
-            let fits = record.commands.len() <= MAX_ENTRY_BYTES && bytes <= most_bytes;
+            let fits = record.commands.len() <= MAX_ENTRY_BYTES
+                && bytes <= cap_bytes
+                && public_bytes <= most_public_bytes;
             if record.index != index || !fits || (is_last && log != end.log) {
                 return Ok(Err(Miss::Wrong));
+            }
+            let is_sealed = matches!(public, Cow::Owned(_));
+            if needs_evidence && is_sealed && lacks_evidence(&record.commands) {
+                return Ok(Err(Miss::Withheld));
             }
             if !stretch.push(&record).await? {
                 return Ok(Err(Miss::NoRoom));

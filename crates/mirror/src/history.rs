@@ -4,9 +4,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use tollgate_archive::{Archive, Commitment, Deviation, Recorder, Tokens};
+use tollgate_archive::{Archive, Deviation, FetchedProofs, Recorder, Tokens};
 use tollgate_judge_state::{AppliedEntry, Durable, LiveRules, Witness};
 use tollgate_protocol::{AnswerNo, Genesis};
+use tollgate_wire::Heartbeat;
 
 /// The [archive](tollgate_archive) that a mirror keeps.
 pub struct History {
@@ -27,6 +28,12 @@ impl History {
         self.recorder.lock().signed(replica, index);
     }
 
+    pub(crate) fn note_heartbeat(&self, heartbeat: &Heartbeat) {
+        if heartbeat.leader.is_some() {
+            self.recorder.lock().hear_clock(heartbeat.now, heartbeat.pause.as_deref());
+        }
+    }
+
     pub(crate) fn last_index(&self) -> u64 {
         self.recorder.lock().last_index()
     }
@@ -38,14 +45,21 @@ impl History {
         Ok(self.recorder.lock().has_backlog())
     }
 
-    /// The tokens that it wants next, and how many it has missed. None while another process has the archive
-    /// locked. Blocks.
-    pub(crate) fn wanted(&self, most: u32) -> io::Result<Option<(Vec<Commitment>, u64)>> {
-        let read = |archive: Archive| Ok((archive.wanted(most)?, archive.missed_texts()?));
+    /// What `read` finds in the archive. None while another process has it locked. Blocks.
+    pub(crate) fn read<T>(
+        &self,
+        read: impl FnOnce(Archive) -> tollgate_archive::Result<T>,
+    ) -> io::Result<Option<T>> {
         match Archive::open(&self.directory).and_then(read).map_err(io::Error::from) {
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(None),
-            wanted => wanted.map(Some),
+            found => found.map(Some),
         }
+    }
+
+    /// Blocks.
+    pub(crate) fn keep_proofs(&self, fetched: FetchedProofs) -> io::Result<()> {
+        let flush = self.recorder.lock().keep_proofs(fetched)?;
+        Ok(flush.wait()?)
     }
 
     /// Blocks.

@@ -13,7 +13,10 @@
 //! | `accusing`, `evidence` | turning a wrong signature into a file that anyone can [`verify`] |
 //! | `snapshots`, `base` | the signed state from which such a file's entries are run |
 //! | `relay`, `history` | passing the log and the feed on, and keeping the archive |
-//! | `tokens` | fetching and checking the tokens of public answers, which the log does not have |
+//! | `tokens`, `proofs` | fetching and checking the tokens of public answers, and their withheld step proofs |
+//!
+//! In a private market, only a mirror with an admitted key gets step proofs and contradictions. Any other takes the
+//! replicas' word for what they show, and [lists](Status::unchecked_verdicts) the verdicts that rest on that.
 //!
 //! Nothing that a source sends is believed. Like a replica, a mirror reaches its machine only through
 //! traits, so the simulator runs it unchanged.
@@ -28,6 +31,7 @@ mod frames;
 mod history;
 mod log;
 mod parts;
+mod proofs;
 mod quorum;
 mod relay;
 mod snapshots;
@@ -61,6 +65,9 @@ pub struct Config {
     pub genesis: Genesis,
     /// The way to its replicas.
     pub judge: Arc<dyn Dial>,
+    /// Whether that way proves a key which the operator has admitted. The mirror then takes no entry without its
+    /// step proofs and contradictions, and so checks every verdict.
+    pub is_admitted: bool,
     /// Another mirror, which is asked for entries first. It need not be honest.
     pub upstream: Option<Arc<dyn Dial>>,
     /// Mirrors with different seeds take their entries from different replicas.
@@ -82,8 +89,8 @@ pub struct Mirror {
 impl Mirror {
     /// Takes up what is on its disk, wherever the last process was killed.
     pub async fn open(config: Config) -> io::Result<Self> {
-        let Config { genesis, judge, upstream, seed, host, folder, history } = config;
-        let parts = Arc::new(Parts::open(genesis, host, folder, history).await?);
+        let Config { genesis, judge, is_admitted, upstream, seed, host, folder, history } = config;
+        let parts = Arc::new(Parts::open(genesis, is_admitted, host, folder, history).await?);
         Ok(Self { parts, sources: Sources::new(upstream, judge, seed) })
     }
 
@@ -116,6 +123,7 @@ impl Mirror {
             result = checking::run(parts) => result?,
             result = snapshots::keep_base_recent(parts) => result?,
             result = tokens::keep_fetching(parts, sources) => result?,
+            result = proofs::keep_fetching(parts, sources) => result?,
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ pub const STRETCH_FILE: &str = "stretch";
 
 pub struct Parts {
     pub genesis: Genesis,
+    /// See [`Config::is_admitted`](crate::Config::is_admitted).
+    pub is_admitted: bool,
     pub host: LocalHost,
     pub folder: Arc<dyn Folder>,
     pub history: Option<Arc<History>>,
@@ -43,6 +45,7 @@ pub struct Parts {
 impl Parts {
     pub async fn open(
         genesis: Genesis,
+        is_admitted: bool,
         host: LocalHost,
         folder: Arc<dyn Folder>,
         history: Option<Arc<History>>,
@@ -71,6 +74,7 @@ impl Parts {
         tally.shun(status.deviants.iter().copied());
         let parts = Self {
             genesis,
+            is_admitted,
             host,
             folder,
             history,

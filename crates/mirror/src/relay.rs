@@ -1,7 +1,7 @@
 //! The log and the feed, for other mirrors and for watchers.
 //!
 //! Readers are strangers. They read the disk one at a time, so the mirror's own work waits for at
-//! most one of them.
+//! most one of them. In a private market they get only the seals of step proofs and contradictions.
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::Semaphore;
 use tollgate_judge_state::host::Pool;
+use tollgate_judge_state::state::{withhold_records, withhold_rows};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Submission, Unavailable,
@@ -92,8 +93,11 @@ impl Relay {
 
     fn entries(self, after: u64) -> impl Stream<Item = LogPart> {
         stream::unfold((self, Some(after)), |(relay, after)| async move {
-            let records =
+            let mut records =
                 Vec::from_iter(relay.after(after?).await?.into_iter().map(|it| it.record));
+            if !relay.parts.log_replayer.is_public() {
+                records = withhold_records(&records).unwrap_or(records);
+            }
             let last = records.last().map(|last| last.index);
             let part = if last.is_some() { LogPart::Entries(records) } else { LogPart::Compacted };
             Some((part, (relay, last)))
@@ -149,7 +153,11 @@ impl Relay {
         let rows = stream::unfold((self, file, place), |(relay, mut file, place)| async move {
             let read = move || frames::read_rows(&mut file).map(|rows| (file, rows));
             let (file, rows) = relay.in_turn(read).await?;
-            Some((LogPart::Rows(rows?), (relay, file, place)))
+            let mut rows = rows?;
+            if !relay.parts.log_replayer.is_public() {
+                withhold_rows(&mut rows);
+            }
+            Some((LogPart::Rows(rows), (relay, file, place)))
         });
         let signatures = signatures.into_iter().map(|signed| LogPart::Snapshot(signed.into()));
         Some(stream::iter([LogPart::Start(head)]).chain(rows).chain(stream::iter(signatures)))

@@ -257,6 +257,7 @@ impl Source {
             let mut heartbeats =
                 futures::stream::iter(heartbeats).flatten().fuse().inspect(|heartbeat| {
                     self.named_epoch.send_replace(Some(heartbeat.term / TERMS_PER_EPOCH));
+                    parts.history.iter().for_each(|history| history.note_heartbeat(heartbeat));
                 });
             if let Some(judge) = &judge {
                 self.line.send_replace(Some(judge.clone()));

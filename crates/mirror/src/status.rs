@@ -25,6 +25,13 @@ pub struct Status {
     /// How many public answers' tokens it has found dropped by the judge. The archive lacks them, and keeps this count.
     #[serde(default)]
     pub texts_missed: u64,
+    /// How many verdicts rest on a step proof or a contradiction that was withheld from it. It has checked all
+    /// else about them. The archive keeps this count.
+    #[serde(default)]
+    pub unchecked_verdicts: u64,
+    /// The numbers of the answers that the latest hundred of those are on, newest first.
+    #[serde(default)]
+    pub unchecked_answers: Vec<u64>,
     /// The last entry that it has heard three replicas sign since it started, in the latest epoch.
     pub signed: u64,
     /// The log time there.

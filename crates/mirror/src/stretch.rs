@@ -7,8 +7,8 @@ use std::io::{self, Write};
 use std::mem::take;
 
 use borsh::BorshDeserialize;
+use tollgate_judge_state::state::link_record;
 use tollgate_protocol::{Head, Root, encode};
-use tollgate_rules::FORMAT;
 use tollgate_wire::Record;
 
 use crate::folder::Draft;
@@ -100,12 +100,12 @@ impl<'a> Stretch<'a> {
         while !piece.is_empty() {
             let (term, commands) = <(u64, Vec<u8>)>::deserialize(&mut piece)?;
             *index += 1;
-            *log = Head::link(FORMAT, *log, term, *index, &commands);
+            let record = Record { term, index: *index, commands: commands.into() };
+            *log = link_record(*log, &record);
             let is_last = *index == target[0].body.index;
             if is_last && *log != target[0].body.log {
                 return Err(crate::base::damaged(STRETCH_FILE));
             }
-            let record = Record { term, index: *index, commands: commands.into() };
             self.parts.log.append(&record, if is_last { target } else { &[] })?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tollgate_archive::{Commitment, Tokens};
+use tollgate_archive::{Archive, Commitment, Tokens};
 use tollgate_protocol::{AnswerNo, Query, Reply, Scope};
 
 use crate::parts::Parts;
@@ -26,7 +26,8 @@ pub async fn keep_fetching(parts: &Parts, sources: &Sources) -> io::Result<()> {
     let mut replicas = Vec::from_iter(sources.all.iter().skip(sources.has_upstream.into()));
     loop {
         let reader = history.clone();
-        let Some((wanted, missed)) = parts.on_disk(move || reader.wanted(BATCH)).await? else {
+        let read = |archive: Archive| Ok((archive.wanted(BATCH)?, archive.missed_texts()?));
+        let Some((wanted, missed)) = parts.on_disk(move || reader.read(read)).await? else {
             sleep(PAUSE).await;
             continue;
         };

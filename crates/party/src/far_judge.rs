@@ -254,8 +254,14 @@ impl Dial for FarJudge {
 impl Judge for FarJudge {
     fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
         let period = pace.period(&GameParams::default());
-        let heartbeat =
-            Heartbeat { term: 0, leader: Some(0), now: self.now, lag_ms: 0, history: None };
+        let heartbeat = Heartbeat {
+            term: 0,
+            leader: Some(0),
+            now: self.now,
+            lag_ms: 0,
+            history: None,
+            pause: None,
+        };
         let judge = self.clone();
         stream::unfold(self.trip, move |wait| judge.clone().carry(wait, Some((heartbeat, period))))
             .boxed()

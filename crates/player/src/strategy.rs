@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Dissection, Interval, Move, PartyKey, PendingMove, Transaction,
-    Transcript, Turn,
+    AnswerNo, Bisection, Dissection, Interval, Move, PartyKey, PendingMove, Step, StepProof,
+    Transaction, Transcript, Turn,
 };
 
 use crate::Trace;
@@ -25,12 +25,11 @@ pub fn respond(
     let (segment, picked) = match &pending_move.turn {
         Turn::Wait | Turn::Audit => return None,
         Turn::Prove => {
-            let (node, step) = interval.lone_step()?;
-            return Some(Transaction::Prove {
-                answer,
-                assertion,
-                proof: trace.prove(node, step).into(),
-            });
+            let (node, index) = interval.lone_step()?;
+            let step =
+                Step::new(trace.image(), bisection.graph(), trace.start_root(), (node, index));
+            let proof = StepProof::new(step, trace.prove(node, index).into()).into();
+            return Some(Transaction::Prove { answer, assertion, proof });
         }
         Turn::Reply(stated) if stated.is_empty() => (0, interval),
         Turn::Reply(stated) => {
@@ -217,6 +216,10 @@ mod tests {
         fn roots(&mut self, _: Interval, cuts: &[u32]) -> Vec<Root> {
             self.comparisons += 1;
             vec![Root::from([0; 32]); cuts.len()]
+        }
+
+        fn image(&self) -> tollgate_protocol::Image {
+            unreachable!()
         }
 
         fn start_root(&self) -> Root {

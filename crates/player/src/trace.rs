@@ -1,7 +1,7 @@
 //! A run, as far as a game can ask about it.
 
 use tollgate_model::Replay;
-use tollgate_protocol::{Cut, Fingerprint, Interval, NodeIndex, Root, StepIndex};
+use tollgate_protocol::{Cut, Fingerprint, Image, Interval, NodeIndex, Root, StepIndex};
 
 /// Every node that a run can have. Past its end, a run stays in its last state.
 pub(crate) const ANY_RUN: Interval =
@@ -35,6 +35,9 @@ pub trait Trace: Send {
 
     /// The roots at `cuts`, which are ascending node indexes or step indexes inside `interval`.
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root>;
+
+    /// The model's address space.
+    fn image(&self) -> Image;
 
     /// The root that the order implies, to which every fingerprint is bound.
     fn start_root(&self) -> Root;
@@ -112,6 +115,10 @@ impl Trace for Replay {
                 self.step_roots(node, &cuts.map(StepIndex).collect::<Vec<_>>())
             }
         }
+    }
+
+    fn image(&self) -> Image {
+        *self.model().image()
     }
 
     fn start_root(&self) -> Root {

@@ -4,7 +4,7 @@
 
 use tollgate_model::Replay;
 use tollgate_protocol::{
-    Bisection, Interval, NodeIndex, PendingMove, Root, StepIndex, Transaction, Transcript,
+    Bisection, Image, Interval, NodeIndex, PendingMove, Root, StepIndex, Transaction, Transcript,
 };
 
 use crate::{Honest, Line, Strategy, Trace, respond};
@@ -45,6 +45,10 @@ impl Trace for UntilWrong {
 
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root> {
         self.0.roots(interval, cuts)
+    }
+
+    fn image(&self) -> Image {
+        self.0.image()
     }
 
     fn start_root(&self) -> Root {

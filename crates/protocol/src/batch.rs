@@ -3,6 +3,8 @@
 //! A signature costs the judge as much as twenty dissections or two hundred picks do, so it must
 //! cover several times that many. Each transaction is still checked by itself.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{MAX_TRANSACTION_BYTES, Refusal, TrafficClass, Transaction, encoded_len};
@@ -83,6 +85,20 @@ impl Batch {
         let mut start = 0;
         let ends = skipped.iter().map(|&place| usize::from(place)).chain([self.transactions.len()]);
         ends.filter_map(move |end| self.transactions.get(start..end).inspect(|_| start = end + 1))
+    }
+
+    /// Whether any of its transactions has [sealed](crate::Sealed) evidence.
+    pub fn is_sealed(&self) -> bool {
+        self.transactions.iter().any(Transaction::is_sealed)
+    }
+
+    /// The form that strangers get, which is also the one that is signed.
+    pub fn withheld(&self) -> Cow<'_, Self> {
+        if !self.is_sealed() {
+            return Cow::Borrowed(self);
+        }
+        let transactions = self.transactions.iter().map(Transaction::withheld).collect();
+        Cow::Owned(Self { transactions })
     }
 
     /// The queue that it waits in.

@@ -85,6 +85,11 @@ impl Ruler {
 }
 
 impl<'a> Bisection<'a> {
+    /// The graph whose runs it cuts.
+    pub fn graph(self) -> &'a Graph {
+        self.graph
+    }
+
     /// The bisection over `graph` on which a dissection has at most `arity` segments.
     pub fn new(graph: &'a Graph, arity: u8) -> Self {
         assert!(arity >= 2, "an interval cannot be narrowed by cutting it in one");

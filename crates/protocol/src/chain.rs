@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::signed::hash;
-use crate::{Genesis, LogTime, Root, Signable};
+use crate::{Genesis, LogTime, Root, Seal, Signable};
 
 /// The version of the judge's rules. It changes in every release in which rows, or what an entry does, have
 /// changed. `tollgate-upgrade` must convert the rows of each earlier release.
@@ -55,6 +55,8 @@ impl Head {
 
     /// The hash of the log that is `log` and then one more entry. Every link names the version of the
     /// rules, so a reader with another version can follow no part of the log, and accuses nobody.
+    ///
+    /// The `commands` must have their [sealed](crate::Sealed) evidence withheld.
     pub fn link(rules_format: u32, log: Root, term: u64, index: u64, commands: &[u8]) -> Root {
         let commands = blake3::hash(commands);
         hash("tollgate 1 log", &(rules_format, log, term, index, commands.as_bytes())).into()
@@ -84,7 +86,16 @@ impl Signable for Snapshot {
     const PURPOSE: &'static str = "tollgate 1 snapshot";
 }
 
-/// Hashes the rows of a state.
+/// The number of the table whose rows are [stored](crate::Sealed::stored) step proofs.
+pub const PROOFS_TABLE: u8 = 10;
+
+/// Whether a row holds only the seal of a step proof. No replica's state has such a row.
+pub fn is_withheld_row(table: u8, value: &[u8]) -> bool {
+    table == PROOFS_TABLE && value.len() == size_of::<Seal>()
+}
+
+/// Hashes the rows of a state. A step proof counts as its seal, so the hash is the same whether or not proofs
+/// are withheld.
 pub struct RowHasher {
     hasher: Box<blake3::Hasher>,
     waiting: Vec<u8>,
@@ -102,6 +113,8 @@ impl RowHasher {
 
     /// Takes the next row.
     pub fn add(&mut self, table: u8, key: &[u8], value: &[u8]) {
+        let seal = (table == PROOFS_TABLE).then(|| Seal::of_stored(value));
+        let value = seal.as_ref().map_or(value, |seal| &seal.0);
         (table, key, value).serialize(&mut self.waiting).expect("writing to memory cannot fail");
         if self.waiting.len() >= Self::RUN_BYTES {
             self.hasher.update(&self.waiting);

@@ -264,12 +264,16 @@ impl SignedTokens {
         (1..=CHUNK_TOKENS as usize).contains(&self.tokens.len())
     }
 
-    fn overruns(&self, output_len: u32) -> bool {
-        u64::from(self.start) + self.tokens.len() as u64 > output_len.into()
+    /// The place after its last token.
+    pub(crate) fn end(&self) -> u64 {
+        u64::from(self.start) + self.tokens.len() as u64
     }
 
     /// The first place at which it has another token than one of those `claimed`.
-    fn first_difference(&self, claimed: impl IntoIterator<Item = (u32, Token)>) -> Option<u32> {
+    pub(crate) fn first_difference(
+        &self,
+        claimed: impl IntoIterator<Item = (u32, Token)>,
+    ) -> Option<u32> {
         let said = |place: u32| self.tokens.get(place.checked_sub(self.start)? as usize);
         let differs = |&(place, token): &_| said(place).is_some_and(|&said| said != token);
         claimed.into_iter().find(differs).map(|(place, _)| place)
@@ -295,7 +299,7 @@ impl Equivocation {
         claimed: &[Token],
         salt: Salt,
     ) -> Option<Self> {
-        if excerpt.body.overruns(claimed.len() as u32) {
+        if excerpt.body.end() > claimed.len() as u64 {
             return Some(Self { answer, excerpt: excerpt.clone(), leaf: None });
         }
         Self::find_within(answer, excerpt, claimed, salt)
@@ -311,21 +315,6 @@ impl Equivocation {
         let place = excerpt.body.first_difference((0..).zip(claimed.iter().copied()))?;
         let leaf = OutputKey::of(salt).open(claimed, place as usize);
         Some(Self { answer, excerpt: excerpt.clone(), leaf: Some(leaf) })
-    }
-
-    /// Whether the signed tokens disagree with the output of this root and length.
-    ///
-    /// Tokens past the end say nothing against a claim that [`is_cut_short`](Claim::is_cut_short). An honest
-    /// server may have signed them for the longer order, and forgotten that in a restart. If they
-    /// counted, a user could take its collateral by ordering the same answer again, shortened.
-    pub fn holds(&self, output_root: Root, output_len: u32, is_cut_short: bool) -> bool {
-        let excerpt = &self.excerpt.body;
-        match &self.leaf {
-            None => !is_cut_short && excerpt.overruns(output_len),
-            Some(leaf) => leaf
-                .tokens_under(output_root, output_len)
-                .is_some_and(|claimed| excerpt.first_difference(claimed).is_some()),
-        }
     }
 }
 

@@ -19,6 +19,7 @@ mod certificate;
 mod chain;
 mod claim;
 mod claim_summary;
+mod contradiction;
 mod earlier_order;
 mod economics;
 mod end_permit;
@@ -37,12 +38,14 @@ mod payload;
 mod query;
 mod refusal;
 mod sale;
+mod sealed;
 mod settings;
 mod signed;
 mod signed_batch;
 mod span;
 mod speed;
 mod status;
+mod step_proof;
 mod steps;
 mod stops;
 mod tariff;
@@ -63,9 +66,12 @@ pub use bisection::{Bisection, Interval};
 pub use certificate::{
     Certificate, CertifiedReceipt, RECEIPT_SIGNERS, ReceiptRoot, ReceiptTree, RootSignature,
 };
-pub use chain::{Head, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH};
+pub use chain::{
+    Head, PROOFS_TABLE, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH, is_withheld_row,
+};
 pub use claim::{CHUNK_TOKENS, Claim, Equivocation, Filing, Receipt, SignedTokens};
 pub use claim_summary::{ClaimNote, ClaimSummary, Prefix};
+pub use contradiction::{Contradiction, Discrepancy};
 pub use earlier_order::EarlierOrder;
 pub use economics::Economics;
 pub use end_permit::EndPermit;
@@ -88,12 +94,14 @@ pub use query::{
 };
 pub use refusal::{BadPayload, Fund, Refusal, Retry};
 pub use sale::{BusyCause, CROWDING, Decline, Delivery, Lack};
+pub use sealed::{Seal, Sealed};
 pub use settings::{GameParams, Genesis, REPLICAS};
 pub use signed::{Identity, Signable, Signed};
 pub use signed_batch::{LoggedBatch, SignedBatch};
 pub use span::Span;
 pub use speed::Speed;
 pub use status::{By, Side, Status, Verdict};
+pub use step_proof::{Step, StepProof, Transition};
 pub use steps::STEP_TOKENS;
 pub use stops::{
     Reasoning, ReasoningStart, StopRule, StopScanner, StopSearch, StopString, StopText, TokenKind,

@@ -9,7 +9,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::{Domain, LEAF_BYTES, Leaf, Tree, climb, depth_for, leaf_at};
 use tollgate_meter::{Unit, charge};
-use tollgate_vm::{TOKEN_DEPTH, tokens_root};
+use tollgate_vm::{MAX_TOKENS, TOKEN_DEPTH, tokens_root};
 
 use crate::steps::{STEP_LEAVES, Steps};
 use crate::{Root, Salt, Token};
@@ -108,18 +108,38 @@ pub struct OutputLeaf {
     pub path: Vec<Root>,
 }
 
+/// The tree that an [`OutputLeaf`] is part of. It tells nothing of the leaf's tokens that the claim does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LeafPlace {
+    root: Root,
+    is_masked: bool,
+    depth: u8,
+}
+
+impl LeafPlace {
+    /// Whether that tree is the output of `len` tokens under `root`.
+    pub fn is_in(self, root: Root, len: u32) -> bool {
+        self.root == root && self.depth == shape(self.is_masked, len as usize).1
+    }
+}
+
 impl OutputLeaf {
-    /// Its tokens, each with its place, if it is part of the output of `len` tokens under `root`.
-    pub fn tokens_under(&self, root: Root, len: u32) -> Option<Vec<(u32, Token)>> {
-        let (leaf_tokens, depth) = shape(self.is_masked, len as usize);
-        let first = self.index.checked_mul(leaf_tokens as u32).filter(|&first| first < len)?;
-        if self.path.len() != usize::from(depth) {
-            return None;
-        }
-        let top = climb(&self.bytes, self.index as usize, &self.path);
-        let top = if self.is_masked { MASKED.hash(top.as_bytes()) } else { top };
+    /// Its tokens, each with its place. Those past the output's end are padding.
+    pub(crate) fn tokens(&self) -> impl Iterator<Item = (u32, Token)> {
+        let (leaf_tokens, _) = shape(self.is_masked, 0);
+        let first = u64::from(self.index) * leaf_tokens as u64;
+        let places = (first..).map_while(|place| u32::try_from(place).ok());
         let tokens = self.bytes.as_chunks().0.iter().copied().map(Token::from_le_bytes);
-        (top == root).then(|| (first..len).zip(tokens).take(leaf_tokens).collect())
+        places.zip(tokens).take(leaf_tokens)
+    }
+
+    /// Where its path leads. None if no output has so long a path.
+    pub(crate) fn place(&self) -> Option<LeafPlace> {
+        let depth = u8::try_from(self.path.len()).ok();
+        let depth = depth.filter(|&depth| depth <= masked_depth(MAX_TOKENS))?;
+        let top = climb(&self.bytes, self.index as usize, &self.path);
+        let root = if self.is_masked { MASKED.hash(top.as_bytes()) } else { top };
+        Some(LeafPlace { root, is_masked: self.is_masked, depth })
     }
 }
 
@@ -129,6 +149,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    impl OutputLeaf {
+        fn tokens_under(&self, root: Root, len: u32) -> Option<Vec<(u32, Token)>> {
+            let tokens = Vec::from_iter(self.tokens().filter(|&(place, _)| place < len));
+            (self.place()?.is_in(root, len) && !tokens.is_empty()).then_some(tokens)
+        }
+    }
 
     proptest! {
         #[test]

@@ -1,6 +1,7 @@
 //! What anyone can ask the judge. A party can rebuild all that it needs from the replies, so it
 //! can afford to lose its disk or its place in the feed.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Access, AnswerId, AnswerNo, AssertionNo, AuditView, ClaimNote, Credits, Economics, Fingerprint,
     GameParams, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, ReadRequest,
-    Receipt, Refusal, Root, SeatView, SequenceNo, Side, Signed, Span, Speed, Staffing, Status,
-    Total, Transcript, Verdict, Work,
+    Receipt, Refusal, Root, Sealed, SeatView, SequenceNo, Side, Signed, Span, Speed, Staffing,
+    Status, Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -48,6 +49,14 @@ pub enum Query {
         answer: AnswerNo,
         /// Whose game. Of several, the latest is given.
         challenger: PartyKey,
+    },
+    /// The proof of one assertion's step, if the judge has run it and has not pruned it. It is withheld unless the
+    /// connection's key may read the answer.
+    StepProof {
+        /// The answer.
+        answer: AnswerNo,
+        /// The assertion.
+        assertion: AssertionNo,
     },
     /// The transcripts that have not been pruned, in log order. That of a settled answer whose window
     /// closed more than the retention ago is given only to a scope that names it.
@@ -90,6 +99,7 @@ pub enum Reply {
     Answer(Option<AnswerView>),
     Purchase(PurchaseView),
     GameHistory(Option<GameHistory>),
+    StepProof(Option<Sealed<Arc<[u8]>>>),
     Transcripts(Page<Transcript>),
     Access(Access),
     ClaimNotes(Page<ClaimNote>),
@@ -109,6 +119,17 @@ impl Query {
     /// A `games_from` that is past every game, for whoever wants only the claim.
     pub const NO_GAMES: u64 = u64::MAX;
 
+    /// The answers whose tokens the reply can show, to a connection whose key may read them.
+    pub fn tokens_shown(&self) -> Option<Cow<'_, Scope>> {
+        if let Self::Transcripts(scope) = self {
+            Some(Cow::Borrowed(scope))
+        } else if let &(Self::GameHistory { answer, .. } | Self::StepProof { answer, .. }) = self {
+            Some(Cow::Owned(Scope::Only(vec![answer])))
+        } else {
+            None
+        }
+    }
+
     /// How much it can cost to answer, where one lookup with a small reply is 1.
     pub fn weight(&self) -> u32 {
         match self {
@@ -122,6 +143,7 @@ impl Query {
             | Self::Offers { .. }
             | Self::Answer { .. }
             | Self::GameHistory { .. }
+            | Self::StepProof { .. }
             | Self::Transcripts(_)
             | Self::SignedRead(_)
             | Self::ClaimNotes(_)
@@ -421,8 +443,16 @@ pub struct GameHistory {
     pub start_root: Root,
     /// The assertions on the way.
     pub rounds: Vec<HistoryRound>,
-    /// The step proof, if the last is a step that has been proven.
-    pub proof: Option<Arc<[u8]>>,
+    /// The step proof, if the last is a step that has been proven. It is withheld unless the connection's key may
+    /// read the answer.
+    pub proof: Option<Sealed<Arc<[u8]>>>,
+}
+
+impl GameHistory {
+    /// The step proof, if there is one and it is not withheld.
+    pub fn open_proof(&self) -> Option<Arc<[u8]>> {
+        self.proof.as_ref()?.open().cloned()
+    }
 }
 
 /// One assertion of a game.

@@ -1,13 +1,9 @@
 //! An interval with the fingerprints at its ends, and the check of its one step.
-//!
-//! The judge cannot turn a fingerprint of memory into one of the machine around that memory. So a
-//! node's steps keep the two fingerprints of memory between which the node was picked, and the
-//! hand-over from the graph to the VM is checked in the proof, which carries the whole machine.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_vm::{BadProof, Image, Machine, Stepped};
+use tollgate_vm::{BadProof, Image, Stepped};
 
-use crate::{Bisection, Cut, Fingerprint, Interval, Manifest, NodeIndex, Root, StepIndex};
+use crate::{Bisection, Cut, Fingerprint, Interval, Manifest, NodeIndex, Root, Step};
 
 /// A stretch of a run. Both sides accept the state at its start, and only one that at its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -73,25 +69,11 @@ impl Span {
         start_root: Root,
         proof: &[u8],
     ) -> Result<(Stepped, Option<Fingerprint>), BadProof> {
-        let (node, step) = self.interval.lone_step().ok_or(BadProof::Start)?;
-        let fingerprint = |cut, root| Fingerprint::new(start_root, cut, root);
-        let is_start = |machine: &Machine, memory| match step {
-            StepIndex(0) => {
-                *machine == Machine::entering(node)
-                    && fingerprint(Cut::Node(node), memory) == self.start
-            }
-            _ => fingerprint(Cut::Step(node, step), machine.root(memory)) == self.start,
-        };
-        let stepped = image.run_step_from(is_start, proof)?;
-
-        let next = StepIndex(step.0 + 1);
-        let reached = if next.0 == steps(node) {
-            let after_node = Cut::Node(NodeIndex(node.0 + 1));
-            (stepped.after == Machine::HALTED).then(|| fingerprint(after_node, stepped.memory))
-        } else {
-            Some(fingerprint(Cut::Step(node, next), stepped.root))
-        };
-        Ok((stepped, reached))
+        let (node, index) = self.interval.lone_step().ok_or(BadProof::Start)?;
+        let is_last = index.0.checked_add(1) == Some(steps(node));
+        let step = Step { image: *image, start_root, node, index, is_last };
+        let (stepped, start, end) = step.run(proof)?;
+        if start == self.start { Ok((stepped, end)) } else { Err(BadProof::Start) }
     }
 }
 

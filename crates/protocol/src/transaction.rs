@@ -3,14 +3,12 @@
 //! Each transaction names the state that it leads to, never an increment, so doing it twice is the
 //! same as doing it once. Retries and replays are therefore harmless, and nobody keeps a nonce.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Admission, AnswerId, AnswerNo, Answers, AssertionNo, Claim, ClusterId, Credits, Economics,
-    Equivocation, Manifest, Move, PartyKey, PassProof, Permit, Reach, Refusal, Root, SignedDigest,
-    Speed, Tariff,
+    Admission, AnswerId, AnswerNo, Answers, AssertionNo, Claim, ClusterId, Contradiction, Credits,
+    Economics, Manifest, Move, PartyKey, PassProof, Permit, Reach, Refusal, Root, SignedDigest,
+    Speed, StepProof, Tariff,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -45,12 +43,12 @@ pub enum Transaction {
         answer: AnswerNo,
         /// An assertion about a single step.
         assertion: AssertionNo,
-        /// The parts of the machine that the step touches.
-        proof: Arc<[u8]>,
+        /// What the step does.
+        proof: Box<StepProof>,
     } = 4,
     /// Anyone shows that a server streamed other tokens than it claimed. That overturns a pending answer.
     /// A final one stays final, and its buyer is refunded if its tokens are still kept.
-    Contradict(Box<Equivocation>),
+    Contradict(Box<Contradiction>),
     /// A party moves credits from its balance to its stake.
     Stake {
         /// All that it has ever staked, this included.
@@ -340,7 +338,8 @@ impl Transaction {
     /// How many signatures [`check`](Self::check) verifies.
     pub fn signatures(&self) -> u64 {
         match self {
-            Self::Claim(_) | Self::Contradict(_) => 1,
+            Self::Claim(_) => 1,
+            Self::Contradict(contradiction) => contradiction.evidence.open().is_some().into(),
             Self::Challenge { .. }
             | Self::ChallengeAgain { .. }
             | Self::ChallengeMany { .. }
@@ -392,7 +391,7 @@ impl Transaction {
             | Self::Defend { answer, .. }
             | Self::Pass { answer, .. }
             | Self::Prove { answer, .. } => Some(*answer),
-            Self::Contradict(contradiction) => Some(contradiction.answer),
+            Self::Contradict(contradiction) => Some(contradiction.discrepancy.answer),
             Self::Claim(_)
             | Self::ChallengeMany { .. }
             | Self::Stake { .. }
@@ -417,6 +416,34 @@ impl Transaction {
         }
     }
 
+    /// Whether it has [sealed](crate::Sealed) evidence, in either form.
+    pub fn is_sealed(&self) -> bool {
+        matches!(self, Self::Prove { .. } | Self::Contradict(_))
+    }
+
+    /// Whether it has only the seal of its evidence. It then fails its [check](Self::check).
+    pub fn is_withheld(&self) -> bool {
+        matches!(self, Self::Prove { proof, .. } if proof.bytes.open().is_none())
+            || matches!(self, Self::Contradict(it) if it.evidence.open().is_none())
+    }
+
+    /// The form that strangers get.
+    pub fn withheld(&self) -> Self {
+        if let &Self::Prove { answer, assertion, ref proof } = self {
+            Self::Prove { answer, assertion, proof: proof.withheld().into() }
+        } else if let Self::Contradict(contradiction) = self {
+            Self::Contradict(contradiction.withheld().into())
+        } else {
+            self.clone()
+        }
+    }
+
+    /// Whether [`check_form`](Self::check_form) has nothing to do, so that timing it would be all of its cost.
+    pub fn has_trivial_form(&self) -> bool {
+        matches!(self, Self::Challenge { .. } | Self::ChallengeMany { .. })
+            || (self.lane() == TrafficClass::Moves && !self.is_sealed())
+    }
+
     /// All the checks that need no state. Every replica makes them before it stores the
     /// transaction; the rules take them as made.
     pub fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
@@ -428,8 +455,8 @@ impl Transaction {
     pub fn inner_signature(&self, cluster: ClusterId) -> Option<SignedDigest> {
         if let Self::Claim(claim) = self {
             Some(claim.order.signed_digest(cluster))
-        } else if let Self::Contradict(evidence) = self {
-            Some(evidence.excerpt.signed_digest(cluster))
+        } else if let Self::Contradict(contradiction) = self {
+            Some(contradiction.evidence.open()?.excerpt.signed_digest(cluster))
         } else {
             assert_eq!(self.signatures(), 0, "no signature may go unverified");
             None
@@ -440,10 +467,8 @@ impl Transaction {
     pub fn check_form(&self, signer: PartyKey) -> Result<(), Refusal> {
         match self {
             Self::Claim(claim) => claim.check_form(signer),
-            Self::Contradict(evidence) if !evidence.excerpt.body.is_well_formed() => {
-                Err(Refusal::malformed("an excerpt holds from 1 to 256 tokens"))
-            }
-            Self::Contradict(_) => Ok(()),
+            Self::Prove { proof, .. } => proof.check(),
+            Self::Contradict(contradiction) => contradiction.check(),
             Self::Offer { offer: Some(offer), .. }
                 if offer.name.len() > 64 || offer.endpoint.len() > 256 =>
             {
@@ -463,7 +488,6 @@ impl Transaction {
             | Self::Move(_)
             | Self::StandBy { .. }
             | Self::Defend { .. }
-            | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
             | Self::Raise { .. }
@@ -497,7 +521,14 @@ fn transactions_keep_their_tags_and_retired_tags_are_refused() {
     let (answer, contest, model) = (AnswerNo(0), AssertionNo(0), Root::from([0; 32]));
     for (tag, transaction) in [
         (1, Transaction::challenge(answer)),
-        (4, Transaction::Prove { answer, assertion: contest, proof: [].into() }),
+        (
+            4,
+            Transaction::Prove {
+                answer,
+                assertion: contest,
+                proof: StepProof::of_no_step(&[]).into(),
+            },
+        ),
         (20, Transaction::ChallengeAgain { answer, refunds: false, serial: 0 }),
         (23, Transaction::Process { number: 0, is_running: true }),
         (29, Transaction::Defend { answer, contest }),

@@ -1,9 +1,7 @@
 //! Moves and step proofs. What they lead to is decided by the [tree](tollgate_game_tree).
 
-use std::sync::Arc;
-
 use tollgate_game_tree::Backed;
-use tollgate_protocol::{AnswerNo, Answers, AssertionNo, Effect, Move, Refusal, Side};
+use tollgate_protocol::{AnswerNo, Answers, AssertionNo, Effect, Move, Refusal, Side, StepProof};
 
 use crate::budget::Budget;
 use crate::dispute::Dispute;
@@ -77,21 +75,22 @@ impl State {
     }
 
     /// The outcome is objective and a bad proof changes nothing, so it does not matter who sent it.
+    /// Replicas have run it before the log, so only the transition that it states is read here.
     pub fn prove(
         &mut self,
         dispute: &mut Dispute,
         assertion: AssertionNo,
-        proof: &Arc<[u8]>,
+        proof: &StepProof,
     ) -> Result<(), Refusal> {
         self.ask_tree(dispute, |tree, host| {
             tree.prove(host, assertion, |host, step| {
                 let answer = &host.dispute.answer;
                 let manifest = host.state.manifest(answer.model);
-                let reaches_end = step.span.check_step(manifest, answer.start_root, proof);
-                Ok(reaches_end.map_err(|_| Refusal::BadProof)?)
+                let reaches_end = proof.reaches_end_of(step.span, manifest, answer.start_root);
+                Ok(reaches_end.ok_or(Refusal::BadProof)?)
             })
         })?;
-        self.keep_proof(dispute, assertion, proof);
+        self.keep_proof(dispute, assertion, proof.bytes.stored());
         Ok(())
     }
 }

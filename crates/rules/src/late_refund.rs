@@ -8,7 +8,7 @@
 //! server's free stake and its balance. To keep the collateral locked would double the stake that every honest
 //! server needs.
 
-use tollgate_protocol::{Credits, Equivocation, Event, Refusal, Status};
+use tollgate_protocol::{Credits, Discrepancy, Event, Refusal, Status};
 
 use crate::answer::Answer;
 use crate::state::State;
@@ -26,7 +26,7 @@ impl Answer {
 
 impl State {
     /// Takes a contradiction of an answer that is final.
-    pub fn refund_late(&mut self, evidence: &Equivocation) -> Result<(), Refusal> {
+    pub fn refund_late(&mut self, evidence: &Discrepancy) -> Result<(), Refusal> {
         const TOO_LATE: Refusal = Refusal::Settled(Status::Final);
         let mut answer = self.answer(evidence.answer)?;
         self.check_contradiction(&answer, evidence).map_err(|_| TOO_LATE)?;

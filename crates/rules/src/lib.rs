@@ -74,7 +74,7 @@ mod verdict;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AnswerNo, ClusterId, Effect, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey, Refusal,
-    SignedDigest, Status, TrafficClass, Transaction, Verifier, all_valid,
+    SignedDigest, Status, Transaction, Verifier, all_valid,
 };
 
 pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound, receipt_in_row};
@@ -135,19 +135,34 @@ impl Entry {
         signatures: &mut Vec<SignedDigest>,
         observer: &mut impl Observer,
     ) -> Result<(), Refusal> {
+        self.check_each(cluster, signatures, observer, |_| true)
+    }
+
+    /// The same for a reader of the log, who may have been given only the seal of some evidence. What such
+    /// evidence is said to show goes unchecked.
+    pub fn check_given_form(
+        &self,
+        cluster: ClusterId,
+        signatures: &mut Vec<SignedDigest>,
+    ) -> Result<(), Refusal> {
+        self.check_each(cluster, signatures, &mut (), |transaction| !transaction.is_withheld())
+    }
+
+    fn check_each(
+        &self,
+        cluster: ClusterId,
+        signatures: &mut Vec<SignedDigest>,
+        observer: &mut impl Observer,
+        is_checked: impl Fn(&&Transaction) -> bool,
+    ) -> Result<(), Refusal> {
         let Self::Transactions { batch, skipped } = self else { return Ok(()) };
         batch.body.check_size()?;
         signatures.push(batch.signed_digest(cluster));
         observer.checked();
-        for transaction in batch.body.without(skipped).flatten() {
+        for transaction in batch.body.without(skipped).flatten().filter(is_checked) {
             transaction.check_form(batch.signer)?;
             signatures.extend(transaction.inner_signature(cluster));
-            // Moves have nothing to check here, and reading a clock would be all their cost.
-            let is_challenge = matches!(
-                transaction,
-                Transaction::Challenge { .. } | Transaction::ChallengeMany { .. }
-            );
-            if !is_challenge && transaction.lane() != TrafficClass::Moves {
+            if !transaction.has_trivial_form() {
                 observer.checked();
             }
         }
@@ -240,7 +255,8 @@ impl<S: Store> Rules<S> {
             Transaction::Prove { answer, assertion, proof } => {
                 self.play(*answer, observer, |state, d| state.prove(d, *assertion, proof))
             }
-            Transaction::Contradict(evidence) => {
+            Transaction::Contradict(contradiction) => {
+                let evidence = &contradiction.discrepancy;
                 match self.play(evidence.answer, observer, |state, d| state.contradict(d, evidence))
                 {
                     Err(Refusal::Settled(Status::Final)) => {

@@ -1,4 +1,4 @@
-//! Who may read an answer's tokens.
+//! Who may read an answer's tokens, and the step proofs that show some of them.
 //!
 //! Whoever has a game in play on an answer, or owes its audit, may always read it. So an operator who removes a
 //! reader makes nobody forfeit. That opens no door to strangers, because only a key that may read an answer
@@ -7,7 +7,8 @@
 use std::ops::Bound;
 
 use tollgate_protocol::{
-    Access, Admission, AnswerId, AnswerNo, MOST_READERS, PartyKey, Query, Refusal, Scope,
+    Access, Admission, AnswerId, AnswerNo, GameHistory, MOST_READERS, PartyKey, Query, Refusal,
+    Reply, Scope, Sealed,
 };
 
 use crate::answer::Answer;
@@ -123,11 +124,10 @@ impl State {
 
 impl<S: Store> Rules<S> {
     /// What is left of `query` for a `reader` that has proven this key, or none. Every query from outside
-    /// the process must pass through here before it is [answered](Self::query).
+    /// the process must pass through here before it is [answered](Self::query_as).
     pub fn screen(&self, reader: Option<PartyKey>, query: Query) -> Result<Query, Refusal> {
-        let state = &self.state;
         let Query::Transcripts(scope) = &query else { return Ok(query) };
-        if reader.map_or(state.readers.is_public, |key| state.access(key).reads_all()) {
+        if self.reads_all(reader) {
             return Ok(query);
         }
         let Scope::Only(named) = scope else { return Err(Refusal::NotAdmitted) };
@@ -139,6 +139,25 @@ impl<S: Store> Rules<S> {
             return Err(Refusal::NotAdmitted);
         }
         Ok(Query::Transcripts(Scope::Only(screened)))
+    }
+
+    /// The reply to `query`, less any step proof of an answer that `reader` may not read.
+    pub fn query_as(&self, reader: Option<PartyKey>, query: &Query) -> Reply {
+        let mut reply = self.query(query);
+        if let &(Query::GameHistory { answer, .. } | Query::StepProof { answer, .. }) = query
+            && let Reply::GameHistory(Some(GameHistory { proof: Some(proof), .. }))
+            | Reply::StepProof(Some(proof)) = &mut reply
+            && !self.reads_all(reader)
+            && self.is_withheld(reader, answer, State::has_game_or_audit)
+        {
+            *proof = Sealed::withheld(proof);
+        }
+        reply
+    }
+
+    /// Whether a `reader` that has proven this key, or none, may read every answer.
+    pub fn reads_all(&self, reader: Option<PartyKey>) -> bool {
+        reader.map_or(self.state.readers.is_public, |key| self.state.access(key).reads_all())
     }
 
     /// The keys `after` this one that the operator has removed, in order, each with that decision's version.

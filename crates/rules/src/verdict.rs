@@ -1,7 +1,7 @@
 //! How games end and answers are settled, and who gets what.
 
 use tollgate_game_tree::PlayerId;
-use tollgate_protocol::{By, Credits, Equivocation, Event, Refusal, Side, Status};
+use tollgate_protocol::{By, Credits, Discrepancy, Event, Refusal, Side, Status};
 
 use crate::answer::Answer;
 use crate::dispute::Dispute;
@@ -29,7 +29,7 @@ impl State {
     pub fn contradict(
         &mut self,
         dispute: &mut Dispute,
-        evidence: &Equivocation,
+        evidence: &Discrepancy,
     ) -> Result<(), Refusal> {
         let has_games = dispute.open_games() > 0;
         let answer = &mut dispute.answer;
@@ -55,11 +55,10 @@ impl State {
     pub fn check_contradiction(
         &self,
         answer: &Answer,
-        evidence: &Equivocation,
+        evidence: &Discrepancy,
     ) -> Result<(), Refusal> {
-        let excerpt = &evidence.excerpt;
-        let holds = excerpt.signer == self.ledger[answer.server].key
-            && excerpt.body.id == answer.id
+        let holds = evidence.server == self.ledger[answer.server].key
+            && evidence.id == answer.id
             && evidence.holds(answer.output_root, answer.lengths.output, answer.flags.is_cut_short);
         if holds { Ok(()) } else { Err(Refusal::NoContradiction) }
     }

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tollgate_judge_state::{LocalHost, describe_footprint};
 use tollgate_mirror::{Config, History, Mirror, Status};
+use tollgate_protocol::Identity;
 use tollgate_service::{Probes, in_bulkhead};
 use tollgate_wire::{Directory, Encodings, Judge, MirrorUrl, REQUESTS};
 
@@ -35,6 +36,14 @@ pub struct Args {
     /// Where to serve /livez, /readyz, /metrics and /v1/status
     #[arg(long, value_name = "ADDRESS")]
     http: SocketAddr,
+
+    // Lets the mirror check the step proofs and contradictions of private answers. It is off by
+    // default because anyone may run a mirror, and only the operator can admit a key. Turn it on for
+    // a mirror that may hold buyers' tokens. See journal/sealed-evidence.md.
+    /// The key file of an admitted reader, so that it checks every verdict. Its data then holds some tokens of
+    /// disputed answers [default: none, and in a private market it lists the verdicts that it could not check]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
 
     // Takes feeds off the judge. With 200 feeds at 1,000 purchases a second, the replicas used 3.21
     // cores in place of 3.57, and the mirror 0.36 in place of 0.17. It is off until an address is
@@ -59,8 +68,10 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     tollgate_service::run_probed_with(args.http, routes(status.clone()), async |probes, stop| {
         let directory = link::directory(&args.cluster, Some(&args.data))?;
         let in_data = || format!("cannot use {}", args.data.display());
+        let reader = args.key.as_deref().map(tollgate_wire::read_key).transpose()?;
         link::exit_at_other_settings(&directory);
-        let (config, threads) = configure(&args, &directory, probes).await.with_context(in_data)?;
+        let (config, threads) =
+            configure(&args, &directory, reader, probes).await.with_context(in_data)?;
         let mirror = Mirror::open(config).await.with_context(in_data)?;
         publish(probes, status.get_or_init(|| mirror.status()));
         if let Some(address) = args.relay {
@@ -82,6 +93,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 async fn configure(
     args: &Args,
     directory: &Directory,
+    reader: Option<Identity>,
     probes: &Probes,
 ) -> anyhow::Result<(Config, impl Send + use<>)> {
     let genesis = directory.cluster().genesis;
@@ -101,7 +113,8 @@ async fn configure(
     let config = Config {
         history: Some(history.into()),
         genesis,
-        judge: Arc::new(directory.clone()),
+        is_admitted: reader.is_some(),
+        judge: Arc::new(reader.map_or_else(|| directory.clone(), |it| directory.as_party(&it))),
         upstream: args.upstream.clone().map(|url| Arc::new(url) as _),
         seed: u64::from_le_bytes(tollgate_wire::random()),
         host,
@@ -161,6 +174,9 @@ fn publish(probes: &Probes, status: &watch::Receiver<Status>) {
         "Public texts that the judge dropped before it fetched them",
         |it| it.texts_missed as f64,
     );
+    gauge("mirror_unchecked_verdicts", "Verdicts whose evidence was withheld from it", |it| {
+        it.unchecked_verdicts as f64
+    });
     gauge("mirror_lag_seconds", "Log time that is signed and not yet verified", |it| {
         it.lag_ms() as f64 / 1e3
     });

@@ -18,8 +18,6 @@ use crate::old_log::OldLog;
 const FINDINGS: &str = "deviation.json";
 /// The data directory's format since which the findings have had checksums.
 const CHECKSUMS_FORMAT: u32 = 5;
-/// The format since which the archive has been as it is now.
-const PRESENT_ARCHIVE_FORMAT: u32 = 7;
 /// The format since which a base may be an upgrade's state.
 const UPGRADED_BASES_FORMAT: u32 = 7;
 
@@ -60,12 +58,7 @@ impl OldMirror<'_> {
     /// Whether this file or folder is one that the upgrade replaces.
     pub fn is_replaced(&self, name: &str) -> bool {
         ["state", "log", FINDINGS].contains(&name)
-            || ["base", "stretch"].iter().any(|start| name.starts_with(start))
-            || self.has_old_archive() && name.starts_with("archive.sqlite")
-    }
-
-    fn has_old_archive(&self) -> bool {
-        self.format < PRESENT_ARCHIVE_FORMAT
+            || ["base", "stretch", "archive.sqlite"].iter().any(|start| name.starts_with(start))
     }
 
     /// Fails if it is a replica's, or if the mirror has stopped. It then has a log that the judge has left.
@@ -125,9 +118,7 @@ impl OldMirror<'_> {
         if let Some(status) = self.findings()? {
             status.save(&folder)?;
         }
-        if self.has_old_archive() {
-            tollgate_archive::convert(self.data, draft, genesis)?;
-        }
+        tollgate_archive::convert(self.data, draft, genesis)?;
         let Some(conversion) = conversion else { return Ok(()) };
         let head = conversion.head();
         let last_index = self.last_signed_head()?.map_or(0, |it| it.index);

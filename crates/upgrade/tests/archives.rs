@@ -86,24 +86,39 @@ fn is_text(path: &str) -> bool {
     path.ends_with("/text")
 }
 
+fn is_proof(path: &str) -> bool {
+    path.ends_with("/proof")
+}
+
+/// Has the buyer of every answer publish it.
+fn publish_all(fixture: &Fixture, mirror: &Path, mut rules: Rules<MemoryStore>) {
+    let mut recorder = Recorder::open(mirror, &genesis(fixture)).unwrap();
+    let archive = Archive::open(mirror).unwrap();
+    for no in (0..archive.head.counts.claimed).map(AnswerNo) {
+        let answer = archive.answer(AnswerRef::No(no)).unwrap().unwrap();
+        rules.transact(answer.user.key, &Transaction::Publish { id: answer.receipt.id }).unwrap();
+    }
+    recorder.record(recorder.last_index() + 1, &[], &[], &mut rules).unwrap();
+    recorder.flush(&mut rules).unwrap().wait().unwrap();
+}
+
 #[test]
-fn a_converted_archive_shows_an_old_text_only_once_its_buyer_has_published_it() {
+fn a_converted_archive_shows_an_old_text_or_proof_only_once_its_buyer_has_published_it() {
     let fixture = Fixture::unpack(PAGES);
     let mirror = convert(&fixture).unwrap();
-    let mut rules = start_mirror(&fixture, &mirror, 0);
+    let rules = start_mirror(&fixture, &mirror, 0);
     let read = explore(&mirror);
-    let texts = Vec::from_iter(pages(&fixture).filter(|(path, _)| is_text(path)));
-    assert!(!texts.is_empty());
-    let mut recorder = Recorder::open(&mirror, &genesis(&fixture)).unwrap();
-    for (path, old) in texts {
-        assert_eq!(read(path), "private");
-        let answer = read(path.trim_end_matches("/text"));
-        let buyer = answer["user"]["key"].as_str().unwrap().parse().unwrap();
-        let id = answer["id"].as_str().unwrap().parse().unwrap();
-        rules.transact(buyer, &Transaction::Publish { id }).unwrap();
-        recorder.record(recorder.last_index() + 1, &[], &[], &mut rules).unwrap();
-        recorder.flush(&mut rules).unwrap().wait().unwrap();
-        assert_eq!(&read(path), old);
+    let private =
+        Vec::from_iter(pages(&fixture).filter(|(path, _)| is_text(path) || is_proof(path)));
+    let proven = Vec::from_iter(pages(&fixture).filter(|(_, page)| page["ruling"].is_object()));
+    assert!(private.len() > proven.len() && !proven.is_empty());
+    private.iter().for_each(|(path, _)| assert_eq!(read(path), "private"));
+    proven.iter().for_each(|(path, _)| assert_eq!(read(path)["ruling"], Value::Null));
+
+    publish_all(&fixture, &mirror, rules);
+    private.iter().for_each(|&(path, old)| assert_eq!(&read(path), old));
+    for (path, old) in proven {
+        assert_keeps(&old["ruling"], &read(path)["ruling"], &[], path);
     }
 }
 
@@ -112,7 +127,7 @@ fn a_converted_archive_shows_all_that_the_old_explorer_showed() {
     let fixture = Fixture::unpack(PAGES);
     let read = explore(&convert(&fixture).unwrap());
     let mut resumed = 0;
-    for (path, old) in pages(&fixture).filter(|(path, _)| !is_text(path)) {
+    for (path, old) in pages(&fixture).filter(|(path, _)| !is_text(path) && !is_proof(path)) {
         let mut new = read(path);
         // A timeout that was resumed is now a lost game of its own.
         if old["games"][0]["resumptions"] == 1 {
@@ -123,8 +138,8 @@ fn a_converted_archive_shows_all_that_the_old_explorer_showed() {
         } else {
             assert_eq!(new["game_count"], old["game_count"]);
         }
-        // Pending answers wait to be copied from the upgraded state.
-        assert_keeps(old, &new, &["game_count", "is_uncopied"], path);
+        // Pending answers wait to be copied from the upgraded state, and a ruling is as private as its proof.
+        assert_keeps(old, &new, &["game_count", "is_uncopied", "ruling"], path);
     }
     assert_eq!(resumed, 1);
 }
@@ -146,7 +161,8 @@ fn a_game_that_the_upgrade_starts_again_keeps_its_earlier_moves() {
 #[test]
 fn a_new_mirror_shows_the_picks_and_proofs_of_old_games_from_a_snapshot() {
     let fixture = Fixture::unpack(PAGES);
-    start_mirror(&fixture, &fixture.path("new"), 1);
+    let rules = start_mirror(&fixture, &fixture.path("new"), 1);
+    publish_all(&fixture, &fixture.path("new"), rules);
     let read = explore(&fixture.path("new"));
     let proven = Vec::from_iter(pages(&fixture).filter(|(_, page)| page["ruling"].is_object()));
     for &(path, old) in &proven {
@@ -203,4 +219,35 @@ fn a_step_proof_that_an_earlier_release_saved_verifies_and_is_saved_again_unchan
         assert_eq!([ruling.winner, ruling.claimed_by], ["challenger", "server"]);
         assert_eq!(step.to_json().parse::<Value>().unwrap(), file.parse::<Value>().unwrap());
     }
+}
+
+/// The rows of `table`, in the order of its first columns.
+fn rows(archive: &Path, table: &str) -> Vec<Vec<rusqlite::types::Value>> {
+    let db = rusqlite::Connection::open(archive.join("archive.sqlite")).unwrap();
+    let mut select = db.prepare(&format!("SELECT * FROM {table} ORDER BY 1, 2, 3")).unwrap();
+    let columns = select.column_count();
+    let rows = select.query_map([], |row| (0..columns).map(|column| row.get(column)).collect());
+    rows.unwrap().map(Result::unwrap).collect()
+}
+
+#[test]
+fn an_archive_of_format_7_keeps_every_row_and_shows_no_private_proof() {
+    let fixture = Fixture::unpack("630d404a");
+    let (old, new) = (fixture.path(OLD_MIRROR), convert(&fixture).unwrap());
+    let tables = "models clock totals gaps accounts answers starts tokens games assertions proofs \
+                  turns picks intervals";
+    for table in tables.split_whitespace().chain(["sales WHERE price != 0 OR collateral != 0"]) {
+        assert_eq!(rows(&new, table), rows(&old, table), "{table}");
+    }
+    let archive = Archive::open(&new).unwrap();
+    assert_eq!(archive.head.counts.claimed, rows(&old, "answers").len() as u64);
+    assert_eq!(archive.unchecked(1).unwrap().count, 0);
+
+    let read = explore(&new);
+    let overturned = read("answers?list=overturned")["rows"][0]["number"].take();
+    let game = read(&format!("answers/{overturned}"))["games"][0]["id"].take();
+    let path = format!("answers/{overturned}/games/{}", game.as_str().unwrap());
+    let page = read(&path);
+    assert_eq!((&page["has_proof"], &page["ruling"]), (&true.into(), &Value::Null));
+    assert_eq!(read(&format!("{path}/proof")), "private");
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrayvec::ArrayString;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -115,6 +116,8 @@ pub struct Heartbeat {
     pub lag_ms: u64,
     /// How its log runs.
     pub history: Option<crate::History>,
+    /// Why it is holding log time back, if it leads and is. That is a name for people, as in its `/v1/status`.
+    pub pause: Option<ArrayString<24>>,
 }
 
 /// A signed batch on its way in.

@@ -17,8 +17,14 @@ struct Beacon(u64);
 
 impl Judge for Beacon {
     fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
-        let heartbeat =
-            Heartbeat { term: self.0, leader: None, now: LogTime(0), lag_ms: 0, history: None };
+        let heartbeat = Heartbeat {
+            term: self.0,
+            leader: None,
+            now: LogTime(0),
+            lag_ms: 0,
+            history: None,
+            pause: None,
+        };
         let beat = move |()| tokio::time::sleep(Duration::from_millis(10)).map(move |()| heartbeat);
         stream::repeat(()).then(beat).boxed()
     }

@@ -96,7 +96,7 @@ impl Arena {
         }
         let story = self.story(answer, key).expect("the challenge was accepted");
         let verdict = story.game.verdict.expect("a game with no duty is over");
-        Ok(Chronicle { rounds, end: story.game.interval, proof: story.proof, verdict })
+        Ok(Chronicle { rounds, end: story.game.interval, proof: story.open_proof(), verdict })
     }
 
     /// Has `party` make the move for `pending_move`, and returns it, or else lets its time run out.

@@ -6,7 +6,7 @@
 use tollgate_merkle::Leaf;
 use tollgate_model::{Boundary, Engine, Replay};
 use tollgate_player::{Agreeing, Trace};
-use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex, Token};
+use tollgate_protocol::{Image, Interval, NodeIndex, Root, StepIndex, Token};
 use tollgate_vm::{Machine, Prover, Ram, Segment, Timeline};
 
 use crate::Edit;
@@ -217,6 +217,10 @@ impl Trace for EditedReplay {
         let agreed = prover.run_while_agreed(rom, patch.legs(rom, node, start, cuts), agreeing);
         self.checkpoint = Some((node, cuts[..agreed].last().copied().unwrap_or(start), prover));
         agreed
+    }
+
+    fn image(&self) -> Image {
+        self.replay.image()
     }
 
     fn start_root(&self) -> Root {

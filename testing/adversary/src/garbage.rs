@@ -2,7 +2,7 @@
 
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Batch, ClusterId, Dissection, Fingerprint, Identity,
-    MAX_TRANSACTION_BYTES, Move, Transaction, encode,
+    MAX_TRANSACTION_BYTES, Move, StepProof, Transaction, encode,
 };
 
 use crate::Rng;
@@ -17,7 +17,7 @@ pub(crate) fn garbage(sender: &Identity, cluster: ClusterId, due: &Transaction) 
     let prove = |proof: &[u8]| Transaction::Prove {
         answer,
         assertion: AssertionNo(0),
-        proof: proof.into(),
+        proof: StepProof::of_no_step(proof).into(),
     };
     let reply = |reply_to, segment| {
         let dissection = Dissection::Stated([].into());
@@ -52,7 +52,10 @@ fn botched(due: &Transaction) -> Transaction {
         Transaction::Move(Move { dissection: Dissection::Named(hash), .. }) => {
             hash.0 = Default::default()
         }
-        Transaction::Prove { proof, .. } => *proof = proof.iter().map(|byte| byte ^ 1).collect(),
+        Transaction::Prove { proof, .. } => {
+            let bytes = proof.bytes.stored().iter().map(|byte| byte ^ 1).collect();
+            **proof = StepProof::new(proof.step, bytes)
+        }
         _ => {}
     }
     transaction

@@ -66,7 +66,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let id = USER.identity().sign(CLUSTER, order.clone()).id(CLUSTER);
     let excerpt = SERVER.identity().sign(CLUSTER, SignedTokens { id, start: 0, tokens: vec![1] });
     let evidence =
-        Box::new(Equivocation::find(AnswerNo(0), &excerpt, &OUTPUT, task().salt).unwrap());
+        Equivocation::find(AnswerNo(0), &excerpt, &OUTPUT, task().salt).unwrap().into();
     let (name, endpoint) = ("a".into(), "b".into());
     let offer = Offer { name, endpoint, model: order.model, tariff: order.tariff };
     let others = [

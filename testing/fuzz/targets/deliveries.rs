@@ -11,10 +11,7 @@ use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::harness::*;
 use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
-use tollgate_protocol::{
-    CertifiedReceipt, Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal,
-    SignedTokens, WantedLogprobs, encode,
-};
+use tollgate_protocol::{CertifiedReceipt, Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal, SignedTokens, WantedLogprobs, encode, Contradiction};
 use tollgate_wire::fuzzing::Message;
 
 static SALE: LazyLock<(Genesis, Order, Receipt)> = LazyLock::new(|| {
@@ -34,7 +31,7 @@ fn hear(mut stream: &[u8]) {
                 let excerpt = SERVER.identity().sign(CLUSTER, excerpt.body);
                 let evidence = Equivocation::find(receipt.answer, &excerpt, &OUTPUT, task().salt);
                 let is_evidence =
-                    evidence.is_some_and(|it| it.holds(receipt.output_root, 3, false));
+                    evidence.is_some_and(|it| Box::<Contradiction>::from(it).discrepancy.holds(receipt.output_root, 3, false));
                 let was_true = OUTPUT.starts_with(&received.output);
                 if received.accept(&excerpt) && was_true {
                     assert_eq!(is_evidence, !OUTPUT.starts_with(&received.output));

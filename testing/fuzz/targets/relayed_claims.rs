@@ -101,7 +101,7 @@ impl Dial for Source {
 impl Judge for Source {
     fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
         let heartbeat =
-            || Heartbeat { term: 1, leader: Some(0), now: LogTime(1), lag_ms: 0, history: None };
+            || Heartbeat { term: 1, leader: Some(0), now: LogTime(1), lag_ms: 0, history: None, pause: None };
         let later =
             move |()| tokio::time::sleep(Duration::from_millis(500)).map(move |()| heartbeat());
         stream::iter([heartbeat()]).chain(stream::repeat(()).then(later)).boxed()

@@ -61,7 +61,8 @@ fn follow(input: &[u8]) -> u64 {
     let config = Config {
         genesis: JUDGE.genesis.clone(),
         judge: Arc::new(JUDGE.network()),
-        upstream: Some(Arc::new(Upstream(parts.collect()))),
+        is_admitted: false,
+ upstream: Some(Arc::new(Upstream(parts.collect()))),
         seed: 0,
         host: LocalHost {
             log: Arc::new(Log::default()),

@@ -108,7 +108,7 @@ impl Archive {
         Ok(maybe_single(&self.db, "missed_texts")?.unwrap_or(0))
     }
 
-    /// Whether these are the `tokens` of an overturned or a public answer.
+    /// Whether these are the `tokens` of an answer that is overturned, is public or has a proven step.
     pub fn are_claimed(&self, answer: AnswerNo, tokens: &Tokens) -> Result<bool> {
         let select = format!("{COMMITMENTS} WHERE answer = ?");
         Ok(self

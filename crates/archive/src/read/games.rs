@@ -1,7 +1,7 @@
 //! Games, and the trees that they are played on.
 
 use rusqlite::Row;
-use tollgate_protocol::{AnswerNo, AssertionNo, HistoryRound, LogTime, PartyKey, Side};
+use tollgate_protocol::{AnswerNo, AssertionNo, HistoryRound, LogTime, PartyKey, Sealed, Side};
 
 use super::{Archive, party};
 use crate::error::Result;
@@ -121,7 +121,8 @@ impl Archive {
         let select = "SELECT start_root, proof, at FROM proofs WHERE answer = ? AND assertion = ?";
         let proof = self.first(select, (integer(answer.0), last.0), |row| {
             let at = maybe_number(row, 2)?.map(LogTime);
-            Ok(Proof { start_root: decoded(row, 0)?, bytes: row.get(1)?, at })
+            let bytes = Sealed::from_stored(row.get_ref(1)?.as_blob()?);
+            Ok(Proof { start_root: decoded(row, 0)?, bytes, at })
         })?;
         Ok(Branch { assertions, proof })
     }

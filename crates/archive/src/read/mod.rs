@@ -6,6 +6,7 @@ pub mod answers;
 mod earlier_games;
 mod games;
 pub mod search;
+mod unchecked;
 
 use std::path::Path;
 

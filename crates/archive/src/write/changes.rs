@@ -53,6 +53,8 @@ pub enum GameFact {
     },
     Asserted(AssertionNo, Arc<AssertionCopy>),
     Proved(AssertionNo, Arc<AssertionCopy>),
+    /// The judge has taken a contradiction whose evidence was withheld from the mirror.
+    ContradictedUnseen,
     /// A party's latest game on one side has backed an assertion, or must answer it.
     Reached {
         party: PartyKey,
@@ -75,7 +77,7 @@ impl Fact {
         size_of::<Self>()
             + match self {
                 Self::Game(_, GameFact::Asserted(_, it) | GameFact::Proved(_, it)) => {
-                    let proof = it.proof.as_ref().map_or(0, |(_, proof)| proof.len());
+                    let proof = it.proof.as_ref().map_or(0, |(_, proof)| proof.stored().len());
                     size_of::<AssertionCopy>() + size_of_val(&it.dissection[..]) + proof
                 }
                 _ => 0,

@@ -109,6 +109,9 @@ impl Entry<'_> {
                 answer,
                 self.assertion(answer, assertion).map(|it| GameFact::Proved(assertion, it)),
             ),
+            Transaction::Contradict(ref contradiction) if transaction.is_withheld() => {
+                (contradiction.discrepancy.answer, Some(GameFact::ContradictedUnseen))
+            }
             _ => return,
         };
         self.facts.extend(fact.map(|fact| (answer, fact)));

@@ -20,7 +20,9 @@ pub use self::writer::Flush;
 use self::writer::Writer;
 use crate::error::{Error, Result};
 use crate::read::Archive;
-use crate::records::{Account, Deviation, Gap, Head, Seats, Signature, Tokens};
+use crate::records::{
+    Account, ClockStop, Deviation, FetchedProofs, Gap, Head, Seats, Signature, Tokens,
+};
 use crate::schema;
 
 /// Changes are handed over this often, by log time and by the clock. A storm is over in a second,
@@ -34,6 +36,10 @@ const FLUSH_ACCOUNTS: usize = 8192;
 const FLUSH_COPIES: usize = 32_768;
 /// The wall clock is noted when it has moved this far against log time.
 const CLOCK_TOLERANCE_MS: u64 = 200;
+/// Replicas sign the log after each such span of log time, so a mirror may be this far behind a clock that stands.
+const SIGNING_PERIOD_MS: u64 = 1000;
+/// Shorter pauses of log time are routine, as after an election.
+const LEAST_CLOCK_STOP: Duration = Duration::from_secs(5);
 
 /// Writes an archive. Its caller waits only if the disk has fallen far behind.
 pub struct Recorder {
@@ -54,6 +60,8 @@ pub struct Recorder {
     facts: Vec<(Option<LogTime>, Fact)>,
     fact_bytes: usize,
     flushed_at: (LogTime, Instant),
+    /// When an entry last moved log time, or else when the archive was opened.
+    advanced_at: Instant,
 }
 
 impl Recorder {
@@ -65,7 +73,8 @@ impl Recorder {
             directory: directory.to_owned(),
             writer: Writer::start(db, mark)?,
             flushed_at: (head.now, Instant::now()),
-            head,
+            advanced_at: Instant::now(),
+            head: Head { clock_stop: None, ..head },
             is_current: false,
             compared_below: None,
             has_accounts_left: false,
@@ -127,6 +136,10 @@ impl Recorder {
         self.catch_up(index, state)?;
         let now = state.now();
         if index > self.head.last_entry {
+            if now > self.head.now {
+                self.advanced_at = Instant::now();
+                self.head.clock_stop = None;
+            }
             self.head.last_entry = index;
             self.head.now = now;
             self.gather(now, batches, events, state);
@@ -205,6 +218,19 @@ impl Recorder {
         }
     }
 
+    /// Says that a replica which has a leader is at log time `now`. The leader also names the `cause` of a pause.
+    pub fn hear_clock(&mut self, now: LogTime, cause: Option<&str>) {
+        if now < self.head.now {
+            return;
+        }
+        let span = self.advanced_at.elapsed();
+        let has_stopped = now.since(self.head.now) < SIGNING_PERIOD_MS && span >= LEAST_CLOCK_STOP;
+        let cause =
+            cause.map(str::to_owned).or(self.head.clock_stop.take().and_then(|it| it.cause));
+        self.head.clock_stop =
+            has_stopped.then_some(ClockStop { span_ms: span.as_millis() as u64, cause });
+    }
+
     /// Says that `replica` has signed the log up to entry `index`.
     pub fn signed(&mut self, replica: usize, index: u64) {
         if let Some(signature) = self.head.signatures.get_mut(replica) {
@@ -223,6 +249,11 @@ impl Recorder {
     /// the judge has dropped them.
     pub fn keep_tokens(&mut self, fetched: Vec<(AnswerNo, Option<Tokens>)>) -> Result<Flush> {
         self.writer.send_tokens(fetched)
+    }
+
+    /// Takes some [wanted](Archive::wanted_proofs) step proofs, which the caller has held against their seals.
+    pub fn keep_proofs(&mut self, fetched: FetchedProofs) -> Result<Flush> {
+        self.writer.send_proofs(fetched)
     }
 
     /// Hands all that has been recorded to the writing thread. `state` must be the one that was last

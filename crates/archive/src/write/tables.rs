@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rusqlite::{Connection, Params, params};
 use tollgate_protocol::{
-    AnswerNo, AnswerView, AuditStatus, LogTime, Manifest, PartyKey, Root, Side, encode,
+    AnswerNo, AnswerView, AuditStatus, LogTime, Manifest, PartyKey, Root, Sealed, Side, encode,
 };
 use tollgate_rules::{AssertionCopy, NextMove};
 
@@ -14,7 +14,9 @@ use super::changes::{Changes, Fact, GameFact};
 use crate::checksums::checked;
 use crate::columns::maybe_single;
 use crate::error::Result;
-use crate::records::{Account, Deviation, Ending, GameId, Head, Tokens};
+use crate::records::{
+    Account, Deviation, Ending, FetchedProofs, GameId, Head, Tokens, WithheldProof,
+};
 use crate::schema::{self, AUDIT_STATUSES, by_code, decoded, fold, integer, pack, status_codes};
 
 pub struct Tables<'a> {
@@ -84,6 +86,20 @@ impl<'a> Tables<'a> {
             missed += u64::from(self.run(settle, [answer])? > 0 && tokens.is_none());
         }
         self.count_missed_texts(missed)
+    }
+
+    pub fn write_proofs(&self, fetched: &FetchedProofs) -> Result<()> {
+        for (WithheldProof { answer, assertion, .. }, bytes) in fetched {
+            let answer = integer(answer.0);
+            if let Some(bytes) = bytes {
+                let open = "UPDATE proofs SET proof = ? WHERE answer = ? AND assertion = ?";
+                self.run(open, (&bytes[..], answer, assertion.0))?;
+            }
+            let settle =
+                "UPDATE unchecked SET is_wanted = false WHERE answer = ? AND assertion = ?";
+            self.run(settle, (answer, assertion.0))?;
+        }
+        Ok(())
     }
 
     /// It must come before their answers are written. One that was public already has been counted, or is wanted.
@@ -322,10 +338,31 @@ impl<'a> Tables<'a> {
             GameFact::Imported(id, ref rounds) => self.write_imported(answer, id, rounds),
             GameFact::Proved(number, ref it) => {
                 let Some((start_root, proof)) = &it.proof else { return Ok(0) };
-                let values = (answer, number.0, at, encode(start_root), &proof[..]);
-                self.run("INSERT OR IGNORE INTO proofs VALUES (?, ?, ?, ?, ?)", values)
+                // Whoever shows tokens that fit this root may see the proof.
+                self.run(
+                    "INSERT OR IGNORE INTO starts VALUES (?, ?, false)",
+                    (answer, encode(start_root)),
+                )?;
+                let values = (answer, number.0, at, encode(start_root), proof.stored());
+                let added =
+                    self.run("INSERT OR IGNORE INTO proofs VALUES (?, ?, ?, ?, ?)", values)?;
+                match proof {
+                    Sealed::Withheld(_) if added > 0 => {
+                        self.write_unchecked(answer, number.0.into())
+                    }
+                    _ => Ok(added),
+                }
             }
+            GameFact::ContradictedUnseen => self.write_unchecked(answer, schema::CONTRADICTION),
         }
+    }
+
+    fn write_unchecked(&self, answer: i64, assertion: i64) -> Result<i64> {
+        self.run(
+            "INSERT OR IGNORE INTO unchecked VALUES
+             (NULL, ?1, ?2, ?2 >= 0 AND EXISTS (SELECT 1 FROM answers WHERE number = ?1 AND is_public))",
+            (answer, assertion),
+        )
     }
 
     fn write_imported(
@@ -340,7 +377,7 @@ impl<'a> Tables<'a> {
             self.run("INSERT OR IGNORE INTO picks VALUES (?, ?, ?, ?, NULL)", pick)?;
         }
         for it in rounds {
-            let proof = it.proof.as_ref().map(|(_, proof)| &proof[..]);
+            let proof = it.proof.as_ref().and_then(|(_, proof)| proof.open()).map(|it| &it[..]);
             self.run(
                 "INSERT INTO intervals (answer, interval, ends, proof) VALUES (?, ?, ?, ?)
                  ON CONFLICT DO UPDATE SET ends = excluded.ends, proof = coalesce(proof, excluded.proof)",

@@ -12,7 +12,7 @@ use super::changes::Changes;
 use super::tables::Tables;
 use crate::checkpoints::{Mark, checkpoint_if_due};
 use crate::error::{Error, Result};
-use crate::records::{Deviation, Tokens};
+use crate::records::{Deviation, FetchedProofs, Tokens};
 
 /// How many flushes may wait. That is room for a whole storm, in 128 MiB or so at the worst.
 const QUEUED: usize = 32;
@@ -21,6 +21,7 @@ enum Job {
     Changes(Box<Changes>),
     Deviation(Deviation),
     Tokens(Vec<(AnswerNo, Option<Tokens>)>),
+    Proofs(FetchedProofs),
 }
 
 pub struct Writer {
@@ -87,6 +88,10 @@ impl Writer {
         self.send_job(Job::Tokens(fetched))
     }
 
+    pub fn send_proofs(&mut self, fetched: FetchedProofs) -> Result<Flush> {
+        self.send_job(Job::Proofs(fetched))
+    }
+
     /// All that has been sent.
     pub fn latest(&self) -> Flush {
         Flush { number: self.sent, progress: self.progress.clone() }
@@ -123,6 +128,7 @@ fn write(db: &Connection, mark: &Mark, jobs: &Receiver<Job>, progress: &Progress
                 Job::Changes(changes) => tables.write(&changes)?,
                 Job::Deviation(what) => tables.write_deviation(what)?,
                 Job::Tokens(fetched) => tables.write_tokens(&fetched)?,
+                Job::Proofs(fetched) => tables.write_proofs(&fetched)?,
             }
             done += 1;
         }

@@ -234,7 +234,7 @@ fn a_proof_has_the_ends_of_its_step_whichever_entry_was_in_a_gap() {
         let (_, branch) = catch(&archive).unwrap().unwrap();
         let (step, proof) = (branch.assertions.last().unwrap().round.span, branch.proof.unwrap());
         assert!(
-            step.check_step(&TOY.manifest, proof.start_root, &proof.bytes).is_ok(),
+            step.check_step(&TOY.manifest, proof.start_root, proof.bytes.stored()).is_ok(),
             "entry {gap}"
         );
         mirror.assert_agrees();

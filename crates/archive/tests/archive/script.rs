@@ -504,7 +504,7 @@ impl<'a> Mirror<'a> {
             assert_eq!(rounds, history.rounds);
             assert_eq!(
                 branch.proof.map(|it| (it.start_root, it.bytes)),
-                history.proof.map(|it| (history.start_root, it.to_vec()))
+                history.proof.map(|it| (history.start_root, it))
             );
         }
     }
@@ -530,8 +530,8 @@ impl<'a> Mirror<'a> {
         }
         let proof = self.rules.assertion(answer, newest).unwrap().proof;
         assert_eq!(
-            branch.proof.as_ref().map(|it| (it.start_root, &it.bytes[..])),
-            proof.as_ref().map(|(start_root, bytes)| (*start_root, &bytes[..]))
+            branch.proof.as_ref().map(|it| (it.start_root, &it.bytes)),
+            proof.as_ref().map(|(start_root, bytes)| (*start_root, bytes))
         );
     }
 

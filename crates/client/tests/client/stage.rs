@@ -264,7 +264,8 @@ impl Judge for Replica {
             let lag_ms = if lagging.contains(&replica.id) { 5000 } else { 0 };
             let now = LogTime((ticks * TICK_MS).saturating_sub(lag_ms));
             let now = stopped.filter(|it| it.0 == replica.id).map_or(now, |it| it.1);
-            let heartbeat = Heartbeat { term, leader: Some(leader), now, lag_ms, history: None };
+            let heartbeat =
+                Heartbeat { term, leader: Some(leader), now, lag_ms, history: None, pause: None };
             let term = term + TERMS_PER_EPOCH * u64::from(replica.is_among(|it| &it.in_next_epoch));
             Some((Heartbeat { term, ..heartbeat }, (replica, Some(heartbeat))))
         };

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use tollgate_protocol::StepProof;
 
 use tollgate_archive::{Recorder, State};
 use tollgate_protocol::*;
@@ -129,6 +130,7 @@ impl Log {
                 events.push(Event::Asserted { answer, server: key(0), assertion });
                 moves += usize::from(made.moves > 0);
                 if let Some((_, proof)) = made.proof {
+                    let proof = StepProof::of_no_step(proof.stored()).into();
                     transactions.push(Transaction::Prove { answer, assertion: no, proof });
                     events.push(self.market.settle(answer.0, Status::Overturned(By::Step)));
                 }

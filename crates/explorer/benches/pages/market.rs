@@ -2,6 +2,7 @@
 //! those of `testing/workloads/market.json`, and each answer follows from its number.
 
 use std::collections::BTreeSet;
+use tollgate_protocol::Sealed;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -290,7 +291,7 @@ impl State for Market {
             poster: key(poster),
             is_servers_own: side == Side::Server,
             dissection: cuts.map(|cut| Fingerprint([cut as u8; 16])).collect(),
-            proof: interval.lone_step().map(|_| (id.0.into(), [7; 2000].into())),
+            proof: interval.lone_step().map(|_| (id.0.into(), Sealed::Open([7; 2000].into()))),
         })
     }
 

@@ -114,6 +114,8 @@ impl View {
             "settled_at": self.time(answer.settled_at)?,
             "log_time_ms": head.now,
             "has_gap": has_gap,
+            "has_unchecked_verdict": self.archive.has_unchecked(receipt.answer)?,
+            "text_expires_at": self.time(self.text_expiry(answer))?,
             "is_public": answer.is_public,
             "is_uncopied": head.uncopied.contains(&receipt.answer.0),
             "was_pruned": answer.was_pruned && has_gap,
@@ -121,6 +123,13 @@ impl View {
         let mut body = self.summary(answer)?;
         more.as_object().into_iter().flatten().for_each(|(name, it)| body[name] = it.clone());
         Ok(body)
+    }
+
+    /// When the judge drops a settled answer's tokens: the retention after its window has closed, or after it was
+    /// settled if that is later. None while it is pending, or if the mirror does not know when it was settled.
+    fn text_expiry(&self, answer: &Answer) -> Option<LogTime> {
+        let kept_from = answer.settled_at?.max(answer.receipt.window_closes_at);
+        Some(kept_from.after(self.archive.genesis.settings.retention_ms))
     }
 
     fn audit(&self, audit: &Audit) -> Value {

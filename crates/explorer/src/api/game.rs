@@ -1,14 +1,16 @@
 //! One game, round by round.
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::{Path, Query};
+use axum::http::StatusCode;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tollgate_archive::{Answer, Branch, EarlierGame, Game, Party, Pick};
+use tollgate_archive::{Answer, Branch, EarlierGame, Game, Party, Pick, Proof};
 use tollgate_evidence::{Legend, SavedStep, Scale};
-use tollgate_protocol::{AssertionNo, Bisection, Interval, LogTime, Manifest, Side};
+use tollgate_protocol::{AssertionNo, Bisection, Interval, LogTime, Manifest, Sealed, Side};
 
 use super::game_name;
 use super::view::{Failure, PAGE_ROWS, Reply, Result, State, View, read};
@@ -29,7 +31,35 @@ struct Story {
     rounds: Vec<Round>,
     /// The rounds that an earlier release played, if the upgrade started the game again.
     earlier_rounds: Vec<Round>,
-    step: Option<SavedStep>,
+    step: Step,
+}
+
+/// What the archive has of the step at a game's end.
+#[derive(Default)]
+enum Step {
+    #[default]
+    Unproven,
+    /// The judge has run it, and its proof was withheld from the mirror.
+    Withheld,
+    /// Its proof may show tokens, so it is only for those who may read the answer.
+    Kept(Box<SavedStep>),
+}
+
+impl From<Option<SavedStep>> for Step {
+    fn from(step: Option<SavedStep>) -> Self {
+        step.map_or(Self::Unproven, |step| Self::Kept(step.into()))
+    }
+}
+
+impl Step {
+    fn kept(&self) -> Result<&SavedStep> {
+        match self {
+            Self::Kept(step) => Ok(step),
+            Self::Unproven | Self::Withheld => {
+                Err(Failure::missing("The mirror has no step proof for this game."))
+            }
+        }
+    }
 }
 
 /// An interval, one player's dissection of it, and the other's pick. A gap can leave most of it unknown.
@@ -40,6 +70,8 @@ struct Round {
     ends: [Option<String>; 2],
     end_asserted_by: Side,
     cuts: Option<Vec<String>>,
+    /// Whether anyone is known to have dissected it. Otherwise a game has only come to it, as by its challenge.
+    is_cut: bool,
     /// When it was dissected, or proven.
     at: Option<LogTime>,
     pick: Option<Pick>,
@@ -58,7 +90,10 @@ pub async fn story(explorer: State, names: Names, place: Query<Place>) -> Reply 
         body["round_bound"] = bisection.round_bound(answer.lengths).into();
         body["story"] = rounds.iter().map(show).collect::<Result<_>>()?;
         body["earlier_story"] = earlier_rounds.iter().map(show).collect::<Result<_>>()?;
-        body["ruling"] = json!(step.and_then(|step| step.check().ok()));
+        let shown = step.kept().ok().filter(|_| answer.is_public);
+        body["ruling"] = json!(shown.and_then(|step| step.check().ok()));
+        body["is_proven"] = (!matches!(step, Step::Unproven)).into();
+        body["has_proof"] = step.kept().is_ok().into();
         let shown = place.to.map(AssertionNo).or(game.newest);
         body["other_steps"] = view.other_steps(&answer, shown)?.into();
         Ok(Json(body))
@@ -74,7 +109,10 @@ pub async fn proof(
 ) -> Result<impl IntoResponse> {
     read(explorer, move |view| {
         let Story { answer, step, .. } = view.story(&names, &place)?;
-        let step = step.ok_or(Failure::missing("The mirror has no step proof for this game."))?;
+        let step = step.kept()?;
+        if !answer.is_public {
+            return Err(Failure(StatusCode::FORBIDDEN, "Its step proof is private."));
+        }
         let name = format!("attachment; filename=\"proof-{}.json\"", answer.receipt.answer.0);
         let headers = [(CONTENT_TYPE, "application/json".into()), (CONTENT_DISPOSITION, name)];
         Ok((headers, step.to_json()))
@@ -82,12 +120,25 @@ pub async fn proof(
     .await
 }
 
+/// The ruling and that file, for a private answer. The request's body is the `transcript` that a gateway gives
+/// its buyer.
+pub async fn step_for_buyer(
+    explorer: State,
+    names: Names,
+    place: Query<Place>,
+    body: Bytes,
+) -> Reply {
+    read(explorer, move |view| {
+        let Story { answer, step, .. } = view.story(&names, &place)?;
+        let step = step.kept()?;
+        view.shown_tokens(&answer, &body)?;
+        Ok(Json(json!({"ruling": step.check().ok(), "file": step.to_json()})))
+    })
+    .await
+}
+
 /// The rounds along a `branch`. The first move dissects all that the challenge covers, and so takes its place.
-fn tree_rounds(
-    answer: &Answer,
-    manifest: &Manifest,
-    branch: Branch,
-) -> (Vec<Round>, Option<SavedStep>) {
+fn tree_rounds(answer: &Answer, manifest: &Manifest, branch: Branch) -> (Vec<Round>, Step) {
     let Branch { assertions, proof } = branch;
     let replies = assertions.iter().skip(1).map(Some).chain([None]);
     let shown =
@@ -101,28 +152,23 @@ fn tree_rounds(
             ends: [span.start, span.end].map(|end| Some(end.to_string())),
             end_asserted_by: it.round.end_asserted_by,
             cuts: is_dissected.then(|| spell(&it.dissection)),
+            is_cut: it.moves > 0,
             at: if is_dissected { it.at } else { proof.as_ref().and_then(|proof| proof.at) },
             pick: reply.map(|reply| Pick { segment: reply.segment, at: reply.at }),
         }
     }));
-    let step = assertions.last().zip(proof).and_then(|(last, proof)| {
-        SavedStep::new(
-            answer.receipt.id,
-            manifest,
-            proof.start_root,
-            last.round,
-            proof.bytes.into(),
-        )
-    });
+    let step = match assertions.last().zip(proof) {
+        Some((last, Proof { start_root, bytes: Sealed::Open(bytes), .. })) => {
+            SavedStep::new(answer.receipt.id, manifest, start_root, last.round, bytes).into()
+        }
+        Some(_) => Step::Withheld,
+        None => Step::Unproven,
+    };
     (rounds, step)
 }
 
 /// The rounds of a game that an earlier release played.
-fn earlier_rounds(
-    answer: &Answer,
-    manifest: &Manifest,
-    game: EarlierGame,
-) -> (Vec<Round>, Option<SavedStep>) {
+fn earlier_rounds(answer: &Answer, manifest: &Manifest, game: EarlierGame) -> (Vec<Round>, Step) {
     let picks = game.picks.into_iter().map(Some).chain([None]);
     let rounds = game.rounds.iter().zip(picks).map(|(it, pick)| Round {
         interval: it.interval,
@@ -130,6 +176,7 @@ fn earlier_rounds(
         ends: [it.agreed, it.disputed].map(|end| end.map(|root| root.to_string())),
         end_asserted_by: Side::Server,
         cuts: it.roots.as_deref().map(spell),
+        is_cut: it.roots.is_some() || pick.is_some(),
         at: it.at,
         pick,
     });
@@ -143,7 +190,7 @@ fn earlier_rounds(
             proof.into(),
         ))
     });
-    (rounds.collect(), step)
+    (rounds.collect(), step.into())
 }
 
 fn spell(states: &[impl ToString]) -> Vec<String> {
@@ -212,6 +259,7 @@ impl View {
             "disputed": at.ends[1],
             "end_asserted_by": at.end_asserted_by.to_string(),
             "roots": at.cuts,
+            "is_cut": at.is_cut,
             "at": self.time(at.at)?,
             "pick": at.pick.map(|pick| pick.segment),
             "picked_at": self.time(at.pick.and_then(|pick| pick.at))?,

@@ -16,6 +16,7 @@ const SAMPLES: u64 = 120;
 /// While the totals change, the archive notes them at least this often.
 const SAMPLE_INTERVAL_MS: u64 = 500;
 const GAPS_LISTED: u32 = 20;
+const UNCHECKED_LISTED: u32 = 20;
 
 #[derive(Deserialize)]
 pub struct Span {
@@ -59,6 +60,7 @@ pub async fn mirror(explorer: State) -> Reply {
                 "unreported_ms": head.frontiers.get(nth).map(|&frontier| head.now.since(frontier)),
             })
         });
+        let unchecked = view.archive.unchecked(UNCHECKED_LISTED)?;
         let gaps = view.archive.gaps(GAPS_LISTED)?.into_iter().map(|gap| view.gap(gap));
         Ok(Json(json!({
             "cluster": view.archive.genesis.cluster,
@@ -67,6 +69,9 @@ pub async fn mirror(explorer: State) -> Reply {
             "age_ms": now_ms.saturating_sub(head.written_unix_ms),
             "deviation": head.deviation.as_ref().map(|deviation| &deviation.finding),
             "has_stopped": head.deviation.as_ref().is_some_and(|deviation| deviation.has_stopped),
+            "clock_stop": head.clock_stop.as_ref().map(|it| json!({"span_ms": it.span_ms, "cause": it.cause})),
+            "unchecked_verdicts": unchecked.count,
+            "unchecked_answers": unchecked.latest,
             "signatures": head.signatures.map(|it| it.map(signature)),
             "uncopied": head.uncopied.end.saturating_sub(head.uncopied.start),
             "gaps": gaps.collect::<Result<Value>>()?,

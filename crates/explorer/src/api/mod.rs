@@ -31,7 +31,7 @@ pub fn routes(explorer: Arc<Explorer>) -> Router {
         .route("/answers/{answer}/text", get(text::claimed))
         .route("/answers/{answer}/right-text", get(text::right).post(text::right_for_buyer))
         .route("/answers/{answer}/games/{game}", get(game::story))
-        .route("/answers/{answer}/games/{game}/proof", get(game::proof))
+        .route("/answers/{answer}/games/{game}/proof", get(game::proof).post(game::step_for_buyer))
         .fallback(async || Failure::missing("The explorer has nothing at this address."))
         .layer(DefaultBodyLimit::max(text::MAX_TRANSCRIPT_BYTES))
         .with_state(explorer)

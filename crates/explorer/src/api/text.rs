@@ -35,14 +35,7 @@ pub async fn right(explorer: State, Path(name): Path<String>) -> Reply {
 
 /// The same for a private answer. The request's body is the `transcript` that a gateway gives its buyer.
 pub async fn right_for_buyer(explorer: State, Path(name): Path<String>, body: Bytes) -> Reply {
-    run_again(explorer, name, move |view, answer| {
-        let tokens = hex::decode(body).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
-        match tokens {
-            Some(tokens) if view.archive.are_claimed(answer.receipt.answer, &tokens)? => Ok(tokens),
-            _ => Err(Failure(StatusCode::FORBIDDEN, "That is not this answer's transcript.")),
-        }
-    })
-    .await
+    run_again(explorer, name, move |view, answer| view.shown_tokens(answer, &body)).await
 }
 
 /// Results are shared, so every request must show through `tokens` that it may read the answer.
@@ -77,6 +70,15 @@ async fn run_again(
 }
 
 impl View {
+    /// The tokens in a `transcript`, if they are the answer's. Whoever has them may read all about it.
+    pub(super) fn shown_tokens(&self, answer: &Answer, transcript: &[u8]) -> Result<Tokens> {
+        let tokens = hex::decode(transcript).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
+        match tokens {
+            Some(tokens) if self.archive.are_claimed(answer.receipt.answer, &tokens)? => Ok(tokens),
+            _ => Err(Failure(StatusCode::FORBIDDEN, "That is not this answer's transcript.")),
+        }
+    }
+
     fn tokens(&self, answer: &Answer) -> Result<Tokens> {
         if !answer.is_public {
             return Err(Failure(StatusCode::FORBIDDEN, "Its text is private."));

@@ -81,7 +81,7 @@ impl Evidence {
     async fn submit(&self, contradiction: Equivocation) -> Outcome {
         self.client
             .party(self.user.clone())
-            .transact(Transaction::Contradict(Box::new(contradiction)))
+            .transact(Transaction::Contradict(contradiction.into()))
             .await
     }
 

@@ -232,7 +232,7 @@ async fn overturn(square: &Square, user: &Identity, deal: &Deal) {
     let lie = deal.excerpt(0, &deal.falsehood());
     let proof =
         Equivocation::find(AnswerNo(0), &lie, &deal.truth, deal.order.body.task.salt).unwrap();
-    _ = square.client.party(user.clone()).transact(Transaction::Contradict(Box::new(proof))).await;
+    _ = square.client.party(user.clone()).transact(Transaction::Contradict(proof.into())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,10 +14,10 @@ use tollgate_rules::{FORMAT, Rules, Store, Table};
 use tollgate_wire::Cursor;
 
 use super::lineage::{LINEAGE_ROW, Lineage};
-use super::{ENTRY_OVERHEAD_BYTES, Effects};
+use super::{ENTRY_OVERHEAD_BYTES, Effects, withhold_commands};
 use crate::Position;
 use crate::feed::KEPT_MILESTONES;
-use crate::host::{LogDisk, LogEntry, Row, TableNo};
+use crate::host::{LogDisk, Row, TableNo};
 
 /// A head closes each such period of log time.
 pub const HEAD_PERIOD_MS: u64 = 1000;
@@ -66,25 +66,25 @@ impl Chain {
         store.put(Table::Singles, CHAIN_ROW, encode(self).into());
     }
 
-    /// Takes an entry that `rules` have just applied, and what came of it. Returns the head that it
-    /// makes, if one is due or `is_wanted`.
+    /// Takes an entry that `rules` have just applied, with its evidence withheld, and what came of it.
+    /// Returns the head that it makes, if one is due or `is_wanted`.
     pub fn extend(
         &mut self,
-        entry: &LogEntry,
+        (position, commands): (Position, &[u8]),
         results: (&[Effects], &[Event]),
         rules: &mut Rules<impl Store>,
         is_wanted: bool,
     ) -> Option<Head> {
-        if self.end.term != entry.position.term {
-            self.lineage.end_term(self.last(), entry.position);
+        if self.end.term != position.term {
+            self.lineage.end_term(self.last(), position);
             rules.store_mut().put(Table::Singles, LINEAGE_ROW, encode(&self.lineage).into());
         }
-        self.link(entry);
+        self.link(position, commands);
         let end = &mut self.end;
         let has_ticked_over = rules.now().0 / HEAD_PERIOD_MS > end.now.0 / HEAD_PERIOD_MS;
         end.now = rules.now();
         end.absorb(&results);
-        self.stretch_bytes += (entry.commands.len() + ENTRY_OVERHEAD_BYTES) as u64;
+        self.stretch_bytes += (commands.len() + ENTRY_OVERHEAD_BYTES) as u64;
         if !(is_wanted || has_ticked_over || self.stretch_bytes >= STRETCH_BYTES) {
             return None;
         }
@@ -97,14 +97,14 @@ impl Chain {
     }
 
     /// Takes the next entry into all that depends on the log alone.
-    fn link(&mut self, entry: &LogEntry) {
+    fn link(&mut self, position: Position, commands: &[u8]) {
         let end = &mut self.end;
-        if end.term != entry.position.term {
-            self.term_start = entry.position.index;
+        if end.term != position.term {
+            self.term_start = position.index;
         }
-        end.term = entry.position.term;
-        end.index = entry.position.index;
-        end.log = Head::link(FORMAT, end.log, end.term, end.index, &entry.commands);
+        end.term = position.term;
+        end.index = position.index;
+        end.log = Head::link(FORMAT, end.log, end.term, end.index, commands);
         if (end.index.saturating_sub(self.term_start) + 1).is_power_of_two() {
             if self.milestones.len() == KEPT_MILESTONES {
                 self.milestones.pop_front();
@@ -122,7 +122,7 @@ impl Chain {
     pub fn link_up_to(&mut self, log: &dyn LogDisk, index: u64) -> io::Result<()> {
         for next in self.end.index + 1..=index {
             let Some(entry) = log.read(next..next + 1, usize::MAX)?.pop() else { break };
-            self.link(&entry);
+            self.link(entry.position, &withhold_commands(&entry.commands));
         }
         Ok(())
     }
@@ -253,8 +253,7 @@ mod tests {
         issue(&mut rules, favoured, 2);
         let mut chain = Chain::open(rules.store(), &genesis);
         let extend = |index| {
-            let entry = LogEntry { position: Position { term: 1, index }, commands: "".into() };
-            chain.extend(&entry, results, &mut rules, true).unwrap()
+            chain.extend((Position { term: 1, index }, &[]), results, &mut rules, true).unwrap()
         };
         [1, 2, 3].map(extend)[2]
     }

@@ -1,5 +1,7 @@
 //! What an entry holds.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Batch, Refusal, Transaction};
 use tollgate_rules::Entry;
@@ -36,14 +38,31 @@ impl Command {
         claims.collect()
     }
 
+    /// Whether it has [sealed](tollgate_protocol::Sealed) evidence, in either form.
+    pub fn is_sealed(&self) -> bool {
+        matches!(self, Self::Rules(Entry::Transactions { batch, .. }) if batch.body.is_sealed())
+    }
+
     /// The commands in `bytes`, up to the first that is none.
-    pub fn all_in(mut bytes: &[u8]) -> impl Iterator<Item = Result<Self, Refusal>> {
+    pub fn all_in(bytes: &[u8]) -> impl Iterator<Item = Result<Self, Refusal>> {
+        Self::spans_in(bytes).map(|(_, command)| command)
+    }
+
+    /// The same, each with where it lies in `bytes`.
+    pub(super) fn spans_in(
+        bytes: &[u8],
+    ) -> impl Iterator<Item = (Range<usize>, Result<Self, Refusal>)> {
+        let mut end = 0;
         std::iter::from_fn(move || {
-            let mut first = bytes.get(..Self::MAX_BYTES).unwrap_or(bytes);
-            let length = Some(first.len()).filter(|&length| length > 0)?;
-            let command = Self::deserialize(&mut first);
-            bytes = if command.is_ok() { &bytes[length - first.len()..] } else { &[] };
-            Some(command.map_err(|_| Refusal::malformed("these bytes are no command")))
+            let start = Some(end).filter(|&start| start < bytes.len())?;
+            let limit = bytes.len().min(start + Self::MAX_BYTES);
+            let mut unread = &bytes[start..limit];
+            let command = Self::deserialize(&mut unread);
+            end = if command.is_ok() { limit - unread.len() } else { bytes.len() };
+            Some((
+                start..end,
+                command.map_err(|_| Refusal::malformed("these bytes are no command")),
+            ))
         })
     }
 }

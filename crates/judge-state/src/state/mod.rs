@@ -17,6 +17,7 @@ mod lineage;
 mod origin;
 mod replay;
 mod schedule;
+mod withholding;
 
 use std::borrow::Borrow;
 use std::io;
@@ -51,6 +52,9 @@ pub use self::lineage::{Fate, Lineage};
 pub use self::replay::{Change, with_changes};
 pub use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
+pub use self::withholding::{
+    lacks_evidence, link_record, withhold_commands, withhold_records, withhold_rows,
+};
 use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
 use crate::host::{Export, LocalHost, LogEntry, Pool};
@@ -100,6 +104,8 @@ pub struct Progress {
     pub has_deferred: bool,
     /// See [`Rules::awaits_draw`].
     pub awaits_draw: Option<AnswerNo>,
+    /// Whether anyone may read every answer.
+    pub is_public: bool,
 }
 
 /// The state machine: the rules, their hash chain and their checkpoints.
@@ -321,7 +327,7 @@ impl Machine {
             begin();
             match rules.screen(reader, query) {
                 Ok(Query::Transcripts(scope)) => RulesReply::Headers(rules.kept_claims(&scope)),
-                Ok(query) => RulesReply::Whole(rules.query(&query)),
+                Ok(query) => RulesReply::Whole(rules.query_as(reader, &query)),
                 Err(refusal) => RulesReply::Whole(Reply::Refused(refusal)),
             }
         });
@@ -391,12 +397,15 @@ impl Machine {
     ) -> io::Result<Vec<Effects>> {
         let (mut effects, mut hash) = (vec![], false);
         let mut is_common = false;
+        let mut is_sealed = false;
         let mut time = Duration::ZERO;
         let grace_periods = |rules: &Rules<Buffer>| rules.grace_ms() / HEAD_PERIOD_MS;
         let grace_before = grace_periods(&self.rules());
         let _applying = timing::Applying::entry(entry.position.index);
         for command in commands {
-            match command?.borrow() {
+            let command = command?;
+            is_sealed |= command.borrow().is_sealed();
+            match command.borrow() {
                 Command::Rules(command) => effects.push(self.apply_command(command, &mut time)),
                 Command::HashState => (hash, is_common) = (true, true),
                 Command::Checkpoint => is_common = true,
@@ -404,13 +413,21 @@ impl Machine {
             }
         }
         self.meters.log_bytes.add(entry.commands.len() as u64);
+        // Most entries have no evidence, and need not be decoded again to find that out.
+        let public =
+            if is_sealed { withhold_commands(&entry.commands) } else { entry.commands[..].into() };
 
         let mut rules = self.rules();
         let (events, insiders) = rules.news();
         self.halt.check().and_then(|()| witness(&effects, &events, &mut rules))?;
         // Mirrors need heads during a grace too, when log time makes none.
         let is_wanted = hash || grace_periods(&rules) < grace_before;
-        let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, is_wanted);
+        let head = self.chain.lock().extend(
+            (entry.position, &public),
+            (&effects, &events),
+            &mut rules,
+            is_wanted,
+        );
         let hashed = head.filter(|_| hash);
         checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, hashed, is_common));
         let progress = Progress::of(&rules, entry.position);
@@ -543,6 +560,7 @@ impl Progress {
             now: rules.now(),
             has_deferred: rules.has_deferred(),
             awaits_draw: rules.awaits_draw(),
+            is_public: rules.reads_all(None),
         }
     }
 }

@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    Batch, Outcome, RULES_VERSION, Refusal, SignedBatch, SignedDigest, TrafficClass, Transaction,
-    all_valid, encoded_len,
+    Batch, Outcome, RULES_VERSION, Refusal, SignedBatch, SignedDigest, Transaction, all_valid,
+    encoded_len,
 };
 use tollgate_rules::Entry;
 use tollgate_wire::PayloadList;
@@ -74,22 +74,22 @@ impl Received {
 
 /// A sender with earlier rules than these cannot make a move.
 const FIRST_VERSION_OF_THE_GAME: u32 = 38;
+/// A sender with earlier rules than these cannot send a step proof or a contradiction.
+const FIRST_VERSION_OF_SEALS: u32 = 40;
 
 /// Keeps a sender from staking anything on a game that it could not play. It may still withdraw.
 fn check_version(batch: &Batch, rules_version: u32) -> Result<(), Refusal> {
-    let may_lead_to_a_game = |transaction: &Transaction| {
-        matches!(
-            transaction,
-            Transaction::Claim(_)
-                | Transaction::Offer { offer: Some(_), .. }
-                | Transaction::Challenge { .. }
-                | Transaction::ChallengeMany { .. }
-                | Transaction::Seat { is_taken: true, .. }
-        )
+    let needed_version = |transaction: &Transaction| match transaction {
+        Transaction::Claim(_) | Transaction::Offer { offer: Some(_), .. } => {
+            FIRST_VERSION_OF_THE_GAME
+        }
+        Transaction::Challenge { .. }
+        | Transaction::ChallengeMany { .. }
+        | Transaction::ChallengeAgain { .. }
+        | Transaction::Seat { is_taken: true, .. } => FIRST_VERSION_OF_SEALS,
+        _ => 0,
     };
-    if rules_version < FIRST_VERSION_OF_THE_GAME
-        && batch.transactions.iter().any(may_lead_to_a_game)
-    {
+    if batch.transactions.iter().any(|transaction| rules_version < needed_version(transaction)) {
         return Err(outdated());
     }
     Ok(())
@@ -217,12 +217,7 @@ fn refusals_of(
             .moot(transaction)
             .or_else(|| transaction.check_form(batch.signer).and(verified).err());
         refusals.extend(refusal.map(|refusal| (index, refusal)));
-        // Moves have nothing to check here, so timing each would cost more than the check.
-        let is_trivial = matches!(
-            transaction,
-            Transaction::Challenge { .. } | Transaction::ChallengeMany { .. }
-        ) || transaction.lane() == TrafficClass::Moves;
-        if !is_trivial || index + 1 == batch.body.transactions.len() {
+        if !transaction.has_trivial_form() || index + 1 == batch.body.transactions.len() {
             stopwatch.lap();
         }
     }

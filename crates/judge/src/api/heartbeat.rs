@@ -78,6 +78,7 @@ impl Heartbeats {
         let lag_ms = self.monitor.lag().as_millis() as u64;
         // Until it has heard from its peers, its disk may be one whose entries a salvage has undone.
         let now = if self.admission.rejoin.has_bound() { now } else { LogTime(0) };
-        Heartbeat { term, leader, now, lag_ms, history: Some(self.machine.history()) }
+        let pause = self.admission.clock.governor().pause().and_then(|it| it.name().parse().ok());
+        Heartbeat { term, leader, now, lag_ms, history: Some(self.machine.history()), pause }
     }
 }

@@ -137,8 +137,8 @@ impl Reads {
             }
             query => (query, asker.key()),
         };
-        if let (Query::Transcripts(scope), Some(key)) = (&query, reader) {
-            let is_barred = self.rejoin.barred_readers.bars_read(key, scope, &self.machine).await;
+        if let (Some(scope), Some(key)) = (query.tokens_shown(), reader) {
+            let is_barred = self.rejoin.barred_readers.bars_read(key, &scope, &self.machine).await;
             if is_barred.map_err(|_| self.unavailable("has stopped"))? {
                 // Not a refusal, since the list may also name answers that the key may read.
                 return Err(self.unavailable("waits for the operator to remove this reader again"));

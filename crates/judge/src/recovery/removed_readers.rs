@@ -43,7 +43,7 @@ impl BarredReaders {
     }
 
     /// Whether the state admits `key` only because it lacks a later removal.
-    async fn has(&self, key: PartyKey, machine: &Arc<Machine>) -> io::Result<bool> {
+    pub async fn has(&self, key: PartyKey, machine: &Arc<Machine>) -> io::Result<bool> {
         let Some(version) = self.0.read().get(&key).copied() else { return Ok(false) };
         let reply = machine.query(Query::Access(key), None, || {}).await?;
         let RulesReply::Whole(Reply::Access(access)) = reply else { return Ok(false) };

@@ -8,7 +8,7 @@ use tollgate_merkle::Tree;
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Bisection, ClusterId, Credits, Cut, Dissection, Filing, Fingerprint,
     FloorSpeed, GameParams, Identity, Interval, Lengths, LogTime, Manifest, Move, NodeIndex, Order,
-    PartyKey, Root, Salt, Sampling, StepIndex, Tariff, Task, Token, Transaction,
+    PartyKey, Root, Salt, Sampling, Step, StepIndex, StepProof, Tariff, Task, Token, Transaction,
 };
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
@@ -184,7 +184,11 @@ impl TestMarket {
     /// That of the step at the end of the path. The server loses it.
     pub fn proof(&self, answer: AnswerNo) -> Transaction {
         let assertion = AssertionNo(1 + self.path.len() as u32);
-        Transaction::Prove { answer, assertion, proof: self.first_step.clone() }
+        let Manifest { image, graph, .. } = &self.manifest;
+        let first = (NodeIndex(0), StepIndex(0));
+        let step = Step::new(*image, graph, image.start_root(&self.task), first);
+        let proof = StepProof::new(step, self.first_step.clone()).into();
+        Transaction::Prove { answer, assertion, proof }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::io::{self, Read};
 
+use tollgate_judge_state::state::link_record;
 use tollgate_judge_state::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::{Genesis, Head, Signed, Snapshot};
 use tollgate_rules::FORMAT;
@@ -71,9 +72,7 @@ fn check_entries(charge: &Charge, base: Head, file: &mut dyn Read) -> Result<(),
     let Some(end) = charge.end() else { return Ok(()) };
     let mut log = if let Charge::Forgery { log, .. } = charge { *log } else { base.log };
     while let Some(records) = frames::read_records(file)? {
-        log = records
-            .iter()
-            .fold(log, |log, it| Head::link(FORMAT, log, it.term, it.index, &it.commands));
+        log = records.iter().fold(log, link_record);
     }
     match log == end.log {
         true => Ok(()),

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tollgate_judge_state::host::StateDisk;
-use tollgate_judge_state::state::{CHAIN_ROW, ChainStart, ORIGIN_ROW};
+use tollgate_judge_state::state::{CHAIN_ROW, ChainStart, ORIGIN_ROW, withhold_commands};
 use tollgate_judge_state::{CheckedEntry, LocalHost, LogReplayer};
 use tollgate_protocol::*;
 use tollgate_rules::{Entry, FORMAT};
@@ -68,6 +68,13 @@ pub fn issue_to_each(parties: Range<u32>) -> Vec<u8> {
     transactions.chunks(50).flat_map(command).collect()
 }
 
+/// The operator sends `transaction`.
+pub fn operators(transaction: Transaction) -> Vec<u8> {
+    let batch = Batch { transactions: vec![transaction] };
+    let batch = key(OPERATOR).sign_batch(CLUSTER, batch).for_the_log();
+    encode(&(RULES, Entry::Transactions { batch, skipped: vec![] }))
+}
+
 /// It names the operator, and a replica has signed it.
 pub fn forged_issue(total: u64) -> Vec<u8> {
     issue_signed_by(0, 20, total)
@@ -86,6 +93,8 @@ pub struct Script {
     pub snapshot_requests: watch::Sender<u64>,
     /// These replicas alter the entries and the rows that they send.
     pub garbling: Range<usize>,
+    /// These send only the seals of step proofs and contradictions.
+    pub withholding: Range<usize>,
     /// These do not answer.
     pub down: Range<usize>,
     /// These serve no part of the log, and say so before their first heartbeat.
@@ -113,6 +122,8 @@ pub struct Scripted {
     /// They sign the results of the second machine.
     pub deviants: Range<usize>,
     pub term: u64,
+    /// Whether a mirror that is started now is told that its key is admitted.
+    pub admits_mirrors: bool,
     log: Root,
     machines: [Machine; 2],
 }
@@ -139,7 +150,15 @@ impl Scripted {
         };
         let (machines, log) =
             ([machine().await, machine().await], Head::first(&genesis, FORMAT).log);
-        Self { genesis, script: <_>::default(), deviants: 0..0, term: 1, log, machines }
+        Self {
+            genesis,
+            script: <_>::default(),
+            deviants: 0..0,
+            term: 1,
+            admits_mirrors: false,
+            log,
+            machines,
+        }
     }
 
     /// One that has issued 1, 2 and so on in its first seconds.
@@ -232,7 +251,7 @@ impl Scripted {
             let entry = CheckedEntry::new(&self.genesis, record(commands)).unwrap();
             machine.log_replayer.apply(vec![entry]).await.unwrap();
         }
-        self.log = Head::link(FORMAT, self.log, term, index, &logged);
+        self.log = Head::link(FORMAT, self.log, term, index, &withhold_commands(&logged));
         self.edit(|script| script.records.push(record(logged)));
     }
 
@@ -310,6 +329,10 @@ impl Judge for Replica {
                     false if is_garbling => {
                         LogPart::Entries(vec![Record { commands: issue(1 << 40).into(), ..record }])
                     }
+                    false if script.withholding.contains(&no) => {
+                        let commands = withhold_commands(&record.commands).into_owned().into();
+                        LogPart::Entries(vec![Record { commands, ..record }])
+                    }
                     false => LogPart::Entries(vec![record]),
                 })
             }),
@@ -336,8 +359,14 @@ impl Judge for Replica {
             let Script { pulsed_term, leader, .. } = *found;
             let term = pulsed_term? + TERMS_PER_EPOCH * u64::from(found.boasting.contains(&no));
             drop(found);
-            let heartbeat =
-                Heartbeat { term, leader, now: <_>::default(), lag_ms: 0, history: None };
+            let heartbeat = Heartbeat {
+                term,
+                leader,
+                now: <_>::default(),
+                lag_ms: 0,
+                history: None,
+                pause: None,
+            };
             Some((heartbeat, (script, pulsed_term)))
         };
         stream::unfold((self.script.subscribe(), None), next).boxed()

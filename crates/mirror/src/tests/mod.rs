@@ -5,6 +5,7 @@ mod deviations;
 mod evidence;
 mod following;
 mod judge;
+mod sealed;
 mod stalling;
 mod unsigned;
 
@@ -70,6 +71,7 @@ impl Running {
             history: Some(History::open(data.path(), &genesis)?.into()),
             genesis: genesis.clone(),
             judge: Arc::new(judge.network()),
+            is_admitted: judge.admits_mirrors,
             upstream: upstream.map(|it| Arc::new(Upstream(it)) as _),
             seed: 0,
             host,

@@ -1,6 +1,6 @@
 use tollgate_protocol::{
-    AnswerId, AssertionNo, Interval, NodeIndex, PartyKey, PassLock, Root, Salt, Sampling, Side,
-    StepIndex, Task, Turn,
+    AnswerId, AssertionNo, Image, Interval, NodeIndex, PartyKey, PassLock, Root, Salt, Sampling,
+    Side, StepIndex, Task, Turn,
 };
 
 use super::pace::MOST_IN_PLAY;
@@ -24,6 +24,10 @@ impl Trace for Ballast {
     }
 
     fn roots(&mut self, _: Interval, _: &[u32]) -> Vec<Root> {
+        unreachable!()
+    }
+
+    fn image(&self) -> Image {
         unreachable!()
     }
 

@@ -66,8 +66,14 @@ impl Dial for Standstill {
 
 impl Judge for Standstill {
     fn heartbeats(&self, _: Pace) -> BoxStream<'static, Heartbeat> {
-        let heartbeat =
-            Heartbeat { term: 1, leader: Some(0), now: LogTime(0), lag_ms: 0, history: None };
+        let heartbeat = Heartbeat {
+            term: 1,
+            leader: Some(0),
+            now: LogTime(0),
+            lag_ms: 0,
+            history: None,
+            pause: None,
+        };
         stream::repeat(heartbeat)
             .then(|it| sleep(Duration::from_millis(20)).map(move |()| it))
             .boxed()

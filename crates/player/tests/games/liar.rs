@@ -2,7 +2,7 @@
 
 use tollgate_model::Replay;
 use tollgate_player::{Honest, Strategy, Trace};
-use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex, Transcript};
+use tollgate_protocol::{Image, Interval, NodeIndex, Root, StepIndex, Transcript};
 
 /// Its run goes wrong at this step of this node, and stays wrong.
 pub struct Liar {
@@ -43,6 +43,10 @@ impl Trace for FalseRun {
         };
         let roots = cuts.iter().zip(self.truth.roots(interval, cuts));
         roots.map(|(&cut, root)| if is_false(cut) { Root::default() } else { root }).collect()
+    }
+
+    fn image(&self) -> Image {
+        self.truth.image()
     }
 
     fn start_root(&self) -> Root {

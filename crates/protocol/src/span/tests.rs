@@ -4,12 +4,12 @@ use std::sync::LazyLock;
 
 use tollgate_merkle::{Tree, root_of};
 use tollgate_vm::{
-    Depths, Image, Op, Program, Prover, Ram, Register, Rom, Routine, Sampling, Segment, Task, link,
-    tokens_root,
+    Depths, Image, Machine, Op, Program, Prover, Ram, Register, Rom, Routine, Sampling, Segment,
+    Task, link, tokens_root,
 };
 
 use super::*;
-use crate::FloorSpeed;
+use crate::{FloorSpeed, StepIndex};
 
 const NODE: NodeIndex = NodeIndex(1);
 static RUN: LazyLock<Root> = LazyLock::new(|| Root::from([7; 32]));

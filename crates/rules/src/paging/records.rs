@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_game_tree::{Assertion, Ending, Reply};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, encode,
+    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, Sealed, encode,
 };
 
 use crate::answer::Answer;
@@ -199,9 +199,13 @@ impl State {
     }
 
     /// The proof of an assertion's step, if it has been proven.
-    pub fn proof(&self, dispute: &Dispute, no: AssertionNo) -> Result<Option<Arc<[u8]>>, Refusal> {
+    pub fn proof(
+        &self,
+        dispute: &Dispute,
+        no: AssertionNo,
+    ) -> Result<Option<Sealed<Arc<[u8]>>>, Refusal> {
         let row = self.rows.get(Table::Proofs, &proof_key(dispute.answer.no, no))?;
-        Ok(row.map(|row| row[..].into()))
+        Ok(row.map(|row| Sealed::from_stored(&row)))
     }
 
     /// The whole roots at the ends of an assertion, if it has been imported.
@@ -229,8 +233,8 @@ impl State {
         self.rows.write(Table::Pages, &ending_key(dispute.answer.no, contest), &ending);
     }
 
-    pub fn keep_proof(&mut self, dispute: &Dispute, no: AssertionNo, proof: &Arc<[u8]>) {
-        let row = Bytes::from_owner(proof.clone());
+    pub fn keep_proof(&mut self, dispute: &Dispute, no: AssertionNo, stored: &[u8]) {
+        let row = Bytes::copy_from_slice(stored);
         self.rows.put(Table::Proofs, &proof_key(dispute.answer.no, no), row);
     }
 }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use tollgate_game_tree::{Assertion, Ending, PlayerId, Standing};
 use tollgate_protocol::{
     AnswerNo, AssertionNo, GameHistory, GameView, HistoryRound, LateServer, Page, PartyKey,
-    PendingMove, Refusal, Scope, Side, Status, Turn, Verdict,
+    PendingMove, Refusal, Scope, Sealed, Side, Status, Turn, Verdict,
 };
 
 use super::{account_from, page};
@@ -88,6 +88,14 @@ impl<S: Store> Rules<S> {
                 proof: self.read(dispute, || self.state.proof(dispute, newest.no))?,
             })
         })?
+    }
+
+    pub(super) fn step_proof(
+        &self,
+        answer: AnswerNo,
+        no: AssertionNo,
+    ) -> Option<Sealed<Arc<[u8]>>> {
+        self.unpruned(answer, |dispute| self.read(dispute, || self.state.proof(dispute, no))?)?
     }
 
     pub(super) fn late_servers(&self, from: AnswerNo) -> Page<LateServer> {

@@ -21,7 +21,7 @@ const PAGE_UNITS: usize = 2048;
 const TRANSCRIPT_UNITS: usize = 4;
 
 impl<S: Store> Rules<S> {
-    /// Answers a question about the state as it is now. It withholds nothing: see [`screen`](Self::screen).
+    /// Answers a question about the state as it is now. It withholds nothing: see [`query_as`](Self::query_as).
     ///
     /// The rules hold no tokens, so whoever has the
     /// payloads must answer [`Query::Transcripts`] from [`kept_claims`](Self::kept_claims) instead.
@@ -49,6 +49,9 @@ impl<S: Store> Rules<S> {
             }),
             Query::GameHistory { answer, challenger } => {
                 Reply::GameHistory(self.game_history(*answer, *challenger))
+            }
+            Query::StepProof { answer, assertion } => {
+                Reply::StepProof(self.step_proof(*answer, *assertion))
             }
             Query::Transcripts(_) => Reply::Transcripts(Page { items: Vec::new(), next: None }),
             Query::ClaimNotes(from) => Reply::ClaimNotes(self.claim_notes(*from)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollgate_game_tree::{Assertion, PlayerId};
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, Fingerprint, HistoryRound, LogTime, PartyKey, Root, Side,
+    AnswerNo, AssertionNo, Fingerprint, HistoryRound, LogTime, PartyKey, Root, Sealed, Side,
 };
 
 use super::games::{LAST_ASSERTION, imported_assertion, newest_assertion};
@@ -32,7 +32,7 @@ pub struct AssertionCopy {
     /// answer are dropped.
     pub dissection: Arc<[Fingerprint]>,
     /// The proof of its step, with the root that the run starts with.
-    pub proof: Option<(Root, Arc<[u8]>)>,
+    pub proof: Option<(Root, Sealed<Arc<[u8]>>)>,
 }
 
 /// A move that a dispute waits for.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::encoded_len;
+use tollgate_protocol::{PROOFS_TABLE, encoded_len};
 
 /// No row has a longer key. An answer's number, an assertion's and a whole hash fit in it.
 pub const MAX_KEY_BYTES: usize = 48;
@@ -50,9 +50,11 @@ pub enum Table {
     Pages,
     /// Unsettled answers' dissections, by answer and hash.
     Dissections,
-    /// Step proofs that decided a game, by answer and assertion.
+    /// Step proofs that decided a game, by answer and assertion. An open mirror has only their seals.
     Proofs,
 }
+
+const _: () = assert!(Table::Proofs as u8 == PROOFS_TABLE, "a state's hash must know its proofs");
 
 impl Table {
     /// Those that hold a settled answer's games: see [`FIRST_GAMES`].

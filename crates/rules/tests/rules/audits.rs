@@ -17,7 +17,7 @@ fn contradiction(room: &Harness, answer: AnswerNo) -> Transaction {
     let excerpt = SignedTokens { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
     let evidence =
         Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT, SALT);
-    Transaction::Contradict(Box::new(evidence.unwrap()))
+    Transaction::Contradict(evidence.unwrap().into())
 }
 
 /// What is left of an answer's collateral after the burn.

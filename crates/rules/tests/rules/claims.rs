@@ -238,9 +238,9 @@ fn a_streamed_token_that_the_claim_lacks_overturns_it_without_a_game() {
         let excerpt = SignedTokens { id: room.answer(answer).receipt.id, start, tokens };
         let evidence = |by: Party| {
             let excerpt = by.identity().sign(CLUSTER, excerpt.clone());
-            Transaction::Contradict(Box::new(
-                Equivocation::find(answer, &excerpt, &OUTPUT, SALT).unwrap(),
-            ))
+            Transaction::Contradict(
+                Equivocation::find(answer, &excerpt, &OUTPUT, SALT).unwrap().into(),
+            )
         };
         assert_eq!(room.refusal(USER, &evidence(USER)), Refusal::NoContradiction);
         room.must(STRANGER, evidence(SERVER));
@@ -262,7 +262,7 @@ fn an_honest_excerpt_cannot_be_dressed_up_as_a_contradiction() {
         Equivocation::find(answer, &said(vec![0, 0]), &[0, 0], SALT),
         Equivocation::find(other, &said(vec![0, 1]), &OUTPUT, SALT),
     ] {
-        let transaction = Transaction::Contradict(Box::new(evidence.unwrap()));
+        let transaction = Transaction::Contradict(evidence.unwrap().into());
         assert_eq!(room.refusal(USER, &transaction), Refusal::NoContradiction);
     }
 }

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use tollgate_protocol::{
     AnswerNo, AnswerRef, AssertionNo, Credits, Dissection, Economics, Fingerprint, FloorSpeed,
-    Move, Order, Query, Refusal, Scope, Tariff, Transaction,
+    Move, Order, Query, Refusal, Scope, StepProof, Tariff, Transaction,
 };
 
 use crate::deadlines::room_at;
@@ -48,7 +48,14 @@ fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
         5 => (party, Transaction::Stake { total: STAKE + Credits(a) }),
         6 => (party, Transaction::Unstake { total: Credits(a) }),
         7 => (party, reply(stated)),
-        8 => (party, Transaction::Prove { answer, assertion, proof: [0xff; 3000].into() }),
+        8 => (
+            party,
+            Transaction::Prove {
+                answer,
+                assertion,
+                proof: StepProof::of_no_step(&[0xff; 3000]).into(),
+            },
+        ),
         9 => (SERVER, reply(if d == 0 { Dissection::Named(stated.hash()) } else { stated })),
         13 => (party, Transaction::Defend { answer, contest: assertion }),
         14 => (party, Transaction::ChallengeAgain { answer, refunds: false, serial: b as u32 }),

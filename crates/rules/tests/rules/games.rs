@@ -1,8 +1,7 @@
-use std::sync::Arc;
-
 use tollgate_protocol::{
     AssertionNo, Bisection, By, Dissection, Effect, Event, Fingerprint, GameParams, Interval, Move,
-    NodeIndex, Query, Refusal, Reply, Side, Span, Status, StepIndex, Transaction, Verdict,
+    NodeIndex, Query, Refusal, Reply, Side, Span, Status, StepIndex, StepProof, Transaction,
+    Verdict,
 };
 use tollgate_rules::MemoryStore;
 use tollgate_vm::{Stage, StepBound};
@@ -109,7 +108,12 @@ fn anyone_may_prove_the_step_and_a_bad_proof_changes_nothing() {
     room.challenge(WATCHER, answer);
     let right = room.play_to_proof(answer, &lie, (WATCHER, &honest));
     let Transaction::Prove { assertion, ref proof, .. } = right else { unreachable!() };
-    for proof in [Arc::from(&proof[1..]), Arc::from([]), lie.prove(NodeIndex(5), StepIndex(16))] {
+    let with_bytes = |bytes: &[u8]| Box::new(StepProof::new(proof.step, bytes.into()));
+    for proof in [
+        with_bytes(&proof.bytes.stored()[1..]),
+        with_bytes(&[]),
+        lie.prove(NodeIndex(5), StepIndex(16)),
+    ] {
         let bad = Transaction::Prove { answer, assertion, proof };
         assert_eq!(room.refusal(WATCHER, &bad), Refusal::BadProof);
     }
@@ -271,5 +275,5 @@ fn the_story_of_a_game_has_the_proof_that_decided_it_also_after_a_restart() {
     room.must(WATCHER, transaction.clone());
     room.restart();
     let Transaction::Prove { proof, .. } = transaction else { panic!("the last move is a proof") };
-    assert_eq!(shown(&room), Some(proof));
+    assert_eq!(shown(&room), Some(proof.bytes));
 }

@@ -178,7 +178,7 @@ impl Riot {
         let evidence =
             Equivocation::find(no, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT, SALT);
         if !self.cases[no.0 as usize].is_right {
-            self.transact(USER, &Transaction::Contradict(Box::new(evidence.unwrap())));
+            self.transact(USER, &Transaction::Contradict(evidence.unwrap().into()));
         }
     }
 

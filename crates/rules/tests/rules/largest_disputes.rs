@@ -108,9 +108,9 @@ fn no_check_passes_a_millisecond_or_4_kib_at_7b_with_50_000_challengers() {
     let is_inside_its_node = |at: &&Place| {
         at.is_step() && matches!(at.interval, Interval::Steps { end, .. } if end.0 < 1 << 21)
     };
-    let assertion = charade.replies.values().rfind(is_inside_its_node).unwrap().no;
+    let at = *charade.replies.values().rfind(is_inside_its_node).unwrap();
     let proof = Run::honest().prove(NodeIndex(0), StepIndex(1));
-    siege.make(WATCHER, Transaction::Prove { answer: ANSWER, assertion, proof });
+    siege.make(WATCHER, charade.prove(at, &proof));
     assert_eq!(siege.room.status(ANSWER), Status::Overturned(By::Step));
     siege.tick(0);
     siege.assert_cheap();

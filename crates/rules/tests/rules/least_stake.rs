@@ -21,7 +21,7 @@ pub fn contradict(room: &mut Harness, answer: AnswerNo) {
     let excerpt = SignedTokens { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
     let evidence =
         Equivocation::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT, SALT);
-    room.must(SERVER, Transaction::Contradict(Box::new(evidence.unwrap())));
+    room.must(SERVER, Transaction::Contradict(evidence.unwrap().into()));
     room.wait(0);
 }
 

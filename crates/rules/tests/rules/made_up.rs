@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Bisection, Cut, Dissection, Effect, Fingerprint, Interval, Move, Root,
-    Transaction,
+    Step, StepProof, Transaction,
 };
 
 use crate::harness::{Party, SERVER};
@@ -38,6 +38,14 @@ impl Place {
 }
 
 impl<'a> Charade<'a> {
+    /// The bytes of `proof`, as the proof of the step that the game has come to `at`.
+    pub fn prove(&self, at: Place, proof: &StepProof) -> Transaction {
+        let place = at.interval.lone_step().expect("it is one step");
+        let step = Step::new(proof.step.image, self.bisection.graph(), self.start_root, place);
+        let proof = StepProof::new(step, proof.bytes.stored().into()).into();
+        Transaction::Prove { answer: self.answer, assertion: at.no, proof }
+    }
+
     pub fn new(bisection: Bisection<'a>, answer: AnswerNo) -> Self {
         let root = Root::from([1; 32]);
         Self { bisection, answer, start_root: root, root, replies: BTreeMap::new() }

@@ -48,6 +48,7 @@ mod retention;
 mod rows;
 mod salts;
 mod scatterers;
+mod sealed;
 mod seat_abuse;
 mod seats;
 mod second_games;

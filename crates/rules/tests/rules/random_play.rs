@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
+use tollgate_protocol::StepProof;
 
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -718,7 +719,7 @@ impl RandomPlay {
             2 => Transaction::Prove {
                 answer,
                 assertion,
-                proof: vec![c as u8; c as usize % 4000].into(),
+                proof: StepProof::of_no_step(&vec![c as u8; c as usize % 4000]).into(),
             },
             _ => pass_under(PassLock::NONE, answer, [junk; 2]),
         };
@@ -811,7 +812,7 @@ impl RandomPlay {
         let signer = if sold.server == SERVER { rogue } else { sold.server };
         let excerpt = signed(signer, SignedTokens { id: sold.id, start, tokens: vec![7] });
         if let Some(evidence) = Equivocation::find(no, &excerpt, &sold.output, SALT) {
-            _ = self.transact(rogue, Transaction::Contradict(Box::new(evidence)));
+            _ = self.transact(rogue, Transaction::Contradict(evidence.into()));
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tollgate_protocol::{
     AssertionNo, Bisection, By, Credits, Dissection, Effect, Event, Fingerprint, GameParams,
-    LogTime, Move, NodeIndex, PartyKey, Refusal, Root, Side, Span, Status, Transaction,
+    LogTime, Move, NodeIndex, PartyKey, Refusal, Root, Side, Span, Status, StepProof, Transaction,
 };
 use tollgate_rules::Quote;
 
@@ -301,7 +301,7 @@ impl Reference {
     fn prove(
         &mut self,
         no: usize,
-        proof: &[u8],
+        proof: &StepProof,
         outcome: &Result<Effect, Refusal>,
     ) -> Result<Effect, Refusal> {
         let step = self.assertions.get(no).ok_or(Refusal::OutOfTurn)?.clone();
@@ -317,7 +317,7 @@ impl Reference {
         if backers.iter().all(|it| self.games[it].is_lost) && *outcome == Err(Refusal::Moot) {
             return Err(Refusal::Moot);
         }
-        let reaches_end = step.span.check_step(&TOY.manifest, start_root(), proof);
+        let reaches_end = step.span.check_step(&TOY.manifest, start_root(), proof.bytes.stored());
         if reaches_end.map_err(|_| Refusal::BadProof)? == (step.end_asserted_by == Side::Server) {
             self.assertions[challengers].is_refuted = true;
         } else {

@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use tollgate_merkle::{Tree, empty, root_of};
 use tollgate_protocol::{
     AnswerNo, Bisection, Cut, Dissection, Fingerprint, FloorSpeed, Interval, Lengths, Manifest,
-    Move, NodeIndex, PassLock, PassProof, PendingMove, Root, Salt, Sampling, StepIndex, Task,
-    Token, Transaction, Turn,
+    Move, NodeIndex, PassLock, PassProof, PendingMove, Root, Salt, Sampling, Step, StepIndex,
+    StepProof, Task, Token, Transaction, Turn,
 };
 use tollgate_vm::{
     Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
@@ -201,7 +201,10 @@ impl Run {
         })
     }
 
-    pub fn prove(&self, node: NodeIndex, step: StepIndex) -> Arc<[u8]> {
-        self.at(node, step.0).prove(TOY.rom(), &TOY.nothing).into()
+    pub fn prove(&self, node: NodeIndex, index: StepIndex) -> Box<StepProof> {
+        let Manifest { image, graph, .. } = &TOY.manifest;
+        let step = Step::new(*image, graph, image.start_root(&task()), (node, index));
+        let bytes = self.at(node, index.0).prove(TOY.rom(), &TOY.nothing);
+        StepProof::new(step, bytes.into()).into()
     }
 }

@@ -187,7 +187,7 @@ fn a_volunteer_is_excused_if_the_server_throws_its_game_or_signs_other_tokens() 
             let signed =
                 SERVER.identity().sign(CLUSTER, SignedTokens { id, start: 0, tokens: vec![1] });
             let evidence = Equivocation::find(answer, &signed, &OUTPUT, SALT).unwrap();
-            room.must(USER, Transaction::Contradict(Box::new(evidence)));
+            room.must(USER, Transaction::Contradict(evidence.into()));
         }
         assert_eq!(room.status(answer), Status::Overturned(by));
         let game = *room.answer(answer).games.items.last().unwrap();

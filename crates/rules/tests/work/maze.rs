@@ -3,7 +3,8 @@
 //! Each assertion on the way to the proof has a page to itself, and so has the game that made it.
 
 use tollgate_protocol::{
-    AnswerNo, Bisection, By, Effect, GameParams, NodeIndex, Refusal, Status, StepIndex, Transaction,
+    AnswerNo, Bisection, By, Effect, GameParams, NodeIndex, Refusal, Status, StepIndex, StepProof,
+    Transaction,
 };
 use tollgate_vm::{Stage, StepBound};
 
@@ -73,9 +74,11 @@ pub fn run(arity: u8, meter: Meter) {
         }
     }
 
-    let prove = |proof| Transaction::Prove { answer: ANSWER, assertion: at.no, proof };
-    assert_eq!(maze.transact("cold proof", SERVER, prove([0].into())), Err(Refusal::BadProof));
-    maze.transact("cold proof", SERVER, prove(honest.prove(NodeIndex(0), StepIndex(1)))).unwrap();
+    let bad = StepProof::of_no_step(&[0]);
+    let good = honest.prove(NodeIndex(0), StepIndex(1));
+    let prove = |proof| charade.prove(at, proof);
+    assert_eq!(maze.transact("cold proof", SERVER, prove(&bad)), Err(Refusal::BadProof));
+    maze.transact("cold proof", SERVER, prove(&good)).unwrap();
     assert_eq!(maze.room.status(ANSWER), Status::Overturned(By::Step));
     let rules = &mut maze.room.rules;
     while rules.has_deferred() {

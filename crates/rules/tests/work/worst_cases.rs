@@ -5,8 +5,8 @@ use std::ops::Range;
 use tollgate_protocol::{
     Admission, AnswerNo, AssertionNo, Batch, Bisection, Credits, Dissection, Economics, Effect,
     Entropy, Equivocation, Filing, GameParams, MOST_SEATS, Manifest, Move, Offer, Order, PassLock,
-    Permit, Reach, Root, SignedTokens, Status, StopRule, StopText, Task, TokenKind, Transaction,
-    Transcript, encoded_len,
+    Permit, Reach, Root, SignedTokens, Status, StepProof, StopRule, StopText, Task, TokenKind,
+    Transaction, Transcript, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
@@ -105,7 +105,10 @@ impl WorstCases<'_> {
         let answer = AnswerNo(0);
         let dissection = Dissection::Stated([].into());
         let pick = Move { answer, reply_to: AssertionNo(0), segment: 0, dissection };
-        for transaction in [Transaction::challenge(answer), Transaction::Move(pick)] {
+        // Each proof is hashed by itself, so the shortest are the slowest.
+        let proof = StepProof::of_no_step(&[]).into();
+        let proof = Transaction::Prove { answer, assertion: AssertionNo(0), proof };
+        for transaction in [Transaction::challenge(answer), Transaction::Move(pick), proof] {
             let transactions = vec![transaction.clone(); Batch::ROOM / encoded_len(&transaction)];
             let batch = WATCHER.identity().sign_batch(CLUSTER, Batch { transactions });
             (self.meter)("signature of a batch", &mut |inspector| {
@@ -221,7 +224,8 @@ impl WorstCases<'_> {
                 .for_each(|party| self.transact("reply", Party(party), reply.clone()));
             self.finish_deferred_work();
         }
-        self.transact(proof, WATCHER, self.room.next_move(first, answer, runs.1).unwrap());
+        let last = self.room.next_move(first, answer, runs.1).unwrap();
+        self.precheck_and_transact(proof, WATCHER, last);
     }
 
     fn besiege(&mut self, answer: AnswerNo) {

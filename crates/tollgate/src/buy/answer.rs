@@ -101,6 +101,8 @@ pub struct Game {
     story: Vec<String>,
     /// The instruction that the judge ran.
     instruction: Option<String>,
+    /// Whether the judge has run an instruction, and has refused its proof to this key.
+    proof_withheld: bool,
     #[serde(skip)]
     step: Option<SavedStep>,
 }
@@ -113,6 +115,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     if let Some(path) = &args.save_proof {
         anyhow::ensure!(!report.pruned, PRUNED);
         let step = report.games.iter().find_map(|game| game.step.as_ref());
+        anyhow::ensure!(
+            step.is_some() || !report.games.iter().any(|game| game.proof_withheld),
+            "its step proof is private; give the --key of its buyer, or of an admitted reader"
+        );
         let step = step.context("no step has been proven in the games on this answer")?;
         evidence::save(path, &step.to_json())?;
     }
@@ -243,7 +249,9 @@ impl fmt::Display for Audit {
 impl Game {
     fn new(id: AnswerId, manifest: &Manifest, view: GameView, story: Option<GameHistory>) -> Self {
         let step = story.as_ref().and_then(|story| SavedStep::of(id, manifest, story));
-        let (rounds, proof) = story.map(|story| (story.rounds, story.proof)).unwrap_or_default();
+        let proof = story.as_ref().and_then(GameHistory::open_proof);
+        let proof_withheld = proof.is_none() && story.as_ref().is_some_and(|it| it.proof.is_some());
+        let rounds = story.map(|story| story.rounds).unwrap_or_default();
         let legend = Legend::new(manifest);
         Self {
             party: view.party,
@@ -255,6 +263,7 @@ impl Game {
             by: view.verdict.map(|verdict| verdict.by.to_string()),
             story: rounds.iter().map(|round| legend.describe(round.span.interval)).collect(),
             instruction: proof.map(|proof| tollgate_vm::describe_step(&proof)),
+            proof_withheld,
             step,
             view,
         }
@@ -306,6 +315,9 @@ impl fmt::Display for Game {
         }
         if let Some(instruction) = &self.instruction {
             writeln!(f, "      the judge ran: {instruction}")?;
+        }
+        if self.proof_withheld {
+            writeln!(f, "      the judge ran one instruction, whose proof is private")?;
         }
         write!(f, "{}", ending(side, self.view.verdict, is_excused))
     }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tollgate_client::Client;
 use tollgate_devnet::{Layout, Node, Ports, Role, Roster, Supervisor};
-use tollgate_protocol::{Credits, Economics, MILLION, Manifest, Permit, Refusal, Transaction};
+use tollgate_protocol::{
+    Admission, Credits, Economics, MILLION, Manifest, Permit, Refusal, Transaction,
+};
 use tollgate_wire::{Founding, REPLICAS, ReplicaId};
 
 use super::plan::{Plan, Wishes, write_whole};
@@ -61,6 +63,7 @@ impl Local {
             operator.make_public().await.context("cannot make the market public")?;
         }
         let mirror = layout.mirror(ports.take()?).flag("relay", ports.take()?);
+        let mirror = admit_mirror(&client, &layout, mirror).await?;
         let parties = parties(&layout, &plan, &mut ports)?;
         endow(&client, &layout, manifest, &parties, &plan).await?;
         if let Some(share) = wishes.audit_share {
@@ -249,6 +252,20 @@ async fn endow(
         }
     }
     Ok(())
+}
+
+/// Gives `mirror` an admitted key, so that it checks every verdict and its explorer can show buyers their own step
+/// proofs. It goes without one if the operator of a resumed cluster has removed that key.
+async fn admit_mirror(client: &Client, layout: &Layout, mirror: Node) -> anyhow::Result<Node> {
+    let to = layout.identity(&mirror.name)?.key();
+    let admission = Admission { version: 1, is_admitted: true };
+    match client.party(layout.operator()?).transact(Transaction::Admit { to, admission }).await {
+        Ok(_) | Err(Refusal::Repeated) => {}
+        Err(refusal) => return Err(refusal).context("cannot admit the mirror"),
+    }
+    let key_file = Layout::key_path(layout.dir(), &mirror.name);
+    let is_admitted = client.access(to).await.reads_all();
+    Ok(mirror.optional_flag("key", is_admitted.then(|| key_file.display())))
 }
 
 /// The user's API key, which is made the first time, and the file that holds it.

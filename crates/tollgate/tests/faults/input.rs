@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use tollgate_judge::{Boot, Peers, Vouch};
 use tollgate_protocol::{
     AnswerNo, AssertionNo, Batch, ClusterId, Credits, Effect, Identity, MAX_TRANSACTION_BYTES,
-    Outcome, Query, Refusal, Scope, Transaction, encode,
+    Outcome, Query, Refusal, Scope, StepProof, Transaction, encode,
 };
 use tollgate_wire::{
     Cluster, Dial, Founding, Judge, MAX_REQUEST_BYTES, PayloadList, ReplicaSecrets, Response,
@@ -74,7 +74,7 @@ async fn bad_input_gets_a_typed_refusal_from_leader_and_follower_and_changes_not
             assert!(matches!(refused(bytes.to_vec()).await, Refusal::Malformed(_)));
         }
         assert!(matches!(refused(signed(id, &operator, vec![])).await, Refusal::Malformed(_)));
-        let proof = [0; MAX_TRANSACTION_BYTES].into();
+        let proof = StepProof::of_no_step(&[0; MAX_TRANSACTION_BYTES]).into();
         let long = Transaction::Prove { answer: AnswerNo(0), assertion: AssertionNo(0), proof };
         for transactions in [(0..513).flat_map(issue).collect(), vec![long]] {
             assert_eq!(refused(signed(id, &operator, transactions)).await, Refusal::Oversized);

@@ -140,7 +140,7 @@ fn a_cheater_who_contradicts_its_own_lies_takes_nothing_from_a_watcher_with_the_
         let excerpt = SignedTokens { id: siege.view(answer).receipt.id, start: 0, tokens: vec![8] };
         let excerpt = cheater.identity().sign(cheater.client().cluster(), excerpt);
         let evidence = Equivocation::find(answer, &excerpt, &[7], Salt::NONE).unwrap();
-        siege.send(cheater, [Transaction::Contradict(Box::new(evidence))]);
+        siege.send(cheater, [Transaction::Contradict(evidence.into())]);
         let account = runtime.block_on(cheater.client().account(watcher)).unwrap();
         let view = siege.view(answer);
         stake += view.collateral - view.collateral.percent(50) - view.games.items[0].fees;

@@ -3,14 +3,17 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tollgate_archive::{Archive, Deviation, Recorder};
-use tollgate_devnet::Ports;
+use tollgate_devnet::{Layout, Ports};
+use tollgate_protocol::GameParams;
 
 use crate::by_hand::Hand;
 use crate::evidence::verify;
 use crate::local::{Local, eventually, get};
+use crate::mirrors::{MIRROR, catch_up, roll_back_all_replicas};
 use crate::newcomers::Service;
+use crate::restores::{back_up, restore};
 use crate::source;
+use crate::strangers::drop_key;
 
 const HOSTILE_NAME: &str = "<img/src=x/onerror=alert(1)>";
 
@@ -137,19 +140,66 @@ fn a_buyer_that_was_sent_other_tokens_than_were_claimed_is_told_so_and_of_its_re
 }
 
 #[test]
-fn a_deviation_in_the_archive_reaches_the_browser() {
+fn a_browser_is_told_of_replicas_that_go_back_to_old_disks() {
     let dir = tempfile::tempdir().unwrap();
-    let mut local = Local::up(dir.path(), "--servers 0 --watchers 0");
-    shown(&local, "mirror", |mirror| mirror["verified"] != 0);
-    local.kill("mirror-0");
-    let data = &local.node("mirror-0").data;
-    let genesis = Archive::open(data).unwrap().genesis.clone();
-    let mut recorder = eventually("the archive is free", || Recorder::open(data, &genesis).ok());
-    let finding = "Three replicas signed a wrong result.";
-    let deviation = Deviation { finding: finding.to_owned(), has_stopped: true };
-    recorder.deviation(deviation).unwrap().wait().unwrap();
+    let local = roll_back_all_replicas(dir.path());
     shown(&local, "mirror", |mirror| mirror["has_stopped"] == true);
-    look(&local, "broken rules", json!({"finding": finding}));
+    look(&local, "fork", json!({}));
+}
+
+#[test]
+fn a_browser_is_not_told_that_a_restore_has_broken_the_rules() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    let backup = back_up(&local);
+    local.buy("server-0");
+    catch_up(&local, MIRROR);
+    restore(&mut local, &backup);
+    shown(&local, "mirror", |mirror| mirror["has_stopped"] == true);
+    look(&local, "restore", json!({}));
+}
+
+#[test]
+fn a_browser_is_told_that_the_clock_has_stopped_and_why_until_it_runs_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--cheaters 1 --challenge-window 10m");
+    look(&local, "stopped clock", json!({}));
+}
+
+#[test]
+fn a_game_in_which_nobody_has_moved_shows_no_move() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 1h --allowance 20m");
+    let challenger = Hand::join(&local);
+    let id = local.buy("server-0");
+    local.kill("server-0");
+    let _game = challenger.challenge(&id);
+    look(&local, "no move", json!({"id": id}));
+}
+
+#[test]
+fn a_buyer_is_told_when_its_text_expires_and_then_that_it_has() {
+    let dir = tempfile::tempdir().unwrap();
+    let settings = GameParams { challenge_window_ms: 3000, retention_ms: 20_000, ..<_>::default() };
+    let mut ports = Ports::starting_at(0).unwrap();
+    drop(Layout::open(dir.path(), "".into(), &mut ports, settings, <_>::default()).unwrap());
+    // No flag of `up` sets the retention, but it takes up a founded cluster that has its plan.
+    let other = tempfile::tempdir().unwrap();
+    drop(Local::up(other.path(), "--watchers 0"));
+    std::fs::copy(other.path().join("plan.json"), dir.path().join("plan.json")).unwrap();
+    let local = Local::up(dir.path(), "");
+    look(&local, "expiry", json!({"id": local.buy("server-0")}));
+}
+
+#[test]
+fn the_explorer_of_an_open_mirror_says_which_verdicts_went_unchecked() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 1h");
+    local.kill(MIRROR);
+    let mut mirror = local.node(MIRROR).clone();
+    drop_key(&mut mirror);
+    local.restarted.start(mirror).unwrap();
+    look(&local, "unchecked", json!({"id": local.buy("cheater-0")}));
 }
 
 #[test]
@@ -194,7 +244,7 @@ fn a_strange_address_gets_an_error_and_does_the_explorer_no_harm() {
 #[test]
 fn games_that_the_judge_has_pruned_outlive_a_kill_of_the_mirror_in_the_explorer() {
     let dir = tempfile::tempdir().unwrap();
-    let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 5s");
+    let mut local = Local::up(dir.path(), "--public --cheaters 1 --challenge-window 5s");
     let id = local.buy("cheater-0");
     let challenger = local.settled(&id)["games"][0]["challenger"].as_str().unwrap().to_owned();
     let game = format!("answers/{id}/games/{challenger}");

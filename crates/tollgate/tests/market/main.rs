@@ -42,6 +42,7 @@ mod several_models;
 mod signals;
 mod soundness;
 mod standbys;
+mod strangers;
 mod up;
 mod upgrades;
 mod variables;

@@ -28,7 +28,7 @@ pub fn catch_up(local: &Local, mirror: &str) -> Value {
     })
 }
 
-fn relay(local: &Local) -> String {
+pub fn relay(local: &Local) -> String {
     let mut argv = local.node(MIRROR).argv.iter().skip_while(|word| *word != "--relay");
     format!("http://{}", argv.nth(1).unwrap())
 }
@@ -125,12 +125,12 @@ fn a_mirror_waits_at_its_start_for_whoever_has_locked_its_archive() {
     }
 }
 
-#[test]
-fn five_replicas_that_go_back_to_old_disks_are_caught() {
-    let (dir, old) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    drop(Local::up(dir.path(), "--watchers 0"));
-    copy(&dir.path().join("data"), old.path());
-    let mut local = Local::up(dir.path(), "");
+/// A market whose replicas have all gone back to old disks, after the mirror has verified a later sale.
+pub fn roll_back_all_replicas(dir: &Path) -> Local<'_> {
+    let old = tempfile::tempdir().unwrap();
+    drop(Local::up(dir, "--watchers 0"));
+    copy(&dir.join("data"), old.path());
+    let mut local = Local::up(dir, "");
     local.buy("server-0");
     catch_up(&local, MIRROR);
 
@@ -142,7 +142,13 @@ fn five_replicas_that_go_back_to_old_disks_are_caught() {
     for name in replicas {
         local.restarted.start(local.node(&name).clone()).unwrap();
     }
-    assert_stops_at_a_fork(&local);
+    local
+}
+
+#[test]
+fn five_replicas_that_go_back_to_old_disks_are_caught() {
+    let dir = tempfile::tempdir().unwrap();
+    assert_stops_at_a_fork(&roll_back_all_replicas(dir.path()));
 }
 
 #[test]

@@ -71,7 +71,7 @@ required!(Vec<ClaimNote> => ClaimNotes);
 /// Relocations only ride on a heartbeat. The two ends of the service put them on and take them off.
 impl Convert<proto::Pulse> for Heartbeat {
     fn to_proto(&self) -> proto::Pulse {
-        let Self { term, leader, now, lag_ms, history } = *self;
+        let Self { term, leader, now, lag_ms, history, pause } = *self;
         let history = history.to_proto();
         proto::Pulse {
             term,
@@ -79,14 +79,16 @@ impl Convert<proto::Pulse> for Heartbeat {
             now: now.to_proto(),
             lag_ms,
             history,
+            pause: pause.map(|name| name.to_string()),
             rules_version: tollgate_protocol::RULES_VERSION,
             relocations: vec![],
         }
     }
 
     fn from_proto(heartbeat: proto::Pulse) -> Converted<Self> {
-        let proto::Pulse { term, leader, now, lag_ms, history, .. } = heartbeat;
-        Ok(Self { term, leader, now: get(now)?, lag_ms, history: get(history)? })
+        let proto::Pulse { term, leader, now, lag_ms, history, pause, .. } = heartbeat;
+        let pause = pause.and_then(|name| name.parse().ok());
+        Ok(Self { term, leader, now: get(now)?, lag_ms, history: get(history)?, pause })
     }
 }
 

@@ -1,11 +1,13 @@
 //! Queries and replies.
 
+use std::sync::Arc;
+
 use tollgate_protocol::{
     Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, ClaimNote, Counts,
     Economics, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound, LateServer,
     Lengths, Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit, Processes,
-    PurchaseView, Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope, SeatView,
-    Span, Staffing, Tariff, Transcript, Turn, Verdict, encode,
+    PurchaseView, Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope, Sealed,
+    SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict, encode,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -102,6 +104,31 @@ messages! {
     Page<GameView> => GamePage { items, next }
 }
 
+/// Protobuf gives each message that holds a step proof a choice of its own.
+macro_rules! step_proofs {
+    ($($message:ident),*) => {$(
+        impl Convert<proto::$message::Proof> for Sealed<Arc<[u8]>> {
+            fn to_proto(&self) -> proto::$message::Proof {
+                match self {
+                    Self::Open(bytes) => proto::$message::Proof::Open(bytes.to_proto()),
+                    Self::Withheld(seal) => proto::$message::Proof::Seal(encode(seal).into()),
+                }
+            }
+
+            fn from_proto(proof: proto::$message::Proof) -> Converted<Self> {
+                match proof {
+                    proto::$message::Proof::Open(bytes) => get(bytes).map(Self::Open),
+                    proto::$message::Proof::Seal(seal) => borsh::from_slice(&seal)
+                        .map(Self::Withheld)
+                        .map_err(|_| BadMessage("a seal is not 32 bytes long")),
+                }
+            }
+        }
+    )*};
+}
+
+step_proofs!(story, step_proof_reply);
+
 impl Convert<proto::Query> for Query {
     fn to_proto(&self) -> proto::Query {
         use query::Kind;
@@ -121,6 +148,9 @@ impl Convert<proto::Query> for Query {
                 answer: answer.0,
                 challenger: challenger.to_proto(),
             }),
+            Self::StepProof { answer, assertion } => {
+                Kind::StepProof(proto::StepProofQuery { answer: answer.0, assertion: assertion.0 })
+            }
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
             Self::SignedRead(request) => Kind::SignedRead(encode(request).into()),
             Self::Access(key) => Kind::Access(key.to_proto()),
@@ -152,6 +182,9 @@ impl Convert<proto::Query> for Query {
             Kind::Story(proto::StoryQuery { answer, challenger }) => {
                 Self::GameHistory { answer: get(answer)?, challenger: get(challenger)? }
             }
+            Kind::StepProof(proto::StepProofQuery { answer, assertion }) => {
+                Self::StepProof { answer: get(answer)?, assertion: get(assertion)? }
+            }
             Kind::Transcripts(scope) => Self::Transcripts(get(scope)?),
             Kind::SignedRead(bytes) => Self::SignedRead(
                 borsh::from_slice(&bytes)
@@ -182,6 +215,9 @@ impl Convert<proto::Reply> for Reply {
             Self::Answer(view) => Kind::Answer(proto::AnswerReply { answer: view.to_proto() }),
             Self::Purchase(view) => Kind::Purchase(view.to_proto()),
             Self::GameHistory(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
+            Self::StepProof(proof) => {
+                Kind::StepProof(proto::StepProofReply { proof: proof.to_proto() })
+            }
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
             Self::Access(access) => Kind::Access(access.to_proto()),
             Self::Refused(refusal) => Kind::Refused(refusal.to_proto()),
@@ -207,6 +243,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Answer(reply) => Self::Answer(get(reply.answer)?),
             Kind::Purchase(view) => Self::Purchase(get(view)?),
             Kind::Story(reply) => Self::GameHistory(get(reply.story)?),
+            Kind::StepProof(reply) => Self::StepProof(get(reply.proof)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
             Kind::Access(access) => Self::Access(get(access)?),
             Kind::Refused(refusal) => Self::Refused(get(refusal)?),

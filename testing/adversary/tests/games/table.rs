@@ -6,8 +6,8 @@ use tollgate_adversary::{Arena, Assignment, Cheat, Chronicle, Duellist, Forgery,
 use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, Strategy, Trace, manifest};
 use tollgate_protocol::{
-    Bisection, By, GameParams, Interval, MAX_TRANSACTION_BYTES, NodeIndex, Refusal, Root, Salt,
-    Sampling, Side, StepIndex, Task, Token, Transcript, Verdict,
+    Bisection, By, GameParams, Image, Interval, MAX_TRANSACTION_BYTES, NodeIndex, Refusal, Root,
+    Salt, Sampling, Side, StepIndex, Task, Token, Transcript, Verdict,
 };
 use tollgate_vm::tokens_root;
 
@@ -179,6 +179,10 @@ impl Trace for Fork {
         };
         let roots = self.inner.roots(interval, cuts).into_iter().zip(cuts);
         roots.map(|(root, &cut)| if is_after(cut) { Root::from([0; 32]) } else { root }).collect()
+    }
+
+    fn image(&self) -> Image {
+        self.inner.image()
     }
 
     fn start_root(&self) -> Root {

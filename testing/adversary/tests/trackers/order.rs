@@ -29,7 +29,7 @@ fn contradict(world: &mut World, answer: usize) {
     let evidence =
         Equivocation::find(transcript.answer, &excerpt, &transcript.output, transcript.task.salt)
             .unwrap();
-    world.arena.transact(&server, Transaction::Contradict(Box::new(evidence))).unwrap();
+    world.arena.transact(&server, Transaction::Contradict(evidence.into())).unwrap();
 }
 
 fn pending_moves(world: &World, party: &Identity, scope: &Scope) -> Vec<PendingMove> {

@@ -88,7 +88,7 @@ fn transaction(transaction: &Transaction) -> Value {
         }
         Transaction::Pass { answer, .. } => json!({ "act": "pass", "answer": answer }),
         Transaction::Contradict(evidence) => {
-            json!({ "act": "contradict", "answer": evidence.answer })
+            json!({ "act": "contradict", "answer": evidence.discrepancy.answer })
         }
         Transaction::ChallengeMany { .. }
         | Transaction::Stake { .. }

@@ -66,5 +66,5 @@ pub(super) fn contradiction(
 ) -> Transaction {
     let excerpt = SignedTokens { id: receipt.id, start: receipt.output_len, tokens: vec![0] };
     let excerpt = server.sign(cluster, excerpt);
-    Transaction::Contradict(Box::new(Equivocation { answer: receipt.answer, excerpt, leaf: None }))
+    Transaction::Contradict(Equivocation { answer: receipt.answer, excerpt, leaf: None }.into())
 }

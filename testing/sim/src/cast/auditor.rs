@@ -7,7 +7,9 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use tollgate_client::{Client, Party};
 use tollgate_judge::Peers;
-use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Identity, Overview, Query, Reply, Scope};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, Counts, Identity, Overview, PartyKey, Query, Reply, Scope,
+};
 
 use super::{Actor, sleep_ms};
 use crate::checks::{check_books, require};
@@ -15,6 +17,9 @@ use crate::scenario::{Kind, STAKE};
 use crate::world::Node;
 
 const POLL_MS: u64 = 500;
+
+/// A key that no party has.
+const STRANGER: PartyKey = PartyKey([0xee; 32]);
 
 impl Actor {
     pub(super) async fn audit(self) {
@@ -146,6 +151,27 @@ impl Actor {
                 let story = &mut self.world.history.lock().story;
                 require!(story, Privacy, leaked.is_none(), "{replica} gave the cheater {leaked:?}");
             }
+            self.probe_step_proof(replica).await;
+        }
+    }
+
+    /// Asks for the first watcher's game on some answer, with a key that has nothing to do with it.
+    async fn probe_step_proof(&self, replica: Node) {
+        let watchers = self.world.scenario.identities(Node::WATCHERS[0]);
+        let Some(watcher) = watchers.first() else { return };
+        let answer = AnswerNo(self.world.now_ms() % (self.world.history.lock().claimed() + 1));
+        let query = Query::GameHistory { answer, challenger: watcher.key() };
+        let reply = self.interface().with_tickets_of(STRANGER).judge(replica).query(query);
+        if let Ok(Ok(Reply::GameHistory(Some(game)))) =
+            timeout(Duration::from_secs(15), reply).await
+        {
+            let story = &mut self.world.history.lock().story;
+            require!(
+                story,
+                Privacy,
+                game.open_proof().is_none(),
+                "{replica} gave out a proof on {answer}"
+            );
         }
     }
 

@@ -135,7 +135,7 @@ impl Junk {
                 // It is signed for another cluster, which takes a whole check to find out.
                 let excerpt =
                     Identity::from_secret([0; 32]).sign(ClusterId(<_>::default()), excerpt);
-                Transaction::Contradict(Box::new(Equivocation { answer, excerpt, leaf: None }))
+                Transaction::Contradict(Equivocation { answer, excerpt, leaf: None }.into())
             }
         }
     }

@@ -74,7 +74,7 @@ impl Actor {
                             .lock()
                             .story
                             .count("tokens signed past a shortened claim");
-                        let evidence = Box::new(Equivocation { answer, excerpt, leaf: None });
+                        let evidence = Equivocation { answer, excerpt, leaf: None }.into();
                         let framing = Transaction::Contradict(evidence);
                         return drop(client.party(user.clone()).transact(framing).await);
                     }

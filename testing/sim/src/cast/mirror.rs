@@ -18,6 +18,7 @@ impl Actor {
         let config = Config {
             genesis: world.scenario.genesis.clone(),
             judge: Arc::new(self.interface()),
+            is_admitted: false,
             upstream: None,
             seed: world.rng.number(),
             host: LocalHost { log: drive.clone(), state: drive.clone(), cpu },

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_protocol::{
-    Fingerprint, FloorSpeed, Interval, Lengths, NodeIndex, Root, Side, StepIndex, Transcript, Work,
+    Fingerprint, FloorSpeed, Image, Interval, Lengths, NodeIndex, Root, Side, StepIndex,
+    Transcript, Work,
 };
 
 use crate::scenario::MODEL;
@@ -85,6 +86,10 @@ impl Trace for PacedTrace {
         self.make_move(steps_to_end(interval));
         self.picked_from = Some(interval);
         self.trace.agreed(interval, cuts, stated)
+    }
+
+    fn image(&self) -> Image {
+        self.trace.image()
     }
 
     fn start_root(&self) -> Root {

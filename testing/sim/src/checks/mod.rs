@@ -69,7 +69,7 @@ pub enum Promise {
     Admission,
     /// A buyer gets the tokens that its receipt is for.
     Delivery,
-    /// A key that is not admitted gets the tokens of no answer but its own.
+    /// A key that is not admitted gets the tokens of no answer but its own, and no other's step proof or contradiction.
     Privacy,
     /// No sample reaches two calls with no key. Such a call pays again only after a response that may have gone out.
     Retries,

@@ -7,7 +7,9 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tollgate_protocol::{Batch, Query, Reply, Topics, Transaction};
+use tollgate_judge_state::state::Command;
+use tollgate_protocol::{Batch, Query, Reply, Seal, Topics, Transaction};
+use tollgate_rules::{Entry, Table};
 use tollgate_wire::{
     Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace, Response, Submission,
     Unavailable,
@@ -79,12 +81,47 @@ impl Judge for Tap {
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
-        self.judge.log(request)
+        let (world, [reader, replica]) = (self.world.clone(), self.ends);
+        let check = move |part: &LogPart| {
+            let story = &mut world.history.lock().story;
+            for is_withheld in evidence_in(part) {
+                story.count("pieces of evidence in the log that a stranger read");
+                require!(
+                    story,
+                    Privacy,
+                    is_withheld,
+                    "{replica} gave {reader} a dispute's evidence"
+                );
+            }
+        };
+        // A line shows no ticket when it reads the log.
+        self.judge.log(request).inspect(check).boxed()
     }
 
     fn is_unheard(&self) -> bool {
         self.judge.is_unheard()
     }
+}
+
+/// For each step proof and contradiction in `part`, whether it is withheld.
+fn evidence_in(part: &LogPart) -> Vec<bool> {
+    let mut found = vec![];
+    match part {
+        LogPart::Entries(records) => {
+            for command in records.iter().flat_map(|it| Command::all_in(&it.commands)).flatten() {
+                if let Command::Rules(Entry::Transactions { batch, .. }) = command {
+                    let sealed = batch.body.transactions.iter().filter(|it| it.is_sealed());
+                    found.extend(sealed.map(Transaction::is_withheld));
+                }
+            }
+        }
+        LogPart::Rows(rows) => {
+            let proofs = rows.iter().filter(|row| row.table == Table::Proofs as u8);
+            found.extend(proofs.map(|row| row.value.len() == size_of::<Seal>()));
+        }
+        _ => {}
+    }
+    found
 }
 
 /// One stream of submissions. Once it has ended, its party knows to send them again.

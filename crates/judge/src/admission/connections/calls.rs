@@ -150,7 +150,8 @@ impl Judge for CallHandler {
             return stream::empty().boxed();
         };
         let held = (share, place, self.caller.tab.charge(LOG_PART_BYTES));
-        self.replica.log(request).inspect(move |_| _ = &held).boxed()
+        let reader = *self.caller.key.lock();
+        self.replica.log_for(reader, request).inspect(move |_| _ = &held).boxed()
     }
 }
 

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::{FutureExt, Stream, stream};
 use tokio::time::sleep;
+use tollgate_protocol::PartyKey;
 use tollgate_wire::{LogPart, Record};
 
 use super::{PART_BYTES, Publisher};
 use crate::host::{LogEntry, Pool};
+use crate::state::withhold_records;
 
 /// A reader that is behind by fewer entries than this has caught up.
 const FEW_ENTRIES: u64 = 64;
@@ -18,7 +20,11 @@ const PAUSE: Duration = Duration::from_millis(20);
 const PART_ENTRIES: u64 = 1024;
 
 impl Publisher {
-    pub(super) fn entries(self: Arc<Self>, after: u64) -> impl Stream<Item = LogPart> {
+    pub(super) fn entries(
+        self: Arc<Self>,
+        after: u64,
+        reader: Option<PartyKey>,
+    ) -> impl Stream<Item = LogPart> {
         let last_as_leader = self.last_sent_as_leader(after);
         stream::unfold(Some(after), move |after| {
             let publisher = self.clone();
@@ -27,7 +33,7 @@ impl Publisher {
                 if after >= last_as_leader || !publisher.leads() {
                     publisher.wait_for_entries(after).await?;
                 }
-                let (reading, records) = publisher.records(after).remote_handle();
+                let (reading, records) = publisher.records(after, reader).remote_handle();
                 tokio::spawn(reading);
                 let records = records.await?;
                 Some(match records.last().map(|last| last.index) {
@@ -63,24 +69,29 @@ impl Publisher {
         None
     }
 
-    /// The entries that follow `after`. They are none if the first has been purged.
-    async fn records(self: Arc<Self>, after: u64) -> Option<Vec<Record>> {
+    /// The entries that follow `after`, as `reader` may have them. They are none if the first has been purged.
+    async fn records(self: Arc<Self>, after: u64, reader: Option<PartyKey>) -> Option<Vec<Record>> {
         let (machine, log) = (self.machine.clone(), self.host.log.clone());
+        let record = |LogEntry { position, commands }| Record {
+            term: position.term,
+            index: position.index,
+            commands,
+        };
         let read = move || {
             // Whatever has been applied is committed.
             let last = machine.applied().index.min(after + PART_ENTRIES);
             if after + PART_ENTRIES < log.state().last.index {
                 log.read_ahead(after + 1);
             }
-            log.read(after + 1..last + 1, PART_BYTES)
+            let entries = log.read(after + 1..last + 1, PART_BYTES)?;
+            let follows = entries.first().is_some_and(|first| first.position.index == after + 1);
+            let whole = Vec::from_iter(entries.into_iter().filter(|_| follows).map(record));
+            let public = withhold_records(&whole);
+            Ok((whole, public))
         };
-        let entries = self.in_turn(Pool::Log, read).await?;
-        let record = |LogEntry { position, commands }| Record {
-            term: position.term,
-            index: position.index,
-            commands,
-        };
-        let follows = entries.first().is_some_and(|first| first.position.index == after + 1);
-        Some(if follows { entries.into_iter().map(record).collect() } else { vec![] })
+        Some(match self.in_turn(Pool::Log, read).await? {
+            (_, Some(public)) if !self.gives_evidence_to(reader).await? => public,
+            (whole, _) => whole,
+        })
     }
 }

@@ -1,5 +1,7 @@
 //! The signed log, for anyone who asks: `entries`, `heads` and `snapshots`.
 //!
+//! Only a reader that may read every answer gets step proofs and contradictions. The others get their seals.
+//!
 //! Readers are not trusted. The replica keeps only a position for each, so a slow one delays
 //! neither compaction nor log time. The leader sends only its heads, and the entries that lead into a new
 //! epoch. A replica reads its disk for one reader at a time, and for at most half of the time.
@@ -16,7 +18,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
-use tollgate_protocol::Identity;
+use tollgate_protocol::{Identity, PartyKey};
 use tollgate_wire::{LogPart, LogRequest};
 
 use crate::consensus::raft::Leadership;
@@ -68,14 +70,30 @@ impl Publisher {
         })
     }
 
-    pub fn serve(self: Arc<Self>, request: LogRequest) -> BoxStream<'static, LogPart> {
+    /// `reader` is the key that the connection has proven.
+    pub fn serve(
+        self: Arc<Self>,
+        request: LogRequest,
+        reader: Option<PartyKey>,
+    ) -> BoxStream<'static, LogPart> {
         match request {
             // A replica on an old disk has an old head, which a reader would take for a rollback.
             _ if !self.rejoin.is_serving() => stream::empty().boxed(),
-            LogRequest::Entries { after } => self.entries(after).boxed(),
+            LogRequest::Entries { after } => self.entries(after, reader).boxed(),
             LogRequest::Heads { from } => self.heads(from).boxed(),
-            LogRequest::Snapshot => self.snapshot().boxed(),
+            LogRequest::Snapshot => self.snapshot(reader).boxed(),
         }
+    }
+
+    /// Whether `reader` may have sealed evidence. It is asked for each part, so a removal holds in a stream that
+    /// is open. None if the replica is stopping.
+    async fn gives_evidence_to(&self, reader: Option<PartyKey>) -> Option<bool> {
+        if let Some(key) = reader
+            && self.rejoin.barred_readers.has(key, &self.machine).await.ok()?
+        {
+            return Some(false);
+        }
+        self.machine.with_rules(move |rules| rules.reads_all(reader)).await.ok()
     }
 
     fn leads(&self) -> bool {

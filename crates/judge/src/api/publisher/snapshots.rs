@@ -12,14 +12,14 @@ use std::time::Duration;
 use futures::{FutureExt, Stream, stream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Snapshot, encode};
+use tollgate_protocol::{PartyKey, Snapshot, encode};
 use tollgate_wire::{LogPart, Row};
 
 use super::{PART_BYTES, Publisher};
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::{Commands, Raft};
 use crate::host::{Export, Pool};
-use crate::state::Command;
+use crate::state::{Command, withhold_rows};
 
 /// How many snapshots may be sent at once. Each keeps the rows that it reads from being freed.
 pub const DOWNLOADS: usize = 4;
@@ -82,20 +82,27 @@ impl Publisher {
         is_due && has_rested && !is_hashing
     }
 
-    pub(super) fn snapshot(self: Arc<Self>) -> impl Stream<Item = LogPart> {
+    pub(super) fn snapshot(
+        self: Arc<Self>,
+        reader: Option<PartyKey>,
+    ) -> impl Stream<Item = LogPart> {
         let (parts, mut received) = mpsc::channel(1);
         // A task of its own, so that it lets go of the rows even if the stream is never polled again.
         self.halt.clone().spawn(async move {
             tokio::select! {
                 biased;
                 () = parts.closed() => {}
-                _ = self.send_snapshot(&parts) => {}
+                _ = self.send_snapshot(&parts, reader) => {}
             }
         });
         stream::poll_fn(move |context| received.poll_recv(context))
     }
 
-    async fn send_snapshot(&self, parts: &mpsc::Sender<LogPart>) -> Option<()> {
+    async fn send_snapshot(
+        &self,
+        parts: &mpsc::Sender<LogPart>,
+        reader: Option<PartyKey>,
+    ) -> Option<()> {
         let _place = (!self.leads()).then(|| self.downloads.acquire())?.await.ok()?;
         let (head, mut export) = tokio::select! {
             biased;
@@ -108,7 +115,8 @@ impl Publisher {
             let offered_at = Instant::now();
             timeout(time_left, parts.send(part)).await.ok()?.ok()?;
             time_left = (time_left + TIME_PER_PART).saturating_sub(offered_at.elapsed()).min(GRACE);
-            let read = move || read_part(&mut export).map(|rows| (export, rows));
+            let gives_evidence = self.gives_evidence_to(reader).await?;
+            let read = move || read_part(&mut export, gives_evidence).map(|rows| (export, rows));
             let rows;
             (export, rows) = self.in_turn(Pool::Disk, read).await?;
             if rows.is_empty() {
@@ -134,13 +142,16 @@ impl Publisher {
     }
 }
 
-fn read_part(export: &mut Export) -> io::Result<Vec<Row>> {
+fn read_part(export: &mut Export, gives_evidence: bool) -> io::Result<Vec<Row>> {
     let (mut rows, mut bytes) = (vec![], 0);
     while bytes < PART_BYTES
         && let Some(row) = export.rows.next().transpose()?
     {
         bytes += row.key.len() + row.value.len();
         rows.push(row);
+    }
+    if !gives_evidence {
+        withhold_rows(&mut rows);
     }
     Ok(rows)
 }

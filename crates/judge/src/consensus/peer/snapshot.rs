@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
-use tollgate_protocol::{Head, Root, RowHasher};
+use tollgate_protocol::{Head, Root, RowHasher, is_withheld_row};
 
 use crate::halt::Halt;
 use crate::host::{Cpu, Export, Key, Pool, Row, Staged};
@@ -94,7 +94,10 @@ pub async fn receive(
             let place = is_fit.then(|| (row.table, Key::new(&row.key)));
             std::mem::replace(&mut last_place, place) < place
         };
-        if !rows.iter().all(is_next) {
+        // A step proof hashes as its seal does, so the hash would not show that one is missing.
+        if !rows.iter().all(is_next)
+            || rows.iter().any(|row| is_withheld_row(row.table, &row.value))
+        {
             break;
         }
         last_head = rows.iter().filter_map(head_in).chain(last_head).max_by_key(|it| it.number);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
 use tollgate_judge_state::payloads::unpack;
-use tollgate_protocol::{ClusterId, REPLICAS, Root, RowHasher};
+use tollgate_protocol::{ClusterId, REPLICAS, Root, RowHasher, is_withheld_row};
 use tollgate_segments::Packed;
 
 use self::file::{AnswerPayload, BackupWriter, end};
@@ -85,7 +85,12 @@ async fn copy_rows(
         };
         file.write_part(&part)?;
         for row in &part.rows {
-            rows.add(row.table.try_into().map_err(|_| unexpected())?, &row.key, &row.value);
+            let table = row.table.try_into().map_err(|_| unexpected())?;
+            // A step proof hashes as its seal does, so the hash would not show that one is missing.
+            if is_withheld_row(table, &row.value) {
+                return Err(io::Error::other("the replica has left a step proof out; use another"));
+            }
+            rows.add(table, &row.key, &row.value);
         }
         if let Some(position) = end(&part) {
             return Ok((position, rows.finish()));

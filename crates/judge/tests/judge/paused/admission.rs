@@ -64,11 +64,8 @@ fn forgeries() -> Vec<Transaction> {
         SignedTokens { id: tollgate_protocol::AnswerId([1; 32]), start: 0, tokens: vec![1] };
     let mut excerpt = identity(99).sign(genesis().cluster, excerpt);
     excerpt.body.start = 1;
-    let transaction = Transaction::Contradict(Box::new(Equivocation {
-        answer: AnswerNo(0),
-        excerpt,
-        leaf: None,
-    }));
+    let transaction =
+        Transaction::Contradict(Equivocation { answer: AnswerNo(0), excerpt, leaf: None }.into());
     vec![transaction.clone(); Batch::ROOM / encode(&transaction).len()]
 }
 

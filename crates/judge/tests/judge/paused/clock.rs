@@ -317,7 +317,7 @@ async fn log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account() {
     let excerpt = SignedTokens { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
     let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
     let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2], Salt::NONE).unwrap();
-    let transactions = vec![Transaction::Contradict(Box::new(contradiction))];
+    let transactions = vec![Transaction::Contradict(contradiction.into())];
     let batch = buyer.sign_batch(genesis().cluster, Batch { transactions });
     let passed_ms = passing_ms(&bench, &buyer, (&batch, 0), &batch).await;
     assert!(passed_ms < 500, "log time ran while a buyer's contradiction waited");
@@ -331,7 +331,7 @@ async fn buyer_with_junk(bench: &Bench, count: usize) -> (Identity, SignedBatch)
     let excerpt = SignedTokens { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
     let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
     let contradiction = Equivocation::find(AnswerNo(0), &excerpt, &[2], Salt::NONE).unwrap();
-    let transactions = vec![Transaction::Contradict(Box::new(contradiction)); count];
+    let transactions = vec![Transaction::Contradict(contradiction.into()); count];
     let batch = buyer.sign_batch(genesis().cluster, Batch { transactions });
     (buyer, batch)
 }

@@ -1,7 +1,7 @@
 //! How much of the log goes to transactions that the rules refuse, or that cost their sender
 //! nothing.
 
-use tollgate_protocol::{Answers, AssertionNo, Effect, Speed};
+use tollgate_protocol::{Answers, AssertionNo, Effect, Speed, StepProof};
 use tollgate_wire::MIN_CREDIT;
 
 use super::*;
@@ -11,7 +11,7 @@ const MIB: u64 = 1 << 20;
 
 /// A full batch of proofs about an answer that does not exist.
 fn refused() -> Vec<Transaction> {
-    let (answer, proof) = (AnswerNo(1 << 40), vec![0; 4074].into());
+    let (answer, proof) = (AnswerNo(1 << 40), StepProof::of_no_step(&[0; 3995]).into());
     vec![Transaction::Prove { answer, assertion: AssertionNo(0), proof }; 8]
 }
 

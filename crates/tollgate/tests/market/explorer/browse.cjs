@@ -204,7 +204,7 @@ async function troublesAreToldAsText(context) {
     });
   });
   await page.goto(explorer);
-  await see(page, "#trouble", `the mirror has stopped. ${MARKUP}`);
+  await see(page, "#trouble", `The mirror has stopped. ${MARKUP}`);
   await see(page, ".banner", `${MARKUP} has no auditor`);
   await page.getByRole("link", { name: "Mirror" }).click();
   await see(page, "tr", "1 to 9");

@@ -5,7 +5,7 @@ const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
 
 const { CHROMIUM, CLUSTER_DIR, SCREENSHOTS } = process.env;
-const { api_key, explorer } = require(`${CLUSTER_DIR}/cluster.json`);
+const { api_key, explorer, nodes } = require(`${CLUSTER_DIR}/cluster.json`);
 
 const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
@@ -40,10 +40,17 @@ const SCENES = {
     await picture(page, "defended");
     await row.getByRole("link", { name: "See the game" }).click();
     await see(page, ".eyebrow", /watcher-0\w+ volunteers to defend server-0/);
-    await see(page, "h1", "Challenger refuted: ");
+    await see(page, "h1", "Decided at one step: ");
     await see(page, ".banner", "The last challenger lost at a step");
     const movers = await page.locator(".caption b").allTextContents();
     assert.deepEqual(movers.slice(0, 3), ["Volunteer", "Challenger", "Volunteer"]);
+    await see(page, ".unproven", "Its proof is private");
+    assert.equal(await page.locator(".instruction").count(), 0);
+    await picture(page, "private-step");
+    await page.getByLabel("API key").fill(api_key);
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await page.getByRole("button", { name: "Show the instruction" }).click();
+    await see(page, "h1", "Challenger refuted: ");
     const [claim, result] = await page.locator(".roots .hash").allTextContents();
     await see(page, ".roots", `The ${claim === result ? "volunteer" : "challenger"}'s claim`);
     const download = page.waitForEvent("download");
@@ -64,6 +71,8 @@ const SCENES = {
     await page.goto(`${explorer}/parties`);
     await see(page, "tr", "cheater-0");
     await page.goto(`${explorer}/playground#key=${api_key}`);
+    await see(page, ".banner", "has no auditor");
+    assert.doesNotMatch(await page.locator("main").textContent(), /runs every answer/);
     // By lot, the cheater also claims the false tokens that it sends. Only a watcher could tell that.
     // A purchase whose claim the judge refuses has no answer at all.
     let last = {};
@@ -76,19 +85,76 @@ const SCENES = {
       last = await (await page.waitForFunction(nextEnded, last.idempotencyKey)).jsonValue();
       console.log(last.failure?.message ?? "bought");
     }
-    await see(page, "[role=alert]", "The server has cheated");
+    await see(page, "[role=alert]", "The answer has been overturned");
     await see(page, ".banner", /The user gets \d+ credits back/);
-    await see(page, ".card:has-text('The right output') .note", "The claim was right");
+    await see(page, ".card:has-text('The right output') .note", "sent its buyer a false one");
+    assert.doesNotMatch(await page.locator("main").textContent(), /claim was right/);
     await picture(page, "false-stream");
     await page.getByRole("link", { name: "Answer #" }).click();
     await see(page, ".card:has-text('The claimed output')", "sent its buyer other tokens than these");
     await picture(page, "contradicted");
   },
 
-  async "broken rules"(page, { finding }) {
+  async fork(page) {
     await page.goto(`${explorer}/mirror`);
-    await see(page, "#trouble", `has broken its rules, and the mirror has stopped. ${finding}`);
+    await see(page, "#trouble", /The mirror has stopped\. Two different logs .* At fault: replicas/);
     await see(page, ".banner.overturned", "The pages end where the mirror stopped");
+    await picture(page, "fork");
+  },
+
+  async restore(page) {
+    await page.goto(`${explorer}/mirror`);
+    await see(page, "#trouble", /The mirror has stopped\. .*restore/);
+    assert.doesNotMatch(await page.locator("body").textContent(), /broken (its|the) rules|At fault/);
+    await picture(page, "restore");
+  },
+
+  async "stopped clock"(page) {
+    await page.goto(`${explorer}/mirror`);
+    await page.locator(".replicas .signing").nth(4).waitFor();
+    const absent = nodes.filter(({ role }) => ["cheater", "watcher"].includes(role));
+    const send = (signal) => absent.forEach(({ pid }) => process.kill(pid, signal));
+    send("SIGSTOP");
+    try {
+      await see(page, "#trouble", /clock has stood still .* servers and watchers have fallen silent/);
+      await picture(page, "stopped-clock");
+    } finally {
+      send("SIGCONT");
+    }
+    await page.locator("#trouble").waitFor({ state: "hidden" });
+  },
+
+  async "no move"(page, { id }) {
+    await page.goto(`${explorer}/answers/${id}`);
+    await page.getByRole("link", { name: "See the game" }).click();
+    await see(page, "h1", "No move yet");
+    await see(page, ".empty", "Nobody has made a move");
+    assert.doesNotMatch(await page.locator("main").textContent(), /Round 1| cuts /);
+    await picture(page, "no-move");
+  },
+
+  async expiry(page, { id }) {
+    await page.goto(`${explorer}/playground#key=${api_key}`);
+    await page.goto(`${explorer}/answers/${id}`);
+    await see(page, ".facts", /Text expire[sd].*\d\d:\d\d:\d\d/);
+    await picture(page, "expiring");
+    await see(page, ".facts", "Text expired");
+    await page.reload();
+    await see(page, ".empty", "Expired");
+    assert.equal(await page.locator("main form").count(), 0);
+    await picture(page, "expired");
+  },
+
+  async unchecked(page, { id }) {
+    await page.goto(`${explorer}/answers/${id}`);
+    await see(page, ".banner", "could not check that verdict");
+    await page.getByRole("link", { name: "See the game" }).click();
+    await see(page, ".unproven", "Its buyer can save it with");
+    await picture(page, "withheld-step");
+    await page.goto(`${explorer}/mirror`);
+    await see(page, ".banner", "no deviation in what it could check");
+    await see(page, ".card:has-text('could not check') a", "#0");
+    await picture(page, "unchecked");
   },
 
   async "forced audit"(page, { id }) {

@@ -125,7 +125,7 @@ const CASES = {
   async "a replica's deviation has a banner"(page) {
     await alter(page, "mirror", (mirror) => ({ ...mirror, deviation: "Replica 2 forked." }));
     await page.goto(`${explorer}/mirror`);
-    await see(page, "#trouble", "A replica has broken the rules. Replica 2 forked.");
+    await see(page, "#trouble", "The mirror has found a deviation. Replica 2 forked.");
     await see(page, ".banner.overturned", "The mirror follows the other replicas");
   },
 
@@ -214,6 +214,28 @@ const CASES = {
     await call(`answers/${id}/publish`, {});
     await see(page, ".quote", "hello");
     await gone(page, "main form");
+    await see(page, ".title .pill", "public");
+  },
+
+  async "a search finds an id in quotes, and in its page's address"(page) {
+    const { id } = await buy();
+    for (const q of [`"${id}"`, `${explorer}/answers/${id}`]) {
+      await page.goto(`${explorer}/search?${new URLSearchParams({ q })}`);
+      await page.waitForURL(`**/answers/${id}`);
+    }
+  },
+
+  async "a link with a key signs in an open tab, whose answer's page then says that the gateway is silent"(page) {
+    const { id } = await buy();
+    await page.goto(`${explorer}/playground`);
+    await see(page, "h1", "Playground");
+    await page.goto(`${explorer}/playground#key=${api_key}`);
+    await page.waitForFunction((key) => document.querySelector("[name=key]")?.value === key, api_key);
+    await whilePaused("gateway", async () => {
+      await page.goto(`${explorer}/answers/${id}`);
+      await see(page, "[role=status]", "The gateway has not answered");
+    });
+    await see(page, ".quote", "hello");
   },
 
   async "a key in curly quotes is called wrong"(page) {

@@ -97,7 +97,7 @@ fn assert_kept(rules: &Rules<MemoryStore>, answer: AnswerNo, status: Status, gam
         if old.verdict.is_some() || old.rounds.len() > 1 {
             assert_eq!(Vec::from_iter(rounds), old.rounds);
         }
-        assert_eq!(new.proof, old.proof.clone().filter(|_| old.verdict.is_some()));
+        assert_eq!(new.open_proof(), old.proof.clone().filter(|_| old.verdict.is_some()));
     }
 }
 
