@@ -10,15 +10,9 @@ pub mod api_keys;
 pub mod books;
 pub mod buyer;
 pub mod directory;
-#[allow(dead_code)]
 mod disk;
-#[allow(dead_code, unused_imports, reason = "the imports that use it follow")]
 mod earlier_files;
-#[allow(dead_code)]
-mod file_log;
 pub mod openai;
 pub mod role;
-mod twin_file;
-mod watchdog;
 
 pub use books::{Folders, Webhook};

@@ -15,7 +15,8 @@ use tollgate_protocol::{
 
 use super::purchases::Shared;
 use super::rows::{self, Claim, Origin, Spender};
-use super::{Sql, Unavailable, audit_price, leases, notices};
+use super::{Sql, Unavailable, leases, notices};
+use crate::buyer::audit_price;
 
 const ASKED_AT_ONCE: usize = 50;
 /// The most open orders that are asked about in a second. An overload can leave thousands.

@@ -14,6 +14,7 @@ mod notices;
 mod purchases;
 mod rows;
 mod schema;
+pub(crate) mod signed_tokens;
 mod sql;
 mod sqlite;
 #[cfg(test)]
@@ -33,7 +34,7 @@ pub(crate) use self::holds::Hold;
 pub use self::leases::GatewayId;
 pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
 pub use self::memory::{Fault, Memory};
-pub(crate) use self::purchases::{PurchaseLog, audit_price};
+pub(crate) use self::purchases::PurchaseLog;
 pub use self::rows::Nonce;
 pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
 pub use self::schema::is_first_import;

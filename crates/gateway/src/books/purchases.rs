@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tollgate_client::Client;
-use tollgate_protocol::{AnswerId, AuditView, Credits, PartyKey};
+use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
 use super::holds::{self, Hold, Holds};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
@@ -212,9 +212,4 @@ impl PurchaseLog {
     ) -> Result<Option<Vec<Answer>>, Unavailable> {
         self.shared.db.read(move |db| rows::list(db, &spender, only_overturned, after, most)).await
     }
-}
-
-/// What the user pays for an answer's audit, unless that is refunded.
-pub(crate) fn audit_price(audit: Option<AuditView>) -> Credits {
-    audit.filter(|audit| audit.is_ordered).map_or(Credits::ZERO, |audit| audit.price)
 }

@@ -11,6 +11,8 @@ pub const FORMAT: i64 = 3;
 const TABLES: &[&str] = &[
     // What each API key has ordered, spent and set aside.
     include_str!("schema.sql"),
+    // The evidence against servers.
+    include_str!("signed_tokens.sql"),
     // What a retry needs.
     include_str!("keyless.sql"),
 ];

@@ -18,10 +18,8 @@ use tollgate_protocol::{
     PartyKey, Side, Staffing, Status, Topics, encode,
 };
 
-use super::buying::Buying;
 use super::silence::JUDGE_PATIENCE;
-use super::{Bought, Buyer, Failure, HeldCredits, Purchase, Route};
-use crate::books::audit_price;
+use super::{Bought, Buyer, Failure, HeldCredits, Purchase, Route, audit_price, driver};
 
 /// The most answers that one purchase buys in search of a right one.
 const MOST_ANSWERS: usize = 16;
@@ -87,7 +85,7 @@ impl Buyer {
         let following = self.audits.follow(&self.client);
         let mut last_lie = None;
         let mut has_servers = true;
-        let this_try = self.unclaimed.hold(self.id(&purchase));
+        let this_try = self.audited_tries.open(self.id(&purchase));
         for nonce in Vec::from_iter(purchase.nonces()) {
             purchase.nonce = nonce;
             let previous = std::mem::replace(ended_on, self.id(&purchase));
@@ -95,9 +93,8 @@ impl Buyer {
             // made, or is about to. This is asked before the judge is, so that no claim can fall between the two.
             let may_end = !has_servers
                 && !this_try.is_shared()
-                && !self.unclaimed.may_stand(self.id(&purchase)).await
-                && !self.may_stand_at_a_peer(self.id(&purchase)).await;
-            let lie = match Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await {
+                && !self.may_be_claimed(self.id(&purchase)).await;
+            let (lie, server) = match driver::run(self, &purchase, is_retry, &is_awaited).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
                     let held = purchase.early_end.credits.as_deref();
@@ -105,26 +102,17 @@ impl Buyer {
                         timeout(patience, self.await_audit(bought, held, &following, patience))
                             .await;
                     match audited.unwrap_or(Err(Failure::AuditOverdue { id })) {
-                        Err(lie @ Failure::Challenged { .. }) => {
-                            has_servers = purchase.servers.shun(server);
-                            // A retry looks on, since the next answer may have been bought already.
-                            if !has_servers && !is_retry {
-                                return Err(lie);
-                            }
-                            lie
-                        }
+                        Err(lie @ Failure::Challenged { .. }) => (lie, Some(server)),
                         ended => return ended,
                     }
                 }
-                Err(lie @ (Failure::Contradicted | Failure::Overturned)) => lie,
+                Err(lie @ (Failure::Contradicted | Failure::Overturned)) => {
+                    (lie, self.view_of(self.id(&purchase)).await?.map(|view| view.server))
+                }
                 Err(Failure::Spent { by })
                     if [self.id(&purchase), self.unsalted_id(&purchase)].contains(&by) =>
                 {
-                    let (lie, server) = self.pruned_lie(by).await?;
-                    if matches!(lie, Failure::Challenged { .. }) {
-                        has_servers = purchase.servers.shun(server);
-                    }
-                    lie
+                    self.pruned_lie(by).await.map(|(lie, server)| (lie, Some(server)))?
                 }
                 Err(Failure::Unserved) if may_end => {
                     *ended_on = previous;
@@ -132,6 +120,11 @@ impl Buyer {
                 }
                 Err(failure) => return Err(failure),
             };
+            has_servers = server.map_or(has_servers, |server| purchase.servers.shun(server));
+            // A retry looks on, since the next answer may have been bought already.
+            if !has_servers && !is_retry {
+                return Err(lie);
+            }
             // Tokens that have been streamed cannot be taken back. And a client that has left may have
             // retried at a peer gateway, which would not know that this try goes on.
             if purchase.stream.is_some() || !is_awaited() {
@@ -142,22 +135,25 @@ impl Buyer {
         Err(last_lie.unwrap_or(Failure::Unserved))
     }
 
-    /// A peer gateway that has died removes no file, so only an order that has not expired counts.
-    async fn may_stand_at_a_peer(&self, id: AnswerId) -> bool {
-        for file in self.unclaimed.beside(id).await {
-            let order = file.read(self.client.cluster()).await;
-            if order.is_some_and(|order| self.client.now() <= order.expiry) {
-                return true;
-            }
+    /// Whether another try, here or at a buyer that shares the store, may have an order open for answer `id`.
+    async fn may_be_claimed(&self, id: AnswerId) -> bool {
+        if self.audited_tries.includes(id) {
+            return true;
         }
-        self.unclaimed.is_hung()
+        let Some(store) = &self.store else { return false };
+        let open_until = store.open_until(id).await;
+        !open_until.is_ok_and(|expiry| expiry.is_none_or(|expiry| expiry < self.client.now()))
+    }
+
+    async fn view_of(&self, id: AnswerId) -> Result<Option<AnswerView>, Failure> {
+        let view = self.client.agreed_answer(AnswerRef::Id(id));
+        self.client.patiently(JUDGE_PATIENCE, view).await.ok_or(Failure::JudgeAway)
     }
 
     /// Why an answer whose tokens are gone was given up, and its server. The chain goes on past it as it did
     /// before, since the next answer may be paid for. Any other such answer has used its purchase up.
     async fn pruned_lie(&self, id: AnswerId) -> Result<(Failure, PartyKey), Failure> {
-        let view = self.client.agreed_answer(AnswerRef::Id(id));
-        match self.client.patiently(JUDGE_PATIENCE, view).await.ok_or(Failure::JudgeAway)? {
+        match self.view_of(id).await? {
             Some(view) if matches!(view.status, Status::Overturned(_)) => {
                 Ok((Failure::Overturned, view.server))
             }

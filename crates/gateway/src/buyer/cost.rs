@@ -3,9 +3,14 @@
 use std::ops::Range;
 
 use tollgate_protocol::{
-    AccountView, Credits, Economics, GameParams, Lengths, Manifest, Side, Tariff,
+    AccountView, AuditView, Credits, Economics, GameParams, Lengths, Manifest, Side, Tariff,
 };
 use tollgate_rules::Quote;
+
+/// What the user pays for an answer's audit, unless that is refunded.
+pub fn audit_price(audit: Option<AuditView>) -> Credits {
+    audit.filter(|audit| audit.is_ordered).map_or(Credits::ZERO, |audit| audit.price)
+}
 
 /// The price of one task at one server, with its audit's.
 pub(super) struct Cost<'a> {

@@ -4,29 +4,27 @@
 //! contradicts is an equivocation, which overturns the answer with no game. If the answer is final by
 //! then, it refunds the user instead.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Weak;
 use std::time::Duration;
 
 use futures::future::join;
-use futures::{StreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AnswerRef, AnswerView, Equivocation, Identity, LogTime, Outcome, PartyKey, Signed,
+    AnswerId, AnswerRef, AnswerView, Equivocation, Identity, LogTime, Outcome, Signed,
     SignedTokens, Status, Token, Transaction, Transcript,
 };
 
 use super::Failure;
-use super::unclaimed::{Contents, Excerpts, Inherited, Unclaimed};
 
 /// The longest between two looks for a late claim.
 const BETWEEN_LOOKS_MS: u64 = 5000;
-const LOOKS_AT_ONCE: usize = 64;
 /// However short the window is, an honest server has this long to pass its receipt on.
 const LEAST_GRACE: Duration = Duration::from_secs(2);
+
+/// The tokens that servers have signed for one answer. It only grows, and all its clones are the same list.
+pub type Excerpts = watch::Sender<Vec<Signed<SignedTokens>>>;
 
 /// Every excerpt that any server has signed for one answer.
 #[derive(Clone)]
@@ -115,15 +113,8 @@ impl Evidence {
         }
     }
 
-    /// Does the same beside work that is usually over before the first look. It never ends.
-    pub async fn keep_watch(&self, last_expiry: LogTime) {
-        sleep(between_looks(&self.client)).await;
-        self.await_late_claim(last_expiry).await;
-        std::future::pending().await
-    }
-
     /// Examines any claim, and says whether the evidence is of no further use.
-    async fn look(&self, last_expiry: LogTime) -> bool {
+    pub async fn look(&self, last_expiry: LogTime) -> bool {
         let is_last_look = self.client.now() >= last_expiry;
         !matches!(self.examine().await, Ok(None)) || is_last_look
     }
@@ -235,42 +226,12 @@ impl Lookout {
     }
 }
 
-/// Looks out for claims on the orders that other processes made for `users`, while the buyer lives.
-pub(super) async fn await_inherited_claims(
-    client: Client,
-    users: BTreeMap<PartyKey, Identity>,
-    unclaimed: Weak<Unclaimed>,
-) {
-    let look = async |file: Inherited| {
-        let Some(user) = users.get(&file.user).cloned() else {
-            return file.report("its user has no API key here");
-        };
-        let Some(Contents { expiry, excerpts, is_damaged }) = file.read(client.cluster()).await
-        else {
-            return;
-        };
-        let excerpts = Excerpts::new(excerpts);
-        if (Evidence { client: client.clone(), user, id: file.id, excerpts }).look(expiry).await {
-            if is_damaged {
-                file.report("some of them were damaged, or cut off by a crash");
-            }
-            file.remove().await;
-        }
-    };
-    while let Some(unclaimed) = unclaimed.upgrade() {
-        let files = unclaimed.inherited().await;
-        drop(unclaimed);
-        stream::iter(files).for_each_concurrent(LOOKS_AT_ONCE, &look).await;
-        sleep(between_looks(&client)).await;
-    }
-}
-
 /// The time from one of a lookout's looks to the next.
 fn pause(client: &Client) -> Duration {
     LEAST_GRACE.max(2 * part_of_window(client))
 }
 
-fn between_looks(client: &Client) -> Duration {
+pub fn between_looks(client: &Client) -> Duration {
     Duration::from_millis(BETWEEN_LOOKS_MS).min(part_of_window(client))
 }
 

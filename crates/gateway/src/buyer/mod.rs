@@ -4,24 +4,22 @@
 //! share an id. That is what makes it safe to turn to another server at any moment, even in
 //! mid-stream and without knowing whether the first will claim after all.
 
-mod abandoned;
 mod audit;
 mod buying;
 mod cost;
+mod driver;
 mod earlier;
 mod early_end;
 mod evidence;
+mod inherited;
+mod open_tries;
 mod order_book;
 mod outcome;
 mod probe;
 mod queue;
-mod received;
 mod route;
 mod silence;
-mod unclaimed;
 
-use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,19 +33,17 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
 
-use self::abandoned::{Abandoned, Note};
 use self::audit::AuditFeed;
 pub use self::audit::{costs_nothing, next_audited_nonce};
-use self::buying::Buying;
+pub use self::cost::audit_price;
 pub use self::early_end::{
     EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings, Surplus,
 };
-pub use self::order_book::{OrderBook, Unrecorded};
+use self::open_tries::OpenTries;
+pub use self::order_book::{Attempt, OrderBook, OrderStore, Stored, Unrecorded};
 use self::queue::Queue;
 pub use self::route::{Listing, OtherPrompts, Route, Service};
 pub(crate) use self::silence::JUDGE_PATIENCE;
-use self::unclaimed::Unclaimed;
-use crate::watchdog::Hung;
 
 /// Buys one model's answers for any number of users. Clones share their connections.
 #[derive(Clone)]
@@ -57,10 +53,8 @@ pub struct Buyer {
     manifest: Arc<Manifest>,
     tokenizer: Option<Arc<Tokenizer>>,
     audits: Arc<AuditFeed>,
-    unclaimed: Arc<Unclaimed>,
-    abandoned: Arc<Abandoned>,
-    /// The limits that were lowered for want of credits or of stake.
-    lowered: Arc<Abandoned>,
+    audited_tries: Arc<OpenTries>,
+    store: Option<Arc<dyn OrderStore>>,
     queue: Arc<Queue>,
     written_seed: Option<u64>,
     cache_salt: Option<[u8; 32]>,
@@ -202,17 +196,15 @@ impl<R> Purchase<R> {
 impl Buyer {
     /// A buyer of the model that `manifest` describes.
     pub fn new(client: Client, sellers: Arc<dyn Sellers>, manifest: Manifest) -> Self {
-        let (tokenizer, audits, unclaimed, abandoned, lowered, queue) = Default::default();
         Self {
             client,
             sellers,
             manifest: Arc::new(manifest),
-            tokenizer,
-            audits,
-            unclaimed,
-            abandoned,
-            lowered,
-            queue,
+            tokenizer: None,
+            audits: Arc::default(),
+            audited_tries: Arc::default(),
+            store: None,
+            queue: Arc::default(),
             written_seed: None,
             cache_salt: None,
             shape: None,
@@ -256,39 +248,16 @@ impl Buyer {
         Self { manifest: manifest.into(), tokenizer: None, queue, ..self.clone() }
     }
 
-    /// From now on keeps in `folder` the signed tokens of answers that have no claim yet. It also holds
-    /// servers to those that an earlier buyer left there for any of `users`.
-    pub fn remember_in(
-        &self,
-        folder: PathBuf,
+    /// The same buyer, but it keeps in `store` the signed tokens of answers that have no claim yet. For as long as it
+    /// lives, it also holds servers to the tokens that other buyers have left there for any of `users`.
+    pub fn with_store(
+        self,
+        store: Arc<dyn OrderStore>,
         users: impl IntoIterator<Item = Identity>,
-    ) -> io::Result<()> {
-        self.keep_notes_beside(&folder);
-        if self.unclaimed.keep_in(folder)? {
-            self.await_inherited_claims(users);
-        }
-        Ok(())
-    }
-
-    /// The same, for a `folder` that outlasts that one, and that any number of buyers may share.
-    pub(crate) fn keep_tokens_in(&self, folder: PathBuf, users: Vec<Identity>) -> io::Result<()> {
-        self.keep_notes_beside(&folder);
-        if self.unclaimed.keep_durably_in(folder)? {
-            self.await_inherited_claims(users);
-        }
-        Ok(())
-    }
-
-    fn keep_notes_beside(&self, folder: &Path) {
-        let notes = folder.with_file_name("abandoned");
-        self.lowered.keep_in(notes.join("lowered"));
-        self.abandoned.keep_in(notes);
-    }
-
-    fn await_inherited_claims(&self, users: impl IntoIterator<Item = Identity>) {
+    ) -> Self {
         let users = users.into_iter().map(|user| (user.key(), user)).collect();
-        let unclaimed = Arc::downgrade(&self.unclaimed);
-        tokio::spawn(evidence::await_inherited_claims(self.client.clone(), users, unclaimed));
+        tokio::spawn(inherited::await_claims(self.client.clone(), users, Arc::downgrade(&store)));
+        Self { store: Some(store), ..self }
     }
 
     /// The model that it buys.
@@ -333,12 +302,6 @@ impl Buyer {
         self.client.agreed_spending(user, id).await.is_some()
     }
 
-    /// What was noted of answer `id`, if an earlier try has let it end early.
-    #[allow(dead_code)]
-    pub(crate) async fn hang_up_of(&self, id: AnswerId) -> Result<Option<Note>, Hung> {
-        self.abandoned.read(id).await
-    }
-
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for
     /// it, so the caller should drive this to its end.
     pub async fn buy(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
@@ -364,7 +327,7 @@ impl Buyer {
             Some(patience) => {
                 self.buy_audited(purchase, is_retry, patience, is_awaited, &mut id).await
             }
-            None => async { Buying::new(self, &purchase)?.run(is_retry, &is_awaited).await }.await,
+            None => driver::run(self, &purchase, is_retry, &is_awaited).await,
         };
         (result.as_ref().map_or(id, |bought| bought.receipt.id), result)
     }

@@ -1,7 +1,8 @@
-//! What must know of an order before it is signed.
+//! What a buyer needs of its books: a record of each order before it is signed, and a place for the evidence that
+//! must outlast the buyer's process.
 
 use futures::future::BoxFuture;
-use tollgate_protocol::{AnswerId, Credits, LogTime};
+use tollgate_protocol::{AnswerId, Credits, LogTime, PartyKey, Signed, SignedTokens};
 use tollgate_wire::market::OnUnsent;
 
 use crate::api_keys::Denial;
@@ -21,6 +22,44 @@ pub trait OrderBook: Send + Sync {
     fn is_for_this_request(&self, _id: AnswerId) -> BoxFuture<'_, bool> {
         Box::pin(std::future::ready(false))
     }
+}
+
+/// The outcome of a job that an [`OrderStore`] has already queued. Jobs take effect in the order of the calls.
+pub type Stored<T> = BoxFuture<'static, Result<T, Unrecorded>>;
+
+/// Where a buyer keeps the tokens that servers have signed, until their claim has been examined or none can come.
+/// Any number of buyers may share one store, each through a handle of its own.
+pub trait OrderStore: Send + Sync {
+    /// A tag that no other attempt in the store has.
+    fn new_tag(&self) -> [u8; 16];
+
+    /// Durably adds `excerpts`, of which the first has the position `from` among those of its attempt.
+    fn keep(&self, attempt: Attempt, from: usize, excerpts: &[Signed<SignedTokens>]) -> Stored<()>;
+
+    /// Removes the first `count` excerpts of an attempt.
+    fn forget(&self, attempt: Attempt, count: usize);
+
+    /// The attempts that other handles have kept excerpts for, each with the position after its last.
+    fn attempts_of_others(&self) -> Stored<Vec<(Attempt, usize)>>;
+
+    /// The excerpts of an attempt that can still be decoded. Their signatures have not been checked.
+    fn excerpts(&self, attempt: Attempt) -> Stored<Vec<Signed<SignedTokens>>>;
+
+    /// When the last unclaimed order for answer `id` expires, whichever buyer has recorded it.
+    fn open_until(&self, id: AnswerId) -> Stored<Option<LogTime>>;
+}
+
+/// One buyer's try at one answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Attempt {
+    /// Who pays for it.
+    pub user: PartyKey,
+    /// The answer.
+    pub id: AnswerId,
+    /// See [`OrderStore::new_tag`].
+    pub tag: [u8; 16],
+    /// When its latest order expires.
+    pub expires_at: LogTime,
 }
 
 /// Why an order was not recorded, and so was not signed.

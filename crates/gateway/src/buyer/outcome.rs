@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::{AnswerId, Decline};
+use tollgate_protocol::{AnswerId, BusyCause, Decline};
 
 use super::{Bought, Failure, Service};
 
 /// How long to wait for a server that has not said how long.
 pub const PAUSE: Duration = Duration::from_millis(250);
+/// A user who is capped for longer has left runs unpaid, and is not just waiting for its own sales to end.
+const BRIEF_CAP_MS: u32 = 1000;
 
 /// Which of two servers lied, when their tokens diverge, is for a watcher to find. The one that broke
 /// off has been blamed for that already.
@@ -29,6 +31,17 @@ pub fn service(result: &Result<Bought, Failure>, has_streamed: bool) -> Service 
         )) if !has_streamed => Service::Declined,
         Err(_) => Service::Failed,
     }
+}
+
+/// Whether the server is only full with other orders, so that a place in the queue is worth having.
+pub fn is_crowded(failure: &Failure) -> bool {
+    matches!(
+        failure,
+        Failure::Declined(
+            Decline::Busy { cause: BusyCause::Sales, .. }
+                | Decline::Capped { retry_after_ms: 1..=BRIEF_CAP_MS }
+        )
+    )
 }
 
 pub fn retry_after(failure: &Failure) -> Option<Duration> {

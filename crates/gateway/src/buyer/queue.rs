@@ -12,17 +12,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{BusyCause, Decline, PartyKey};
+use tollgate_protocol::PartyKey;
 
 /// How many of one user's waiting purchases may be ordering at once. Each keeps its place until its first token.
 const FRONT: usize = 16;
 /// How often a purchase that waits looks whether its client is still there.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
-/// A user who is capped for longer has left runs unpaid, and is not just waiting for its own sales to end.
-const BRIEF_CAP_MS: u32 = 1000;
 
 /// A place at the front of a user's line.
-pub type Place = OwnedSemaphorePermit;
+pub type FrontPlace = OwnedSemaphorePermit;
 
 /// By default nothing waits in it.
 #[derive(Default)]
@@ -36,23 +34,13 @@ impl Queue {
         Self { longest_wait, lines: Mutex::default() }
     }
 
-    /// Whether a purchase that began `since` should wait after this `decline`.
-    pub fn is_worth_waiting(&self, decline: &Decline, since: Instant) -> bool {
-        let ends_with_other_sales = matches!(
-            decline,
-            Decline::Busy { cause: BusyCause::Sales, .. }
-                | Decline::Capped { retry_after_ms: 1..=BRIEF_CAP_MS }
-        );
-        ends_with_other_sales && since.elapsed() < self.longest_wait
-    }
-
     /// Waits for a place. None if a purchase that began `since` has waited too long, or is not awaited any more.
     pub async fn front(
         &self,
         user: PartyKey,
         since: Instant,
         is_awaited: impl Fn() -> bool,
-    ) -> Option<Place> {
+    ) -> Option<FrontPlace> {
         let line =
             self.lines.lock().entry(user).or_insert_with(|| Semaphore::new(FRONT).into()).clone();
         let mut place = pin!(line.acquire_owned());

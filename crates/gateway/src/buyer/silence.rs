@@ -10,6 +10,8 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::LogTime;
 
+use super::buying::Moment;
+
 /// How long the judge may stand still before the user is told so.
 pub(crate) const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long it then has to show that it serves.
@@ -18,28 +20,6 @@ const LAST_CHANCE: Duration = Duration::from_secs(5);
 /// How long a purchase waits for one reply of a judge that serves other reads meanwhile.
 pub(super) const LONGEST_READ: Duration = Duration::from_secs(300);
 
-/// The end of a wait, by both clocks.
-#[derive(Clone, Copy)]
-pub(super) struct Deadline {
-    pub log: LogTime,
-    real: Instant,
-}
-
-impl Deadline {
-    /// The present moment, at which log time is `log`.
-    pub fn now(log: LogTime) -> Self {
-        Self { log, real: Instant::now() }
-    }
-
-    pub fn after(self, ms: u64) -> Self {
-        Self { log: self.log.after(ms), real: self.real + Duration::from_millis(ms) }
-    }
-
-    pub fn min(self, other: Self) -> Self {
-        Self { log: self.log.min(other.log), real: self.real.min(other.real) }
-    }
-}
-
 /// Log time stands still or crawls, and there is no reason to wait on.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Standstill;
@@ -47,7 +27,7 @@ pub(super) struct Standstill;
 /// Gives `message`, or none if the `clock` reaches the `deadline` first. `read` asks the judge anything.
 pub(super) async fn wait_for<T, Read: Future>(
     message: impl Future<Output = T>,
-    deadline: Deadline,
+    deadline: Moment,
     clock: impl Fn() -> LogTime,
     read: impl Fn() -> Read,
 ) -> Result<Option<T>, Standstill> {
@@ -58,7 +38,7 @@ pub(super) async fn wait_for<T, Read: Future>(
         if let Ok(message) = timeout(Duration::from_secs(1), &mut message).await {
             return Ok(Some(message));
         }
-        if Instant::now() > deadline.real + JUDGE_PATIENCE {
+        if Instant::now().into_std() > deadline.real + JUDGE_PATIENCE {
             // If it is this process that has stood still, the message or the time is about to be read.
             return match timeout(LAST_CHANCE, &mut message).await {
                 Err(_) if clock() < deadline.log => Err(Standstill),
@@ -68,7 +48,9 @@ pub(super) async fn wait_for<T, Read: Future>(
         if clock() > now {
             (now, judge_seen_at) = (clock(), Instant::now());
         } else if judge_seen_at.elapsed() > JUDGE_PATIENCE {
-            if Instant::now() > deadline.real || timeout(LAST_CHANCE, read()).await.is_err() {
+            if Instant::now().into_std() > deadline.real
+                || timeout(LAST_CHANCE, read()).await.is_err()
+            {
                 return Err(Standstill);
             }
             judge_seen_at = Instant::now();
@@ -83,7 +65,7 @@ async fn a_slow_server_has_its_time_while_log_time_stands_still_under_a_judge_th
     let wait = |server_s, judge_s| {
         wait_for(
             after(server_s),
-            Deadline::now(LogTime(0)).after(100_000),
+            Moment { log: LogTime(0), real: Instant::now().into_std() }.after(100_000),
             || LogTime(0),
             move || after(judge_s),
         )
@@ -97,7 +79,7 @@ async fn a_slow_server_has_its_time_while_log_time_stands_still_under_a_judge_th
 async fn a_clock_that_crawls_does_not_stretch_a_wait() {
     let start = Instant::now();
     let clock = || LogTime(start.elapsed().as_secs());
-    let deadline = Deadline::now(LogTime(0)).after(100_000);
+    let deadline = Moment { log: LogTime(0), real: Instant::now().into_std() }.after(100_000);
     let ended = wait_for(std::future::pending::<()>(), deadline, clock, async || ()).await;
     assert_eq!((ended, start.elapsed().as_secs()), (Err(Standstill), 136));
 }

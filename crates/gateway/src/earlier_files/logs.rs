@@ -1,25 +1,16 @@
-//! Reads the write-ahead logs in which earlier releases kept short-lived files.
+//! Reads the write-ahead logs in which earlier releases kept the files of streams under way.
 //!
-//! The logs for `FOLDER` are in `FOLDER.KIND`, with a subfolder for each process. A log is a run of numbered
+//! The logs for `FOLDER` are in `FOLDER.tokens`, with a subfolder for each process. A log is a run of numbered
 //! segments, and a segment is a run of frames: a mark, a length, a checksum and a record. Each segment was written
 //! twice, and the second copy has the extension `twin`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use borsh::BorshDeserialize;
 
 const MARK: [u8; 4] = *b"\xf7TG1";
-
-/// A file that was only in a log when its gateway ended.
-pub struct LoggedFile {
-    pub name: String,
-    pub bytes: Vec<u8>,
-    /// When its log was last written.
-    pub written_at: SystemTime,
-}
 
 #[derive(BorshDeserialize)]
 enum Record {
@@ -29,41 +20,31 @@ enum Record {
     Touch,
 }
 
-/// The files in the logs of this `kind` for `folder`, oldest first.
-pub fn logged_files(folder: &Path, kind: &str) -> Vec<LoggedFile> {
-    let logs = entries(&folder.with_added_extension(kind));
-    let mut files = Vec::from_iter(logs.flat_map(|log| replay(&log)));
-    files.sort_by_key(|file| file.written_at);
-    files
-}
-
-/// Both copies of a file that was written twice. A copy that cannot be read is empty.
-pub fn twin_copies(path: &Path) -> [Vec<u8>; 2] {
-    [path, &path.with_added_extension("twin")].map(|copy| fs::read(copy).unwrap_or_default())
+/// The name and the bytes of each file in the logs for `folder`.
+pub fn logged_files(folder: &Path) -> impl Iterator<Item = (String, Vec<u8>)> {
+    entries(&folder.with_added_extension("tokens")).flat_map(|log| replay(&log))
 }
 
 /// The paths in `folder`, if there is such a folder.
-pub(super) fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-fn replay(log: &Path) -> Vec<LoggedFile> {
+fn replay(log: &Path) -> Vec<(String, Vec<u8>)> {
     let number = |path: PathBuf| path.file_stem()?.to_str()?.parse::<u64>().ok();
     let segments = BTreeSet::from_iter(entries(log).filter_map(number));
-    let dates = entries(log).filter_map(|path| path.metadata().ok()?.modified().ok());
-    let written_at = dates.max().unwrap_or(SystemTime::UNIX_EPOCH);
     let key = blake3::hash(log.file_name().unwrap_or_default().as_encoded_bytes()).into();
     let mut files = BTreeMap::new();
     for record in segments.iter().flat_map(|it| records(&log.join(it.to_string()), &key)) {
         match record {
             Record::Create { file, name, bytes } => {
-                files.insert(file, LoggedFile { name, bytes, written_at });
+                files.insert(file, (name, bytes));
             }
             Record::Write { file, offset, bytes } => {
-                let Some(file) = files.get_mut(&file) else { continue };
+                let Some((_, contents)) = files.get_mut(&file) else { continue };
                 let range = offset as usize..offset as usize + bytes.len();
-                file.bytes.resize(file.bytes.len().max(range.end), 0);
-                file.bytes[range].copy_from_slice(&bytes);
+                contents.resize(contents.len().max(range.end), 0);
+                contents[range].copy_from_slice(&bytes);
             }
             Record::Remove { file } => drop(files.remove(&file)),
             Record::Touch => {}
@@ -75,7 +56,8 @@ fn replay(log: &Path) -> Vec<LoggedFile> {
 /// The records that are sound in either copy of a segment. The first copy prevails, since only that was flushed.
 fn records(segment: &Path, key: &[u8; 32]) -> Vec<Record> {
     let mut by_offset = BTreeMap::new();
-    for copy in twin_copies(segment) {
+    for path in [segment, &segment.with_added_extension("twin")] {
+        let copy = fs::read(path).unwrap_or_default();
         let mut offset = 0;
         while offset < copy.len() {
             if let Some((record, rest)) = first_frame(&copy[offset..], key) {

@@ -133,7 +133,6 @@ impl Completion {
             may_be_cut_short: ticket.tenure().is_some_and(|it| it.may_be_cut_short),
             share: payer.share,
             credits: payer.hold.clone().map(|hold| hold as _),
-            ..EarlyEnd::default()
         };
         let purchase = Purchase {
             early_end,

@@ -32,8 +32,6 @@ mod stop;
 mod usage;
 mod utility;
 
-use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -70,7 +68,7 @@ use self::steering_cache::SteeringCache;
 use crate::api_keys::ApiKeys;
 use crate::books::{Books, Folders, PurchaseLog, Webhook};
 use crate::buyer::{Bought, Buyer, Failure};
-use crate::disk;
+use crate::earlier_files::import_signed_tokens;
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -127,7 +125,8 @@ impl Gateway {
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
         let Config { models, books, sellers, users, audit_timeout, seed, on_purchase } = config;
         let buyer = Buyer::new(client.clone(), sellers, models[0].manifest.clone());
-        let buyer = buyer.with_queue(LONGEST_QUEUE_WAIT);
+        let buyer =
+            buyer.with_queue(LONGEST_QUEUE_WAIT).with_store(books.order_store(), users.users());
         let models = Models::open(&client, &buyer, models, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let idempotency = Idempotency::new(books.clone());
@@ -150,19 +149,21 @@ impl Gateway {
         })
     }
 
-    /// Keeps signed tokens in `folder` from now on, and takes up any that an earlier gateway left there.
-    /// An error of the kind `InvalidData` means that a later release wrote it.
-    pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
-        disk::check_format(&folder)?;
-        self.buyer.remember_in(folder, self.api_keys.users())
-    }
-
-    /// Takes up what earlier gateways have left in these `folders`. It must be called before anything is bought, and
-    /// after [`remember_in`](Self::remember_in).
+    /// Takes up what earlier releases have left in these `folders`. It must be called before anything is bought.
     pub async fn take_over(&self, folders: &Folders) {
-        let orders = folders.data.join(format!("orders.{:.16}", self.client.cluster().to_string()));
-        if let Err(error) = self.buyer.keep_tokens_in(orders, self.api_keys.users()) {
-            tracing::warn!(%error, "signed tokens stay in the cache until a restart");
+        let orders = format!("orders.{:.16}", self.client.cluster().to_string());
+        let beside_books =
+            [&folders.data].into_iter().chain(&folders.left).map(|it| it.join(&orders));
+        let in_cache = folders
+            .earlier
+            .as_ref()
+            .zip(folders.address)
+            .map(|(cache, address)| cache.join(address.to_string()));
+        if import_signed_tokens(&self.books, beside_books.chain(in_cache).collect()).await.is_err()
+        {
+            tracing::warn!(
+                "cannot take over the last release's signed tokens; a restart will try again"
+            );
         }
         if idempotency::import(self, folders.earlier.clone()).await.is_err() {
             tracing::warn!(
@@ -364,7 +365,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_late_body_is_refused_for_now_and_only_a_large_one_for_good() {
-        let late = Body::from_stream(futures::stream::pending::<io::Result<Bytes>>());
+        let late = Body::from_stream(futures::stream::pending::<std::io::Result<Bytes>>());
         assert_eq!(read_body(late).await.unwrap_err().status, 408);
         assert_eq!(read_body(vec![0; MAX_BODY_BYTES + 1].into()).await.unwrap_err().status, 413);
     }

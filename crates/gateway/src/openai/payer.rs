@@ -23,10 +23,9 @@ use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
 use crate::books::Nonce;
 use crate::books::{
-    Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable,
-    audit_price, unix_s,
+    Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, unix_s,
 };
-use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded};
+use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded, audit_price};
 
 /// How long a purchase waits for its row to be brought up to date. That goes on without it.
 const REFRESH_PATIENCE: Duration = Duration::from_secs(5);

@@ -156,7 +156,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         let gateway = Gateway::open(client.clone(), config).await;
         gateway.read_balances_ahead();
-        use_cache(&gateway, args.listen)?;
         gateway.take_over(&folders).await;
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));
         metrics::publish(probes, &gateway, api_keys, client);
@@ -271,20 +270,4 @@ fn ceiling(
 /// Where the gateways that share a cache tell one another of their calls.
 fn shared_folder() -> anyhow::Result<PathBuf> {
     Ok(Catalog::from_env().cache()?.join("gateways"))
-}
-
-/// Only one gateway at a time can listen at an address, so that names its folder. A cache that
-/// cannot be written stops nothing, but one of a later release must not be misread.
-fn use_cache(gateway: &Gateway, address: SocketAddr) -> anyhow::Result<()> {
-    let remember = || {
-        let folder = shared_folder()?.join(address.to_string());
-        gateway.remember_in(folder.clone()).with_context(|| folder.display().to_string())
-    };
-    let Err(error) = remember() else { return Ok(()) };
-    let is_later_folder = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
-    if error.downcast_ref().is_some_and(is_later_folder) {
-        return Err(error);
-    }
-    tracing::warn!("a restart will forget signed tokens: {error:#}");
-    Ok(())
 }

@@ -151,23 +151,24 @@ async fn an_error_names_the_order_that_stands_and_not_the_lie_before_it() {
     auditor.stake(Credits(PLENTY.0 / 2)).await.unwrap();
     auditor.seat(square.manifest.root(), true).await.unwrap();
     let (orders, cluster) = (Arc::new(Mutex::new(vec![])), square.client.cluster());
-    let taken = orders.clone();
-    let server = square.rogue("server", move |deal| {
-        let mut taken = taken.lock().unwrap();
-        taken.push(deal.order.id(cluster));
-        let is_first = taken.len() == 1;
-        async move {
-            if !is_first {
-                return vec![];
+    for name in ["first", "second"] {
+        let taken = orders.clone();
+        let server = square.rogue(name, move |deal| {
+            let mut taken = taken.lock().unwrap();
+            taken.push(deal.order.id(cluster));
+            let is_first = taken.len() == 1;
+            async move {
+                if !is_first {
+                    return vec![];
+                }
+                let receipt = deal.claim(&deal.truth).await.unwrap();
+                vec![deal.says(&deal.falsehood()), Delivery::Receipt(receipt)]
             }
-            let receipt = deal.claim(&deal.truth).await.unwrap();
-            vec![deal.says(&deal.falsehood()), Delivery::Receipt(receipt)]
-        }
-    });
-    server.await;
+        });
+        server.await;
+    }
     let user = square.party(PLENTY).await;
-    // Unless it is named, the server gets no second order once the gateway has read of its lie.
-    let extra = json!({"audit": true, "provider": {"only": ["server"]}});
+    let extra = json!({"audit": true, "provider": {"only": ["first", "second"]}});
     let reply = post(gateway(&square, &user).await, None, extra).await;
 
     let orders = orders.lock().unwrap();

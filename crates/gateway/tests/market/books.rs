@@ -254,7 +254,7 @@ async fn events_that_a_webhook_refuses_hold_up_no_others() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_server_is_held_to_its_signed_tokens_by_a_gateway_with_another_cache() {
+async fn a_server_is_held_to_its_signed_tokens_by_the_next_gateway_on_the_same_books() {
     let square = Arc::new(Square::open_with(<_>::default()).await);
     let (keep, mut deals) = mpsc::unbounded_channel();
     let liar = square.rogue("liar", move |deal| {
@@ -264,21 +264,16 @@ async fn a_server_is_held_to_its_signed_tokens_by_a_gateway_with_another_cache()
     });
     liar.await;
     let user = square.party(PLENTY).await;
-    let start_with = async |square: &Square, user: &Identity, cache: &str| {
-        let gateway = start(square, user).await;
-        gateway.remember_in(square.dir.path().join(cache).join("gateway")).unwrap();
-        gateway
-    };
     let first_life = {
         let (square, user) = (square.clone(), user.clone());
-        async move { buy(&start_with(&square, &user, "first").await, "free", None).await.0 }
+        async move { buy(&start(&square, &user).await, "free", None).await.0 }
     };
     let live = || tokio::runtime::Runtime::new().unwrap().block_on(first_life);
     assert_eq!(tokio::task::spawn_blocking(live).await.unwrap(), 503);
 
     let deal: Deal = deals.recv().await.unwrap();
     deal.claim(&deal.truth).await.unwrap();
-    let next = start_with(&square, &user, "second").await;
+    let next = start(&square, &user).await;
     eventually("the claim is overturned", async || next.overturned() == 1).await;
 }
 

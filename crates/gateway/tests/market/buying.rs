@@ -89,19 +89,13 @@ async fn so_is_one_that_claims_once_the_buyer_has_been_restarted() {
         keep.send(deal).unwrap();
         async { sent }
     });
-    let (buyer, purchase) = (square.buyer.clone(), purchase(&user, &[&liar.await]));
+    let books = crate::stores::new_books();
+    let buyer = square.buyer_on(&books, &[]);
+    let purchase = purchase(&user, &[&liar.await]);
     // The tasks of the buyer's first life end with its runtime.
-    let (folder, users) = (square.dir.path().join("buyer"), [user.clone()]);
-    let remembered = (folder.clone(), users.clone());
-    let first_life = move || {
-        tokio::runtime::Runtime::new().unwrap().block_on(async {
-            buyer.remember_in(remembered.0, remembered.1).unwrap();
-            buyer.buy(purchase).await
-        })
-    };
+    let first_life = move || tokio::runtime::Runtime::new().unwrap().block_on(buyer.buy(purchase));
     assert_eq!(tokio::task::spawn_blocking(first_life).await.unwrap(), Err(Failure::Unserved));
-    let restarted = square.new_buyer();
-    restarted.remember_in(folder, users).unwrap();
+    let _restarted = square.buyer_on(&books, &[&user]);
 
     let late = deals.recv().await.unwrap();
     let id = late.claim(&late.truth).await.unwrap().body.id;

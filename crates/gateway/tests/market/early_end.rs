@@ -543,8 +543,8 @@ async fn a_hang_up_ends_an_audited_run_while_the_disk_hangs() {
     let (user, mut runs) = (square.party(PLENTY).await, None);
     let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
     let _auditor = square.auditor().await;
-    let folder = square.dir.path().join("buyer");
-    square.buyer.remember_in(folder.clone(), []).unwrap();
+    let (store, is_hung) = crate::stores::hanging_store(false);
+    let buyer = square.new_buyer().with_store(store, []);
     let (stream, mut tokens) = mpsc::unbounded_channel();
     let (abandon, is_abandoned) = watch::channel(false);
     let mut purchase = purchase(&user, &[&server]);
@@ -555,24 +555,16 @@ async fn a_hang_up_ends_an_audited_run_while_the_disk_hangs() {
     let plot = async {
         let mut run = run_of_three(&square, runs.as_mut().unwrap()).await;
         tokens.recv().await.unwrap();
-        // To open a pipe for writing blocks until it has a reader.
-        let file = folder.read_dir().unwrap().next().unwrap().unwrap().path();
-        std::fs::remove_file(&file).unwrap();
-        rustix::fs::mkfifoat(rustix::fs::CWD, &file, rustix::fs::Mode::RWXU).unwrap();
+        is_hung.send_replace(true);
         run.made = 5;
         run.send(3);
-        square.client.overview().await;
+        eventually("a write hangs", async || is_hung.receiver_count() > 0).await;
         abandon.send_replace(true);
-        // After 30 s the gateway gives the disk up.
-        let permit = eventually("a permit to end", async || matches!(run.next(), Next::End(_)));
-        let is_permitted = tokio::time::timeout(Duration::from_secs(25), permit).await.is_ok();
-        let _reader = std::fs::File::options().read(true).write(true).open(&file).unwrap();
-        std::fs::remove_file(&file).unwrap();
-        assert!(is_permitted, "the run goes on while the disk hangs");
+        eventually("a permit to end", async || matches!(run.next(), Next::End(_))).await;
     };
     tokio::select! {
         () = plot => {}
-        bought = square.buyer.buy(purchase) => panic!("{bought:?}"),
+        bought = buyer.buy(purchase) => panic!("{bought:?}"),
     }
 }
 
@@ -833,12 +825,8 @@ async fn a_retry_gets_the_answer_that_ended_at_the_last_credit_though_more_have_
 
 /// Two gateways that share their books.
 async fn peers(square: &Square, user: &tollgate_protocol::Identity) -> [Arc<Gateway>; 2] {
-    let open = async |name| {
-        let gateway = crate::hostile::peer(square, &[("sk-test", user)]).await;
-        gateway.remember_in(square.dir.path().join("gateways").join(name)).unwrap();
-        gateway
-    };
-    [open("first").await, open("second").await]
+    let open = async || crate::hostile::peer(square, &[("sk-test", user)]).await;
+    [open().await, open().await]
 }
 
 /// An SDK's try at a streamed chat with a seed, no key and no limit.
@@ -1062,4 +1050,51 @@ async fn a_key_of_an_earlier_release_that_is_reused_without_its_stop_string_is_r
     let request = json!({"max_tokens": Value::Null, "ignore_eos": true});
     let status = until_served(&gateway(&square, &user).await, "key", request).await;
     assert_ne!(status, 200, "the short answer is given out as whole");
+}
+
+/// A server that hears no permit, and whose link may break as one is sent.
+struct Deaf {
+    server: Arc<dyn Seller>,
+    breaks_link: bool,
+    is_cut: watch::Sender<bool>,
+}
+
+impl Seller for Deaf {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let mut is_cut = self.is_cut.subscribe();
+        let cut = async move { _ = is_cut.wait_for(|&it| it).await };
+        self.server.sell(order, prompt).take_until(cut).boxed()
+    }
+
+    fn shorten(&self, _: Signed<EndPermit>) -> BoxFuture<'static, bool> {
+        self.is_cut.send_replace(self.breaks_link);
+        Box::pin(ready(false))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_stream_whose_server_is_cut_off_is_paid_for_as_far_as_it_was_delivered() {
+    for breaks_link in [true, false] {
+        let square = Square::open().await;
+        let user = square.party(PLENTY).await;
+        let mut runs = None;
+        let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
+        let deaf = Deaf { server: square.seller(&server), breaks_link, is_cut: <_>::default() };
+        square.endpoints.set(&server.endpoint, Arc::new(deaf));
+        let [gateway, _] = peers(&square, &user).await;
+        let stream = send_stream(&gateway.clone().router(), 1, None);
+        let mut run = run_of_three(&square, runs.as_mut().unwrap()).await;
+        let mut events = stream.await.unwrap();
+        events.next().await.unwrap().unwrap();
+        square.plain_server("other").await;
+        eventually("both servers answer", async || gateway.servers() == 2).await;
+        drop(events);
+        eventually("a claim", async || square.status(run.job.id).await.is_some()).await;
+
+        run.made = run.truth.len();
+        run.send(3);
+        run.finish(&run.job.order.task);
+        run.job.progress.closed().await;
+        assert_eq!(PLENTY - square.funds(&user).await.balance, run.price(3));
+    }
 }

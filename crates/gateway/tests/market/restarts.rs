@@ -2,7 +2,6 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,7 +16,8 @@ use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
-use tollgate_gateway::buyer::{Failure, Purchase};
+use tollgate_gateway::books::Fault;
+use tollgate_gateway::buyer::{Attempt, Failure, Purchase};
 use tollgate_gateway::openai::Gateway;
 use tollgate_listener::Listener;
 use tollgate_protocol::{AnswerNo, By, Delivery, GameParams, PlacedOrder, Status, Token};
@@ -26,10 +26,7 @@ use tollgate_wire::market::Seller;
 use crate::hostile::{gateway, observed_gateway, peer, post, unsent};
 use crate::selling::Runs;
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, eventually, purchase};
-
-fn files(folder: &Path) -> usize {
-    folder.read_dir().unwrap().count()
-}
+use crate::stores::{hanging_store, kept_attempts, new_books, store_on};
 
 /// Sends what another seller does, and then never hangs up.
 struct Lingering(Arc<dyn Seller>);
@@ -53,10 +50,9 @@ async fn a_server_is_held_to_the_tokens_that_were_streamed_before_its_buyer_was_
     });
     let mut liar = liar.await;
     liar.endpoint = square.list("lingering", &user, Lingering(square.seller(&liar))).endpoint;
-    let folder = square.dir.path().join("buyer");
-    let [last, next] = [square.new_buyer(), square.new_buyer()];
-    next.remember_in(folder.clone(), [user.clone()]).unwrap();
-    last.remember_in(folder.clone(), []).unwrap();
+    let books = new_books();
+    let _next = square.buyer_on(&books, &[&user]);
+    let last = square.buyer_on(&books, &[]);
     let (sender, mut tokens) = mpsc::unbounded_channel();
     let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&liar]) };
     let hear_the_lie = async move {
@@ -78,10 +74,9 @@ async fn a_server_is_held_to_the_tokens_that_were_streamed_before_its_buyer_was_
     eventually("the claim is settled", async || square.status(id).await != Some(Status::Pending))
         .await;
     assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
-    eventually("the evidence is thrown away", async || files(&folder) == 0).await;
+    eventually("the evidence is thrown away", async || kept_attempts(&books).await == 0).await;
 }
 
-/// The buyer cannot begin its log while the test holds the lock that guards that.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
     let square = Square::open().await;
@@ -93,10 +88,8 @@ async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
     });
     let mut liar = liar.await;
     liar.endpoint = square.list("lingering", &user, Lingering(square.seller(&liar))).endpoint;
-    square.buyer.remember_in(square.dir.path().join("buyer"), []).unwrap();
-    std::fs::create_dir(square.dir.path().join("buyer.tokens")).unwrap();
-    let guard = std::fs::File::create(square.dir.path().join("buyer.tokens/guard")).unwrap();
-    guard.lock().unwrap();
+    let (store, is_hung) = hanging_store(true);
+    let buyer = square.new_buyer().with_store(store, []);
     let (sender, tokens) = mpsc::unbounded_channel();
     let plot = async {
         let deal = deals.recv().await.unwrap();
@@ -104,18 +97,18 @@ async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
         let is_settled = async || square.status(id).await != Some(Status::Pending);
         eventually("the claim is settled", is_settled).await;
         assert!(tokens.is_empty(), "a token was streamed before its proof was on the disk");
-        guard.unlock().unwrap();
+        is_hung.send_replace(false);
         square.status(id).await
     };
     let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&liar]) };
-    let (bought, status) = tokio::join!(square.buyer.buy(purchase), plot);
+    let (bought, status) = tokio::join!(buyer.buy(purchase), plot);
     assert_eq!(status, Some(Status::Overturned(By::Contradiction)));
     assert_eq!(bought, Err(Failure::Contradicted));
 }
 
-/// Every length that a power cut could leave of a file, and every byte of it flipped, beside an honest claim.
+/// Every byte of an excerpt flipped, beside an honest claim.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_damaged_file_overturns_no_honest_claim() {
+async fn a_damaged_excerpt_overturns_no_honest_claim() {
     let square = Square::open().await;
     let (user, (keep, mut deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
     let honest = square.rogue("honest", move |deal| {
@@ -123,61 +116,37 @@ async fn a_damaged_file_overturns_no_honest_claim() {
         keep.send(deal).unwrap();
         async { sent }
     });
-    let [first, second] = ["first", "second"].map(|name| square.dir.path().join(name));
-    square.buyer.remember_in(first.clone(), []).unwrap();
-    let unserved = square.buyer.buy(purchase(&user, &[&honest.await])).await;
+    let [sound, damaged] = [new_books(), new_books()];
+    let unserved = square.buyer_on(&sound, &[]).buy(purchase(&user, &[&honest.await])).await;
     assert_eq!(unserved, Err(Failure::Unserved));
-    let file = first.read_dir().unwrap().next().unwrap().unwrap();
-    let (name, bytes) =
-        (file.file_name().into_string().unwrap(), std::fs::read(file.path()).unwrap());
+    let (attempt, _) = store_on(&sound).attempts_of_others().await.unwrap()[0];
+    let bytes = tollgate_protocol::encode(&store_on(&sound).excerpts(attempt).await.unwrap()[0]);
     let flipped = |at: usize| [&bytes[..at], &[!bytes[at]], &bytes[at + 1..]].concat();
-    let damaged = (0..bytes.len()).flat_map(|at| [bytes[..at].to_vec(), flipped(at)]);
-    std::fs::create_dir(&second).unwrap();
-    for (attempt, damaged) in damaged.enumerate() {
-        let stem = &name[..name.len() - "0123456789abcdef.order".len()];
-        std::fs::write(second.join(format!("{stem}{attempt:016x}.order")), damaged).unwrap();
+    let store = store_on(&damaged);
+    for excerpt in (0..bytes.len()).filter_map(|at| borsh::from_slice(&flipped(at)).ok()) {
+        store.keep(Attempt { tag: store.new_tag(), ..attempt }, 0, &[excerpt]).await.unwrap();
     }
     let deal = deals.recv().await.unwrap();
     let id = deal.claim(&deal.truth).await.unwrap().body.id;
-    let next = square.new_buyer();
-    next.remember_in(second.clone(), [user]).unwrap();
-    // Those that are too short for an expiry might still be in the making.
-    eventually("they are thrown away", async || files(&second) <= size_of::<u64>()).await;
+    let _next = square.buyer_on(&damaged, &[&user]);
+    eventually("they are thrown away", async || kept_attempts(&damaged).await == 0).await;
     assert!(!matches!(square.status(id).await, Some(Status::Overturned(_))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_streamed_purchase_goes_on_though_its_folder_is_gone() {
+async fn a_stream_is_whole_and_leaves_nothing_in_the_books_though_their_writes_fail() {
     let square = Square::open().await;
-    let (user, server) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
-    let folder = square.dir.path().join("buyer");
-    square.buyer.remember_in(folder.clone(), []).unwrap();
-    std::fs::remove_dir(folder).unwrap();
-    let (sender, mut tokens) = mpsc::unbounded_channel();
-    let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&server]) };
-    square.buyer.buy(purchase).await.unwrap();
-    let streamed = Vec::from_iter(std::iter::from_fn(|| tokens.try_recv().ok()).flatten());
-    assert_eq!(streamed, square.truth());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_streamed_purchase_leaves_nothing_on_disk() {
-    let square = Square::open().await;
-    let (user, server) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
-    let folder = square.dir.path().join("buyer");
-    square.buyer.remember_in(folder.clone(), [user.clone()]).unwrap();
-    let (sender, mut tokens) = mpsc::unbounded_channel();
-    square
-        .buyer
-        .buy(Purchase { stream: Some(sender), ..purchase(&user, &[&server]) })
-        .await
-        .unwrap();
-    let streamed = Vec::from_iter(std::iter::from_fn(|| tokens.try_recv().ok()).flatten());
-    assert_eq!(streamed, square.truth());
-    let logs = folder.with_extension("tokens").read_dir().unwrap().map(|it| it.unwrap().path());
-    let log = logs.into_iter().find(|it| it.is_dir()).unwrap();
-    eventually("its log is empty", async || crate::selling::bytes_in(&log) == 0).await;
-    assert_eq!(files(&folder), 0);
+    let (user, server) = (square.party(PLENTY).await, square.plain_server("server").await);
+    for fault in [None, Some(Fault::Refuse), Some(Fault::LoseAcknowledgement)] {
+        let books = new_books();
+        fault.inspect(|&fault| books.fail_next(fault));
+        let (sender, mut tokens) = mpsc::unbounded_channel();
+        let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&server]) };
+        square.buyer_on(&books, &[]).buy(purchase).await.unwrap();
+        let streamed = Vec::from_iter(std::iter::from_fn(|| tokens.try_recv().ok()).flatten());
+        assert_eq!(streamed, square.truth());
+        assert_eq!(kept_attempts(&books).await, 0);
+    }
 }
 
 /// A gateway that is served with the least buffers that the kernel allows.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tokio::sync::OnceCell;
 use tollgate_client::Client;
+use tollgate_gateway::books::Memory;
 use tollgate_gateway::buyer::{Buyer, Listing, Purchase};
 use tollgate_gateway::openai::ModelConfig;
 use tollgate_judge::LocalJudge;
@@ -24,6 +25,8 @@ use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{Seller, Sellers};
 use tollgate_wire::{new_identity, random};
+
+use crate::stores::store_on;
 
 pub const TARIFF: Tariff = Tariff { prompt_token: Credits(1), output_token: Credits(2) };
 pub const PROMPT: [Token; 4] = [1, 2, 3, 4];
@@ -84,6 +87,11 @@ impl Square {
     /// A buyer that shares no memory with any other, as after a restart.
     pub fn new_buyer(&self) -> Buyer {
         Buyer::new(self.client.clone(), self.endpoints.clone(), self.manifest.clone())
+    }
+
+    /// The buyer of a gateway that has just started on these `books`, with the keys of `users`.
+    pub fn buyer_on(&self, books: &Memory, users: &[&Identity]) -> Buyer {
+        self.new_buyer().with_store(store_on(books), users.iter().copied().cloned())
     }
 
     /// Its model, as a gateway offers it.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
 use tollgate_client::Client;
 use tollgate_gateway::buyer::Failure::{Challenged, Contradicted, Overturned};
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Purchase};
@@ -19,6 +20,8 @@ impl Actor {
         let (client, scenario) = (self.connect().0, &self.world.scenario);
         let sellers = WithThief { sellers: self.interface(), world: self.world.clone() };
         let buyer = Buyer::new(client.clone(), Arc::new(sellers), scenario.manifest.clone());
+        let books = self.world.disks[self.node.index()].lock().books.open();
+        let buyer = buyer.with_store(books.order_store(), scenario.identities(self.node));
         let wait = Duration::from_secs(if scenario.is_crowded() { 20 } else { 0 });
         let buyer = buyer.with_queue(scenario.shortages.map_or(wait, |_| QUEUE_WAIT));
         if let Some(kept) = scenario.shortages.and_then(|it| it.balance) {
@@ -36,7 +39,7 @@ impl Actor {
         let opened_at_ms = self.milestones.lock().opened_at_ms.expect("the market is open");
         sleep_ms((opened_at_ms + errand.at_ms).saturating_sub(world.now_ms())).await;
 
-        let (stream, mut streamed) = mpsc::unbounded_channel();
+        let (stream, reader) = self.read_stream();
         // A retry is the same request.
         let wants_stream = world.rng.one_in(2);
         let wants_stream = *self.milestones.lock().streams.entry(number).or_insert(wants_stream);
@@ -59,13 +62,12 @@ impl Actor {
             Some(true) => return,
         };
         self.milestones.lock().errands.insert(number, true);
+        let tokens = reader.await.expect("the reader does not panic");
 
         let history = &mut *world.history.lock();
         match result {
             Ok(bought) => {
                 history.learn_receipt(&bought.receipt);
-                let tokens =
-                    Vec::from_iter(std::iter::from_fn(|| streamed.try_recv().ok()).flatten());
                 let ids = world.scenario.ids(&errand.purchase);
                 let is_audited = errand.purchase.audit.is_some();
                 let is_passed = bought.audit.is_some_and(|it| it.status == AuditStatus::Passed);
@@ -108,6 +110,21 @@ impl Actor {
         }
     }
 
+    /// A stream, and a task that gives all its tokens once it has ended.
+    fn read_stream(&self) -> (mpsc::UnboundedSender<Vec<Token>>, JoinHandle<Vec<Token>>) {
+        let (stream, mut streamed) = mpsc::unbounded_channel();
+        let milestones = self.milestones.clone();
+        let reader = tokio::spawn(async move {
+            let mut tokens = Vec::new();
+            while let Some(more) = streamed.recv().await {
+                milestones.lock().has_streamed = true;
+                tokens.extend(more);
+            }
+            tokens
+        });
+        (stream, reader)
+    }
+
     async fn hang_up_and_retry(
         &self,
         buyer: &Buyer,
@@ -117,14 +134,18 @@ impl Actor {
         let (abandon, is_abandoned) = watch::channel(false);
         let mut first = Purchase { stream: Some(stream), ..purchase.clone() };
         first.early_end.is_abandoned = Some(is_abandoned);
-        let hang_up = async { abandon.send_replace(streamed.recv().await.is_some()) };
-        if let (Ok(bought), _) = tokio::join!(biased; buyer.buy(first), hang_up) {
+        let hang_up = async {
+            let delivered = streamed.recv().await;
+            self.milestones.lock().has_streamed |= delivered.is_some();
+            abandon.send_replace(delivered.is_some());
+            delivered.unwrap_or_default()
+        };
+        if let (Ok(bought), delivered) = tokio::join!(biased; buyer.buy(first), hang_up) {
+            let story = &mut self.world.history.lock().story;
+            let has_all = bought.output.starts_with(&delivered);
+            require!(story, Delivery, has_all, "{delivered:?} streamed for {bought:?}");
             let is_cut = !is_complete(&purchase, &bought.output);
-            self.world
-                .history
-                .lock()
-                .story
-                .count_many("purchases ended by a hang-up", is_cut.into());
+            story.count_many("purchases ended by a hang-up", is_cut.into());
         }
         buyer.buy_again(purchase).await
     }

@@ -16,6 +16,7 @@ mod seats;
 mod server;
 mod standby;
 mod thief;
+mod two_faced;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -52,6 +53,8 @@ pub struct Milestones {
     pub errands: std::collections::BTreeMap<usize, bool>,
     /// Whether each was first asked for as a stream.
     pub streams: std::collections::BTreeMap<usize, bool>,
+    /// Whether the reader of any stream has had a token.
+    pub has_streamed: bool,
     /// The operator's backup, from when it is time to lose the disks until they are lost.
     pub backup: Option<(Vec<u8>, Knowledge)>,
     /// The replica that is to be restored before it starts, and from what.

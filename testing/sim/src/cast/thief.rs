@@ -11,9 +11,10 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{Seller, Sellers};
 
+use super::two_faced::TwoFaced;
 use crate::world::{Node, World};
 
-/// The usual servers, but for the thief in the cheater's place.
+/// The usual servers, but for a thief or a two-faced server in the cheater's place.
 pub struct WithThief<S> {
     pub sellers: S,
     pub world: Arc<World>,
@@ -21,9 +22,15 @@ pub struct WithThief<S> {
 
 impl<S: Sellers> Sellers for WithThief<S> {
     fn at(&self, server: PartyKey, endpoint: &str) -> Arc<dyn Seller> {
-        match self.world.scenario.has_thief && endpoint == Node::CHEATER.to_string() {
-            true => Arc::new(Thief(self.world.clone())),
-            false => self.sellers.at(server, endpoint),
+        let world = self.world.clone();
+        let is_cheater = endpoint == Node::CHEATER.to_string();
+        if is_cheater && world.scenario.has_thief {
+            return Arc::new(Thief(world));
+        }
+        let seller = self.sellers.at(server, endpoint);
+        match is_cheater && world.scenario.is_two_faced {
+            true => Arc::new(TwoFaced { seller, world }),
+            false => seller,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Runs whose faults are staged by hand, so that any seed meets them.
 
+mod buyers;
 mod last_credits;
 mod pace;
 mod recoveries;

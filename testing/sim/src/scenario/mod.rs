@@ -46,7 +46,7 @@ const RESPONSE_WINDOW_MS: u64 = 4000;
 const ALLOWANCE_MS: u64 = 6000;
 const SHORT_PROMPT: u64 = 6;
 /// Its payload is checked in more than one step.
-const LONGEST: Lengths = Lengths::plain(1000, 5);
+pub const LONGEST: Lengths = Lengths::plain(1000, 5);
 
 /// Every kind of node that a real model has, and next to no work in any.
 pub static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
@@ -94,6 +94,8 @@ pub struct Scenario {
     pub consents: Option<Consents>,
     /// Whether the cheater forges receipts with the keys of two replicas.
     pub has_thief: bool,
+    /// Whether the cheater streams other tokens than it claims.
+    pub is_two_faced: bool,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
 }
@@ -182,6 +184,7 @@ impl Scenario {
             reporting: None,
             consents: None,
             has_thief: false,
+            is_two_faced: false,
             identities,
         };
         scenario.errands = (0..rng.within(6..=20)).map(|_| scenario.errand(&rng)).collect();

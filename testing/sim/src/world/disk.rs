@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::MutexGuard;
 use tokio::sync::mpsc;
+use tollgate_gateway::books::{Books, Memory};
 use tollgate_judge::host::{Flushed, MemoryFiles};
 use tollgate_protocol::AnswerId;
 use tollgate_server::Outbox;
@@ -27,10 +28,26 @@ pub struct Disk {
     /// Which parties its replica misses.
     pub(super) presence: Vec<u8>,
     outbox: BTreeMap<AnswerId, Vec<u8>>,
+    pub books: BookFiles,
     /// Whether it has corrupt blocks. They have checksums, so reading one is an error.
     pub is_damaged: bool,
     /// Whether it has given its present process an error, which is reason enough to stop.
     pub has_failed: bool,
+}
+
+/// A gateway's books, which are made when it first starts.
+#[derive(Clone, Default)]
+pub struct BookFiles {
+    memory: Option<Memory>,
+    starts: i64,
+}
+
+impl BookFiles {
+    /// The handle of a gateway that starts now. The buyer's tables use no clock.
+    pub fn open(&mut self) -> Books {
+        self.starts += 1;
+        self.memory.get_or_insert_with(|| Memory::new(|| 0)).books(self.starts)
+    }
 }
 
 /// A replica's segments. A clone shares nothing with its original.
@@ -53,6 +70,7 @@ impl Disk {
     pub fn crash(&mut self, rng: &SharedRng) {
         self.log.crash(rng);
         self.payloads.0.crash(rng.number());
+        self.books.memory.iter().for_each(Memory::cut_power);
         self.has_failed = false;
     }
 }
