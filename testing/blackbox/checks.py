@@ -39,6 +39,11 @@ def run(events, names=None):
     return results
 
 
+def is_sampled(body: dict) -> bool:
+    """Whether the request leaves its text to chance."""
+    return "seed" not in body and body.get("temperature", 1) > 0
+
+
 def unless(holds, sentence):
     return None if holds else sentence()
 
@@ -114,12 +119,20 @@ class Record:
         """Whether the gateway may have sent this answer's tokens just as the client hung up. Not if the claim came well after that."""
         return answer["claimed_at"] <= (self.latest.before(attempt["back"] + 0.5) or {"now": 0})["now"] + 100
 
-    def looks_delivered(self, attempt: dict, answer: dict) -> bool:
-        """Whether the gateway saw of this hang-up just what it sees of a client that has read the answer.
+    def may_have_gone_out(self, attempt: dict, answer: dict) -> bool:
+        """Whether some of this answer may have left the gateway in this attempt's response.
 
-        That is so if all of the response had arrived, if the client reset the connection, or if the gateway was killed before it could see the close."""
+        A gateway stores that before the first byte. So one that is killed once the answer is there cannot know that none left."""
+        if attempt["ids"] and attempt["status"] == 200:
+            return answer["id"] in attempt["ids"]
+        if attempt["outcome"] == "error":
+            return False
+        is_streamed = self.purchases[attempt["n"]]["body"].get("stream")
+        has_arrived = attempt.get("arrived") in ("part", "all", "unread")
+        if is_streamed and has_arrived:
+            return True
         was_killed = any(f["what"] in ("kill", "wipe", "old") and attempt["gateway"] in f["on"] for f in self.faults(attempt["back"], attempt["back"] + 0.5))
-        return (attempt["arrived"] in ("all", "unread") or was_killed) and self.may_have_crossed(attempt, answer)
+        return (has_arrived or was_killed) and self.may_have_crossed(attempt, answer)
 
     def whole_run(self, claim):
         """The reference at the request's own limit."""
@@ -665,28 +678,40 @@ def audits(r):
             yield unless(end["audit"]["status"] == "passed", lambda: f"final without its audit: {r.tell(end)}")
 
 
-@check("25, 26, 66")
+@check("25, 26, 66, 76")
 def pays_once(r):
-    """A purchase pays for one answer, which is the one that it gets. Without a key, only an answer that the gateway must take for delivered is passed over."""
+    """A call pays for one answer, which is the one that it gets.
+
+    Only a sampled call with no key pays again, once for each response that went out and was lost."""
     standing = r.standing()
     for n, attempts in r.attempts.items():
         purchase, answers = r.purchases[n], sorted(standing.get(n, []), key=lambda end: end["no"])
-        delivered = {a["ids"][-1] for a in attempts if a["outcome"] == "ok" and a["ids"]}
-        # Each hang-up that was followed by a retry can excuse one answer. Those that read an id choose first.
-        hang_ups = [a for a in attempts[:-1] if a["outcome"] == "hung-up" and not purchase["key"]]
-        for a in sorted(hang_ups, key=lambda a: not a["ids"]):
+        delivered = {a["ids"][-1] for a in attempts if a["outcome"] == "ok" and a["ids"] and not a.get("is_lost")}
+        # Each failure that was followed by a retry can excuse one answer. Those that read an id choose first.
+        failures = [a for a in attempts[:-1] if (a["outcome"] != "ok" or a.get("is_lost")) and not purchase["key"]]
+        for a in sorted(failures, key=lambda a: not a["ids"]):
+            undelivered = [end for end in answers if end["id"] not in delivered]
             # A stream that was closed after its first tokens is paid for as far as it went, and the same request then buys anew.
-            short = [end for end in answers if end["id"] not in delivered and r.is_ended_early(claim := r.claims[end["id"]]) and a in r.closed_streams(claim)]
-            crossed = [end for end in itertools.takewhile(lambda end: end["id"] not in delivered, answers) if r.looks_delivered(a, end)]
-            if short or crossed:
-                answers.remove(min(short + crossed, key=lambda end: (end["id"] not in a["ids"], end["no"])))
+            short = [end for end in undelivered if r.is_ended_early(claim := r.claims[end["id"]]) and a in r.closed_streams(claim)]
+            lost = [end for end in undelivered if is_sampled(purchase["body"]) and r.may_have_gone_out(a, end)]
+            if short or lost:
+                answers.remove(min(short + lost, key=lambda end: (end["id"] not in a["ids"], end["no"])))
         story = lambda: f"purchase {n} (key {purchase['key']}, {purchase['habit']}), {[(a['gateway'], a['outcome'], a['code'], [i[:8] for i in a['ids']]) for a in attempts][-4:]}"
-        yield unless(len(answers) <= 1, lambda: f"paid for answers {[end['no'] for end in answers]}: {story()}")
+        yield unless(len(answers) <= purchase.get("calls", 1), lambda: f"paid for answers {[end['no'] for end in answers]}: {story()}")
         refused = attempts[-1]["outcome"] == "error" and attempts[-1]["status"] not in (429, 503, 504) and attempts[-1]["code"] in ("overturned", "audit_failed", "unaudited", "idempotency_key_reused")
         if len(answers) == 1 and (delivered or refused):
             yield unless(answers[0]["id"] in delivered, lambda: f"paid for {r.tell(answers[0])}, and did not get it: {story()}")
     for id, claim in r.claims.items():
         yield unless(claim["n"] in r.purchases, lambda: f"claim {id[:8]} is of no purchase")
+
+
+@check("76")
+def samples_unshared(r):
+    """No sampled answer goes out twice without a key. A gateway cannot tell a retry from another call with the same body."""
+    shown = [{**a, "id": id} for a in r.of["attempt"] for id in a["ids"] if a["status"] == 200]
+    for id, attempts in grouped(shown, "id").items():
+        if any(is_sampled(r.purchases[a["n"]]["body"]) and not r.purchases[a["n"]]["key"] for a in attempts):
+            yield unless(len(attempts) == 1, lambda: f"sampled answer {id[:8]} went out in {[(a['n'], a['gateway'], a['outcome']) for a in attempts]}")
 
 
 def held_for_refunds(r: Record, server: str) -> tuple[int, int]:

@@ -17,6 +17,7 @@ from collections.abc import Callable
 import dialects
 import wire
 from bisection import Bisection
+from checks import is_sampled
 from market import get, now, until
 from token_checks import describe
 from wire import field
@@ -72,7 +73,9 @@ def draw_purchase(seed, n, sellers, honest, shape, model):
     habits = ["patient"] * 6 + ["impatient", "hangs-up", "leaves", "repeats", "twice-at-once"]
     key, habit = f"key-{seed}-{n}" if r.random() < 0.6 else None, r.choice(shape.get("habits", habits))
     route = vary(r, body, steering) if shape.get("is_varied") else None
-    return {"n": n, "route": route, "user": f"user-{r.randrange(4)}", "prompt": prompt, "steering": steering, "body": body, "key": key, "patience": shape.get("patience", PATIENCE),
+    if "calls" in shape:
+        key, body = None, {name: value for name, value in body.items() if name != "seed"} | {"temperature": 1}
+    return {"n": n, "calls": shape.get("calls", 1), "route": route, "user": f"user-{r.randrange(4)}", "prompt": prompt, "steering": steering, "body": body, "key": key, "patience": shape.get("patience", PATIENCE),
             "habit": habit if key or habit not in ("repeats", "twice-at-once") else "patient", "key_name": r.choice(shape.get("key_names", [None]))}
 
 
@@ -255,7 +258,7 @@ class Clients:
 
         def persist(gateway, habit):
             for tries in itertools.count(1):
-                got = self.attempt(purchase, gateway, habit, r)
+                got = self.attempt(purchase, gateway, habit, r, retry_count=tries - 1)
                 if got["outcome"] == "ok" or habit == "leaves":
                     return got["outcome"]
                 if got["outcome"] == "error" and got["status"] not in (429, 503, 504) and got["code"] not in (
@@ -270,19 +273,25 @@ class Clients:
                 time.sleep(r.choice([0.01, 0.3, 1, 2]) if got["outcome"] == "hung-up" else r.uniform(0.3, 1.5))
 
         twin = self.spawn(persist, gateways[gateways.index(home) - 1], "patient") if habit == "twice-at-once" else None
+        like_calls = [self.spawn(persist, home, habit) for _ in range(purchase.get("calls", 1) - 1)]
         end = persist(home, habit)
         if habit == "repeats" and end == "ok":
             time.sleep(r.choice([0, 0.2, 3]))
             end = persist(r.choice(gateways), "patient")
         twin and twin.join()
+        for call in like_calls:
+            call.join()
         self.note("purchase-end", n=purchase["n"], end=end, at=now())
         self.flying.discard(purchase["n"])
 
-    def attempt(self, purchase, gateway, habit, r, is_recorded=True):
+    def attempt(self, purchase, gateway, habit, r, is_recorded=True, retry_count=0):
         body, parts, status, sent = purchase["body"], [], None, now()
         hangs_up = habit in ("hangs-up", "leaves")
         connection = http.client.HTTPConnection(gateway.host, 8400, timeout=1 if habit == "impatient" else purchase["patience"])
         headers = {"Authorization": "Bearer sk-" + holder(purchase), **({"Idempotency-Key": purchase["key"]} if purchase["key"] else {})}
+        # Only a retry that is marked, as an SDK's is, can get a fixed text again. For a sample the mark must change nothing.
+        if not purchase["key"] and (purchase["n"] % 2 or not is_sampled(body)):
+            headers["x-stainless-retry-count"] = str(retry_count)
         response, outcome = None, "broken"
         try:
             path, said = dialects.request(route := purchase.get("route"), body)

@@ -167,10 +167,10 @@ def _(r, events):
     r.claims[other["id"]]["n"] = attempt["n"]
 
 
-def pay_twice_across(how, **first_try):
+def pay_twice_across(how, is_sampled=False, **first_try):
     """A buyer with no key, who never hung up, retries across this fault of its gateway, and pays for a second answer."""
     def spoil(r, events):
-        attempt = delivered(r, lambda a, p: not p["key"] and len(r.attempts[a["n"]]) == 1 and not r.ends[a["ids"][0]]["refunded"]
+        attempt = delivered(r, lambda a, p: not p["key"] and checks.is_sampled(p["body"]) == is_sampled and len(r.attempts[a["n"]]) == 1 and not r.ends[a["ids"][0]]["refunded"]
                             and not r.faults(a["sent"] - 1, a["back"], a["gateway"]))
         other = end_of(r, "server", "final", lambda e: not e["refunded"] and e["id"] != attempt["ids"][0])
         r.claims[other["id"]]["n"], sent = attempt["n"], attempt["sent"]
@@ -184,6 +184,9 @@ spoils("pays-once", "a retry with no key pays twice across a kill")(pay_twice_ac
 spoils("pays-once", "a retry with no key pays twice across a SIGTERM")(pay_twice_across("term"))
 spoils("pays-once", "a retry with no key pays twice across a lost cache")(pay_twice_across("wipe"))
 spoils("pays-once", "a buyer who hung up with no byte pays twice across a pause")(pay_twice_across("pause", outcome="hung-up", arrived="nothing"))
+spoils("pays-once", "a sampled call pays twice across a SIGTERM")(pay_twice_across("term", is_sampled=True))
+spoils("pays-once", "a sampled call that got no byte pays twice across a pause")(pay_twice_across("pause", is_sampled=True, outcome="hung-up", arrived="nothing"))
+spoils("samples-unshared", "a sample goes out twice")(lambda r, events: events.append(delivered(r, lambda a, p: not p["key"] and checks.is_sampled(p["body"]))))
 edit("books-agree", "a key's spending is wrong", lambda r: r.of["books"][0], spent=1)
 edit("books-agree", "a key passes its limit", lambda r: r.of["books"][0], limit=1)
 spoils("books-agree", "an answer is not listed")(lambda r, events: r.of["books"][0]["ids"].pop())

@@ -525,6 +525,12 @@ def gateways(s):
     s.recover()
 
 
+@scenario(rate=8, pests=0, shape={"calls": 3, "audited": 0, "from": ["server-0", "server-1"], "habits": ["patient", "impatient", "hangs-up"]})
+def like_calls(s):
+    """The faults of `gateways`, while each sampled request is made by three calls at once, with no key."""
+    gateways(s)
+
+
 @scenario(rate=15, window=15, pests=0.5, plays=["prompt", "scatter"])
 def early_ends(s):
     """Buyers close long streams, which are then claimed short and challenged, while servers, gateways and the leader fail."""

@@ -44,8 +44,10 @@ class LossyProxy(ThreadingHTTPServer):
         """Each gateway here has a cache of its own, so a purchase keeps to one."""
         return self.stage.gateways[number % len(self.stage.gateways)]
 
-    def note_attempt(self, number: int, sent: float, outcome: str, status: int | None, parts: list[Json]) -> None:
-        got = read_completion(parts)
+    def note_attempt(
+        self, number: int, sent: float, outcome: str, status: int | None, parts: list[Json], **more: Any
+    ) -> None:
+        got = read_completion(parts) | more
         if got["receipt"]:
             self.stage.c.sold_at[got["ids"][-1]] = self.gateway(number).name
             self.stage.c.receipts.append((got["ids"][-1], self.users[number]))
@@ -53,6 +55,12 @@ class LossyProxy(ThreadingHTTPServer):
         self.stage.note(
             "attempt", n=number, gateway=gateway, sent=sent, back=now(), outcome=outcome, status=status, **got
         )
+
+
+def parts_of(reply: bytes) -> list[Json]:
+    """A response, or the chunks of a stream."""
+    lines = (line.removeprefix(b"data: ") for line in reply.splitlines())
+    return [json.loads(line) for line in lines if line.startswith(b"{")]
 
 
 class Relay(BaseHTTPRequestHandler):
@@ -68,6 +76,11 @@ class Relay(BaseHTTPRequestHandler):
             upstream.request("POST", "/" + path, body, dict(self.headers))
             response = upstream.getresponse()
             reply = response.read()
+        except http.client.IncompleteRead as cut:
+            events = cut.partial[: cut.partial.rfind(b"\n") + 1]
+            arrived = "nothing" if events.startswith(b":") else "part"
+            self.server.note_attempt(number, sent, "broken", response.status, parts_of(events), arrived=arrived)
+            return
         except (OSError, http.client.HTTPException):
             self.server.note_attempt(number, sent, "broken", None, [])
             return
@@ -78,10 +91,8 @@ class Relay(BaseHTTPRequestHandler):
         if response.status != 200:
             self.server.note_attempt(number, sent, "error", response.status, [json.loads(reply)])
         elif is_unlucky and retry_count < MAX_RETRIES // 2:
-            # The gateway did deliver, so the checks excuse no second payment.
-            lines = (line.removeprefix(b"data: ") for line in reply.splitlines())
-            parts = [json.loads(line) for line in lines if line.startswith(b"{")]
-            self.server.note_attempt(number, sent, "error" if "error" in parts[-1] else "ok", 200, parts)
+            parts = parts_of(reply)
+            self.server.note_attempt(number, sent, "error" if "error" in parts[-1] else "ok", 200, parts, is_lost=True)
             return
         self.send_response(response.status)
         for name in "content-type", "retry-after":
