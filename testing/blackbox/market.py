@@ -276,7 +276,7 @@ class Market:
                 # The cache holds relocations, so it is part of the disk that is wiped.
                 cache = node.data.with_name(node.name + ".cache")
                 node.process = subprocess.Popen(["nsenter", f"--net=/run/netns/{node.name}", *map(str, node.program + node.argv)],
-                                                stdout=log, stderr=log, start_new_session=True, env={**os.environ, "TOLLGATE_CACHE": str(cache)})
+                                                stdout=log, stderr=log, start_new_session=True, env={**os.environ, "TOLLGATE_CACHE": str(cache), "XDG_STATE_HOME": str(self.dir / "data/state")})
             node.is_ending = False
             self.note("start", node=node.name, at=now())
 
