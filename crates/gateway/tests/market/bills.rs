@@ -58,3 +58,15 @@ async fn the_list_of_answers_counts_the_steering() {
     let listed = get(&gateway, "free", "/v1/answers").await["data"][0].take();
     assert_eq!(listed["price"], priced(&listed));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_count_of_tokens_has_the_steering_that_the_message_is_billed_for() {
+    let square = Square::open().await;
+    square.server("honest", |_| {}).await;
+    let api = gateway(&square, &square.party(PLENTY).await).await;
+    let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "max_tokens": 1, "top_k": 3});
+    let counted = post_to(api.clone(), "/v1/messages/count_tokens", None, body.clone()).await.parts;
+    let bought = post_to(api, "/v1/messages", None, body).await.parts;
+    assert_ne!(usage_in(&bought)["steering_tokens"], 0);
+    assert_eq!(counted[0]["input_tokens"], usage_in(&bought)["input_tokens"]);
+}

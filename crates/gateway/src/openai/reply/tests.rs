@@ -415,3 +415,10 @@ fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
     assert!(inputs.iter().all(|input| body.contains(&format!(r#""input":{input}"#))), "{body}");
     assert_eq!(body.parse::<Value>().unwrap()["content"][1]["type"], "tool_use");
 }
+
+#[test]
+fn a_retry_knows_that_earlier_releases_followed_free_calls_otherwise() {
+    let [first, second] = [CallFormat::fallback(), bare()].map(|it| Asked::plainly(&it).steering);
+    assert!(tollgate_constraints::may_predate(&first, &second));
+    assert!(!tollgate_constraints::may_predate(&second, &second));
+}
