@@ -38,7 +38,7 @@ SCHEMA = {
     "Answer": "1 receipt Receipt, 2 status int, 3 user hex, 4 server hex, 6 lengths Lengths, 7 collateral int, 8 now int,"
               "9 games GamePage, 10 refunded_by ?hex, 11 audit Audit, 12 pruned int",
     "Receipt": "1 id hex, 2 no int, 3 root hex, 6 price int, 7 claimed_at int, 8 closes int",
-    "Lengths": "1 prompt int, 2 output int",
+    "Lengths": "1 prompt int, 2 output int, 3 steering int",
     "GamePage": "1 items *Game, 2 next ?int",
     "Game": "1 party hex, 2 moves int, 4 verdict Verdict, 5 fees int, 6 serial int, 7 side int, 8 excused int, 9 newest int",
     "Verdict": "1 winner int, 2 by int",
