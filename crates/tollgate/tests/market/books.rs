@@ -126,3 +126,24 @@ fn a_new_data_directory_gets_the_default_books_only_for_the_gateway_that_kept_th
     let _moved = ByHand::start(&mut local, &own, &["--data", "moved"]);
     assert_eq!(books(&local), books_of(&answer));
 }
+
+#[test]
+fn a_running_gateways_books_are_backed_up_and_restored() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    let succeeds = |verb: &str, data: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+        command.args(["books", verb, "--data", data, "backup"]).current_dir(dir.path());
+        command.output().unwrap().status.success()
+    };
+    let answer = local.chat("server-0");
+    assert_eq!(books(&local), books_of(&answer));
+    assert!(succeeds("backup", "books"));
+    assert!(!succeeds("backup", "logs"), "a directory with no books has replaced the backup");
+    local.kill("gateway");
+    assert!(!succeeds("restore", "books"), "it has replaced the books");
+    fs::remove_dir_all(dir.path().join("books")).unwrap();
+    assert!(succeeds("restore", "books"));
+    local.restart("gateway", &[]);
+    assert_eq!(books(&local), books_of(&answer));
+}
