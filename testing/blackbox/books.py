@@ -112,7 +112,7 @@ def damaged_log(s: Any) -> None:
         sound = log.read_bytes()
         log.write_bytes(sound[:100] + bytes([sound[100] ^ 1]) + sound[101:])
     for gateway in s.gateways:
-        until("a refusal", lambda it=gateway: "log of purchases" in (get(it.http, "/readyz")[1] or ""))
+        until("a refusal", lambda it=gateway: "cannot use the books" in (get(it.http, "/readyz")[1] or ""))
     with s.m.down(s.gateways):
         log.write_bytes(sound)
     s.recover()

@@ -25,7 +25,7 @@ pub struct Holds {
 }
 
 /// A name for one hold, which ends when this is dropped.
-pub struct Hold {
+pub struct PurchaseHold {
     holds: Arc<Holds>,
     pub(super) name: i64,
 }
@@ -35,10 +35,10 @@ impl Holds {
         Arc::new(Self { db, live: Mutex::default(), released: Notify::new() })
     }
 
-    pub fn begin(self: &Arc<Self>) -> Hold {
+    pub fn begin(self: &Arc<Self>) -> PurchaseHold {
         let name = i64::from_le_bytes(tollgate_wire::random());
         self.live.lock().insert(name);
-        Hold { holds: self.clone(), name }
+        PurchaseHold { holds: self.clone(), name }
     }
 
     /// Keeps each nonce for the answer beside it. None if any has been kept for another, or ordered for one
@@ -48,7 +48,7 @@ impl Holds {
         spender: Spender,
         answers: Vec<(Nonce, AnswerId)>,
         request_hash: [u8; 32],
-    ) -> Result<Option<Vec<Hold>>, Unavailable> {
+    ) -> Result<Option<Vec<PurchaseHold>>, Unavailable> {
         let holds = Vec::from_iter(answers.iter().map(|_| self.begin()));
         let names = Vec::from_iter(holds.iter().map(|hold| hold.name));
         let keep = move |db: &dyn Sql| {
@@ -83,7 +83,7 @@ impl Holds {
     }
 }
 
-impl Drop for Hold {
+impl Drop for PurchaseHold {
     fn drop(&mut self) {
         let name = self.name;
         self.holds.live.lock().remove(&name);

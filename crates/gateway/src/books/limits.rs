@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tollgate_protocol::Credits;
 
-use super::holds::{self, Hold, Holds};
+use super::holds::{self, Holds, PurchaseHold};
 use super::rows::{self, Nonce, Spender};
 use super::{Result, Sql, Unavailable};
 
@@ -36,7 +36,7 @@ pub struct Demand {
 /// A part of a spending limit that one purchase may use.
 pub struct Reservation {
     pub credits: Credits,
-    _hold: Hold,
+    _hold: PurchaseHold,
 }
 
 /// A key's limit does not cover a request.
@@ -129,7 +129,7 @@ async fn try_reserve(
     holds: &Arc<Holds>,
     (spender, limit): (&Spender, Credits),
     demands: &[Demand],
-    begun: &[Hold],
+    begun: &[PurchaseHold],
     is_their_turn: bool,
 ) -> Result<Option<Result<Vec<Credits>, OverLimit>>, Unavailable> {
     let names = Vec::from_iter(begun.iter().map(|hold| hold.name));

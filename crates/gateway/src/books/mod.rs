@@ -30,7 +30,7 @@ use futures::future::BoxFuture;
 pub use rusqlite::params;
 use tollgate_protocol::ClusterId;
 
-pub(crate) use self::holds::Hold;
+pub(crate) use self::holds::PurchaseHold;
 pub use self::leases::GatewayId;
 pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
 pub use self::memory::{Fault, Memory};

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tollgate_client::Client;
 use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
-use super::holds::{self, Hold, Holds};
+use super::holds::{self, Holds, PurchaseHold};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
 use super::webhook::WebhookId;
@@ -91,7 +91,7 @@ impl PurchaseLog {
         spender: Spender,
         answers: Vec<(Nonce, AnswerId)>,
         request_hash: [u8; 32],
-    ) -> Result<Option<Vec<Hold>>, Unavailable> {
+    ) -> Result<Option<Vec<PurchaseHold>>, Unavailable> {
         self.shared.holds.keep_nonces(spender, answers, request_hash).await
     }
 

@@ -66,7 +66,7 @@ pub struct Attempt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unrecorded {
     /// The book cannot be read or written.
-    #[error("the gateway cannot use its log of purchases; try again, or tell its operator")]
+    #[error("the gateway cannot use its books; try again, or tell its operator")]
     Unavailable,
     /// Its request's API key has gone since that arrived.
     #[error("its API key may no longer buy")]

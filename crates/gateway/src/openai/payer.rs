@@ -134,7 +134,7 @@ impl Payer {
     }
 }
 
-/// One try at a purchase, as the log of purchases has it.
+/// One try at a purchase, as the books have it.
 pub struct LoggedPurchase {
     gateway: Arc<Gateway>,
     pub payer: Payer,

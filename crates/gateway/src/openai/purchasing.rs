@@ -20,7 +20,7 @@ use super::input::Prepared;
 use super::payer::Payer;
 use super::records::RecordsOf;
 use super::{Gateway, choices, funding, resuming};
-use crate::books::Hold;
+use crate::books::PurchaseHold;
 use crate::buyer::{Unrecorded, costs_nothing, next_audited_nonce};
 
 /// How long a request waits for another with its `Idempotency-Key` to be claimed, or to give up.
@@ -239,7 +239,10 @@ impl Purchasing {
 
     /// Finds which choices an `Idempotency-Key` has bought, and keeps the others' nonces for this request.
     /// Two requests that raced under one key would each win some choices, and both fail.
-    async fn keep_nonces(&self, open: &[Choice]) -> Result<(Vec<bool>, Vec<Hold>), ApiError> {
+    async fn keep_nonces(
+        &self,
+        open: &[Choice],
+    ) -> Result<(Vec<bool>, Vec<PurchaseHold>), ApiError> {
         let Self { gateway, payer, prepared, .. } = self;
         if !open[0].ticket.has_key() {
             return Ok((vec![false; open.len()], Vec::new()));

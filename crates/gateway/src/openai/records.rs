@@ -1,4 +1,4 @@
-//! What the log of purchases and the judge know of one user's purchases.
+//! What the books and the judge know of one user's purchases.
 
 use std::time::Duration;
 

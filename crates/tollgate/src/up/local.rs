@@ -81,7 +81,7 @@ impl Local {
             gateway
                 .flag("model", &plan.model)
                 .flag("api-keys", api_keys.display())
-                // A node's `data` may be emptied, and nothing could replace the log of purchases.
+                // A node's `data` may be emptied, and nothing could replace the books.
                 .flag("data", layout.dir().join("books").display())
                 .flag("listen", api),
             explorer.flag("gateway", &gateway_url).flag("listen", pages),

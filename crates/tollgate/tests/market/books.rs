@@ -1,4 +1,4 @@
-//! A gateway's log of purchases, through new addresses, lost disks and a restored judge.
+//! A gateway's books, through new addresses, lost disks and a restored judge.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
