@@ -180,6 +180,7 @@ and [rejoining](rejoining.md).
 | [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |
 | [three-signatures](three-signatures.md) | Five ways to put three signatures on a receipt, with their round trips |
 | [one-trip](one-trip.md) | A run that starts before the judge is read, what bounds it, and what each change gained |
+| [buying-machine](buying-machine.md) | A purchase as a pure state machine, and its evidence in the books |
 | [gateway-log](gateway-log.md) | A log in place of a file for each purchase; 10,000 streams; a stream that was paid twice |
 | [reads-and-the-pipeline](reads-and-the-pipeline.md) | A claim hop by hop, reads that cost no messages, and a pipeline of 8 ms |
 | [etcd](etcd.md) | A goal that was missed, and why |
@@ -562,7 +563,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B301](bug-B301-a-lie-became-final-in-a-simulated-run.md) | A lie became final in a simulated run | No |
 | [B300](bug-B300-a-replaced-replica-wakes-ready.md) | A replaced replica can say that it is ready just after it wakes (open) | [Yes](../README.md#known-issues) |
 | [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | A restarted watcher held its report back, and lost its seat within its allowance | No |
-| [B298](bug-B298-a-closed-stream-paid-as-one-token.md) | A closed stream whose server is cut off is paid for as one token (open) | [Yes](../README.md#known-issues) |
+| [B298](bug-B298-a-closed-stream-paid-as-one-token.md) | A closed stream whose server is cut off was paid for as one token | No |
 | [B263](bug-B263-a-barred-seat-reads-new-audits.md) | A barred reader's seat reads prompts that were sold after its removal (partly open) | [Yes](../README.md#known-issues) |
 | [B297](bug-B297-the-old-judge-inherited-bind.md) | An upgrade's old judge inherited the variable that opens it to parties | No |
 | [B296](bug-B296-an-upgraded-mirror-mixed-two-histories.md) | An upgraded mirror mixed two histories | [Yes](../README.md#known-issues) |

@@ -20,4 +20,4 @@ An order that reaches the first server joins its run, and brings it the permit. 
 **Cost.** All of it falls on a request that repeats a closed stream with no claim. It waits for one more prompt and claim, or for ten seconds of silence from a run that has stalled. It pays for the prompt and one token, where a dead server's stream used to be free. The server that was cut off is not paid, as after any failover.
 A closed stream that is not sent again can still be claimed whole, once, by a server that never heard.
 
-**Tests.** `a_closed_stream_whose_server_is_cut_off_is_not_claimed_whole_beside_the_next` and `a_closed_stream_is_kept_for_its_retry_while_the_only_server_is_cut_off`.
+**Since then** the gateway that sees the hang-up does the closing, at the delivered length: see [B298](bug-B298-a-closed-stream-paid-as-one-token.md), which has the tests.

@@ -4,7 +4,7 @@ Current.
 
 ## The problem
 
-`Buying` was one async function tree of 924 lines, with 26 fields. Where a purchase stood was the position of a suspended future, so nobody could list its states, and each fix added a flag. Only a whole market could test it: the closed-stream tests needed a judge, two servers and a gateway, and one of them hung for minutes when a flag was wrong.
+`Buying` was one async function tree of 924 lines, with 26 fields. Where a purchase stood was the position of a suspended future, so nobody could list its states, and each fix added a flag. Only a whole market could test it: the closed-stream tests needed a judge, two servers and a gateway.
 
 It also kept three stores of its own beside the gateway's books: a file for each open order, a write-ahead log with a second copy in front of those files, and two sets of notes about hang-ups. The simulator ran none of them.
 
@@ -20,9 +20,11 @@ It also kept three stores of its own beside the gateway's books: a file for each
 
 The two things that are concurrent stay in the driver. The lookout can interrupt any wait on a server with `ClaimIsStale`. A hang-up is a fact in `Now`, and is an event only while the purchase listens to a server. The first design sent it as an event in every state, and could then have had two `Listen`s outstanding.
 
-The machine is longer than what it replaced: LINES. An `await` costs one line, and a request, an event and a state cost about ten. What it buys is nine transcripts that run in milliseconds, and a list of all that a purchase can do to the world, in `messages.rs`.
+The machine is longer than what it replaced: 1,370 lines and a driver of 390, against 924. An `await` costs one line, and a request, an event and a state cost about ten. What it buys is nine transcripts that run in milliseconds, and a list of all that a purchase can do to the world, in `messages.rs`.
 
 The chain of answers in an audited purchase (`audit.rs`) and the lookout (`evidence.rs`) are still async code.
+
+`buyer` and `directory` use nothing else of the gateway, and could be a crate. That would not shorten a build yet: the simulator also needs the books, and the load driver needs `openai::keyed_nonce`.
 
 ## What is stored
 

@@ -21,6 +21,7 @@ use tollgate_protocol::{Credits, Identity};
 use tollgate_wire::{check_secret, decode_text, read_key, read_text};
 
 pub use self::file::Entry;
+pub use crate::buyer::Denial;
 use crate::disk;
 
 /// With a disk that hangs, a request goes ahead on the keys that were last read.
@@ -45,15 +46,6 @@ pub struct ApiKey {
     /// The most that it may spend.
     pub limit: Option<Credits>,
     hash: KeyHash,
-}
-
-/// Why a request's key cannot be used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Denial {
-    /// There is no such key.
-    Unknown,
-    /// It has gone from a file that does not parse, and may be back once that is whole.
-    Suspended,
 }
 
 /// A gateway's API keys. Clones are the same keys.

@@ -40,7 +40,7 @@ pub use self::early_end::{
     EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings, Surplus,
 };
 use self::open_tries::OpenTries;
-pub use self::order_book::{Attempt, OrderBook, OrderStore, Stored, Unrecorded};
+pub use self::order_book::{Attempt, Denial, OrderBook, OrderStore, Stored, Unrecorded};
 use self::queue::Queue;
 pub use self::route::{Listing, OtherPrompts, Route, Service};
 pub(crate) use self::silence::JUDGE_PATIENCE;

@@ -5,8 +5,6 @@ use futures::future::BoxFuture;
 use tollgate_protocol::{AnswerId, Credits, LogTime, PartyKey, Signed, SignedTokens};
 use tollgate_wire::market::OnUnsent;
 
-use crate::api_keys::Denial;
-
 /// Where a buyer records its orders. A signed order can be claimed whatever becomes of its buyer, so the record comes first.
 pub trait OrderBook: Send + Sync {
     /// Durably records that answer `id` may cost up to `most`, if it is claimed before `expires_at`.
@@ -60,6 +58,15 @@ pub struct Attempt {
     pub tag: [u8; 16],
     /// When its latest order expires.
     pub expires_at: LogTime,
+}
+
+/// Why a request's API key cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Denial {
+    /// There is no such key.
+    Unknown,
+    /// It has gone from a file that does not parse, and may be back once that is whole.
+    Suspended,
 }
 
 /// Why an order was not recorded, and so was not signed.
