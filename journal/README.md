@@ -505,7 +505,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
 | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../README.md#known-issues) |
 | [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../README.md#known-issues) |
-| [Y2](bug-Y2-shortfalls-are-underrated.md) | A server can underrate the work of its defence | [Yes](../README.md#known-issues) |
+| [Y2](bug-Y2-shortfalls-are-underrated.md) | A server can underrate the work of its defence | No |
 | [Y4](bug-Y4-publishing-twice.md) | A second publication reported success after the tokens had expired | No |
 | [B90](bug-default-date.md) | A template is told that it is 2026-01-01 | No |
 | [B89](bug-retry-of-a-changed-request.md) | A retry across the upgrade misreported its usage, or is refused | No |

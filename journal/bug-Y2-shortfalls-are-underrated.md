@@ -1,4 +1,6 @@
-# Y2: a server can underrate the work of its defence (partly open)
+# Y2: a server can underrate the work of its defence
+
+Fixed. The last gap is closed by [a least time for each further move](#a-least-time-for-each-further-move).
 
 **Found by** reading, during [X45](bug-X45-idle-and-full.md#what-is-left). No gap has been shown on real processes. Each would spend the server's margin, and then its allowance.
 
@@ -13,8 +15,8 @@ To keep the worst of the claims that may be overdue would keep the worst ever so
 
 **Cost.** A server that restarts at a raised speed sells no short or steered answer, and raises its speed no further, until most of what it inherited has settled. A review of its speed takes one more read.
 
-**What stays open.** Each answer counts for one move a round, and challengers can scatter. Each further move gets its own time, and finds the trace in hand, so only an answer that is mostly fixed work falls short again.
-No sum can bound that, since challengers can be any number. The expected failure is `the_slack_covers_challengers_who_scatter_over_the_shortest_answer`.
+**The fourth gap.** Each answer counts for one move a round, and challengers can scatter. Each further move gets its own time, and finds the trace in hand, so only an answer that is mostly fixed work falls short again.
+No sum can bound that, since challengers can be any number. The test, which was expected to fail, is `the_slack_covers_challengers_who_scatter_over_the_shortest_answer`.
 
 That test's rates are made up: a 7B server has 20 floors on the shortest move, and declares 50. A further move on a prompt of one token then needs 106 ms, and is given 93. So 785 such moves at once use up 10 s of slack, and over a million the allowance. Each challenger loses its bond.
 
@@ -32,4 +34,23 @@ So accomplices who scatter would give a stalling cheater 50 times the delay for 
 | Cure | Why not |
 |---|---|
 | Count a further move as at least one batch, at the declared speed | Only very short answers get dearer. But the VM's steps run on the processor, so a GPU's shortest move can outlast its batch. It narrows the gap, and does not close it |
-| Have a server declare a second speed, for its shortest move | It is sound, and gives just the time that is needed. It changes Declare, each account's row, the quote and the model of the deadline rule. This is the one to build |
+| Have a server declare a second speed, for its shortest move | It is sound, and gives just the time that is needed. Built, as a time: see below |
+
+## A least time for each further move
+
+A server declares the time of its shortest move, with the usual margin. The rules count each of its further moves as at least that long, in the part of an effort that no speed divides. So the deadline rule and its model are unchanged.
+On that 7B server such a move is now given about 0.3 s, where it had 0.093 s and needs 0.106 s. The third cure would have given it 4.6 s. These figures are calculated.
+
+| Question | Choice | What lost |
+|---|---|---|
+| A speed, or a time? | A time | A second speed for all of a further move's work holds even if the trace is gone. But it must be the machine's slowest rate, so every fee would rise, most on a GPU that steers slowly |
+| Which moves? | Those on assertions beyond one game's worth. The server's own count of shortfalls covers the first game | On every move, a cheater with no accomplice would gain time, and `quote`'s bounds would be wrong. On every move off the first line, one accomplice's move would lengthen all of an honest challenger's game |
+| May it rise while answers are pending? | Yes, for later answers only | To refuse it, as for a lower speed, leaves a busy server without it for ever. To apply it at once lets fees outgrow the collateral that must repay them |
+| A new field in Declare, or a new act? | A new, optional act | Every watcher of one's own sends Declare, and has no use for the field |
+
+**Cost.** Each account has 24 more bytes, and a server's start takes one more act. Fees, bonds and collateral rise only for an answer whose whole move, at the declared speed, is shorter than that time. At its opening speed a server has no such answer.
+An accomplice in a seat, who [pays no fees](bug-X8-cheap-delay.md), can buy that time for a fast cheater as it could for a slow one.
+
+**What it assumes.** A further move finds its trace in hand, as before. An answer that was pending at the upgrade has no least time.
+
+**Tests.** rules `least_moves`, and `random_play` sends the act. The simulator has no scenario for it: its machines have one speed for all work, so none has the gap.

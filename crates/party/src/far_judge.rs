@@ -209,6 +209,7 @@ fn account() -> AccountView {
         owed_work: Work(0),
         speed: Speed::FLOOR,
         speed_version: 0,
+        least_move: Default::default(),
         load: Work(0),
         obligations: vec![],
         offer_version: 0,

@@ -51,6 +51,14 @@ impl ReplayRates {
         Work(((replay_ns + rest_ns * cost(self.shortest)) / 1000.0).ceil() as u64)
     }
 
+    /// The [least time](tollgate_protocol::LeastMove) to declare for a further move. That finds the trace in
+    /// hand, so it takes no longer than a whole move on the shortest answer.
+    pub fn least_move(&self, manifest: &Manifest) -> Work {
+        let shortest = Lengths::plain(1, 1);
+        let needed = Work((self.time_for(manifest, shortest).0 as f64 * MARGIN) as u64);
+        needed.min(manifest.worst_move(Side::Server, shortest))
+    }
+
     /// By how much a deadline for `speed` allows that move too little, with a margin for error.
     ///
     /// Every deadline assumes that one thread has the floor speed. So the margin ends there, and no move

@@ -99,7 +99,7 @@ pub use settings::{GameParams, Genesis, REPLICAS};
 pub use signed::{Identity, Signable, Signed};
 pub use signed_batch::{LoggedBatch, SignedBatch};
 pub use span::Span;
-pub use speed::Speed;
+pub use speed::{LeastMove, Speed};
 pub use status::{By, Side, Status, Verdict};
 pub use step_proof::{Step, StepProof, Transition};
 pub use steps::STEP_TOKENS;

@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Access, AnswerId, AnswerNo, AssertionNo, AuditView, ClaimNote, Credits, Economics, Fingerprint,
-    GameParams, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Permit, ReadRequest,
-    Receipt, Refusal, Root, Sealed, SeatView, SequenceNo, Side, Signed, Span, Speed, Staffing,
-    Status, Total, Transcript, Verdict, Work,
+    GameParams, Interval, LeastMove, Lengths, LogTime, Manifest, Offer, PartyKey, Permit,
+    ReadRequest, Receipt, Refusal, Root, Sealed, SeatView, SequenceNo, Side, Signed, Span, Speed,
+    Staffing, Status, Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -261,6 +261,8 @@ pub struct AccountView {
     pub owed_work: Work,
     /// The speed that its deadlines are set for.
     pub speed: Speed,
+    /// The least time that its further moves as a server are given.
+    pub least_move: LeastMove,
     /// The version of its last declaration.
     pub speed_version: u64,
     /// One [worst move](Manifest::worst_move) for each of its pending answers and open games.

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Admission, AnswerId, AnswerNo, Answers, AssertionNo, Claim, ClusterId, Contradiction, Credits,
     Economics, Manifest, Move, PartyKey, PassProof, Permit, Reach, Refusal, Root, SignedDigest,
-    Speed, StepProof, Tariff,
+    Speed, StepProof, Tariff, Work,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -231,6 +231,14 @@ pub enum Transaction {
         /// One of its times must be later than the seat has reported, and neither may be in the future.
         reach: Reach,
     } = 31,
+    /// A server says how long its [further moves](crate::LeastMove) take at least. A longer time applies only
+    /// to later answers.
+    DeclareLeastMove {
+        /// As for a [`Declare`](Self::Declare), which this counts as.
+        version: u64,
+        /// The new time.
+        time: Work,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -318,6 +326,7 @@ impl Transaction {
             | Self::Unstake { .. }
             | Self::Raise { .. }
             | Self::Declare { .. }
+            | Self::DeclareLeastMove { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
             | Self::Process { .. }
@@ -351,6 +360,7 @@ impl Transaction {
             | Self::Unstake { .. }
             | Self::Raise { .. }
             | Self::Declare { .. }
+            | Self::DeclareLeastMove { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
             | Self::Process { .. }
@@ -398,6 +408,7 @@ impl Transaction {
             | Self::Unstake { .. }
             | Self::Raise { .. }
             | Self::Declare { .. }
+            | Self::DeclareLeastMove { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
             | Self::Process { .. }
@@ -492,6 +503,7 @@ impl Transaction {
             | Self::Unstake { .. }
             | Self::Raise { .. }
             | Self::Declare { .. }
+            | Self::DeclareLeastMove { .. }
             | Self::Offer { .. }
             | Self::Confine { .. }
             | Self::Process { .. }

@@ -2,8 +2,8 @@
 
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    Credits, Economics, Fund, Funds, Manifest, Offer, PartyKey, Processes, Refusal, Root, Speed,
-    Total,
+    AnswerNo, Credits, Economics, Fund, Funds, Manifest, Offer, PartyKey, Processes, Refusal, Root,
+    Speed, Total, Work,
 };
 
 use crate::ledger::Sells;
@@ -83,6 +83,23 @@ impl State {
         let clock = &mut self.ledger[party].clock;
         clock.speed_version = version;
         clock.speed = speed;
+        Ok(())
+    }
+
+    pub fn declare_least_move(
+        &mut self,
+        signer: Option<AccountNo>,
+        version: u64,
+        time: Work,
+    ) -> Result<(), Refusal> {
+        let party = self.account_of(signer)?;
+        if version <= self.ledger[party].clock.speed_version {
+            return Err(Refusal::Repeated);
+        }
+        let next = AnswerNo(self.head.counts.claimed);
+        let account = &mut self.ledger[party];
+        account.clock.speed_version = version;
+        account.least_move.declare(time, next, account.obligations.has_answers());
         Ok(())
     }
 

@@ -54,8 +54,10 @@ impl State {
         let least = if claim.takes_less { Credits::ZERO } else { price };
         let user = self.ledger.covering(user, Fund::Balance, least + for_audit)?;
         let speed = self.ledger[server].clock.speed;
-        let collateral = Quote::new(settings, self.head.terms, manifest, lengths, speed)
-            .collateral_for(price, order.audit);
+        let least_move = self.ledger[server].least_move.of_next(manifest);
+        let collateral =
+            Quote::with_least_move(settings, self.head.terms, manifest, lengths, speed, least_move)
+                .collateral_for(price, order.audit);
         self.ledger.covering(Some(server), Fund::Stake, collateral)?;
 
         let answer = Answer {

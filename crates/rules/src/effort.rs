@@ -75,6 +75,11 @@ impl Effort {
         }
     }
 
+    /// The same move, if no speed makes it take less than `time`. Delivery is the part that no speed divides.
+    pub fn taking_at_least(self, time: Work) -> Self {
+        Self { delivery: self.delivery.max(time), ..self }
+    }
+
     /// Both parts, for a party at floor speed.
     pub fn total(self) -> Work {
         Work(self.computing.0.saturating_add(self.delivery.0))

@@ -3,7 +3,7 @@
 use tollgate_game_tree::{Allowance, Entrant, PlayerId, Standing};
 use tollgate_protocol::{
     AssertionNo, By, Credits, Effect, FIRST_CHALLENGERS, Fund, Insider, NodeIndex, PartyKey,
-    Refusal, Side, Span, Speed,
+    Refusal, Side, Span, Speed, Work,
 };
 
 use crate::Quote;
@@ -200,7 +200,7 @@ impl State {
         allowance: AnswerAllowance,
     ) -> Result<Risk, Refusal> {
         self.check_volunteers_cap(party, answer)?;
-        let bond = self.quote(answer, self.ledger[party].clock.speed).volunteer_bond();
+        let bond = self.quote(answer, self.ledger[party].clock.speed, Work(0)).volunteer_bond();
         let kept_free = self.ledger[party].volunteer_bonds + bond;
         match self.ledger.covering(Some(party), Fund::Stake, bond + kept_free) {
             Ok(_) => Ok(Risk::Defence(Defence { allowance, bond })),
@@ -276,14 +276,26 @@ impl State {
         }
     }
 
-    fn quote(&self, answer: &Answer, speed: Speed) -> Quote {
-        let manifest = self.manifest(answer.model);
-        Quote::new(&self.genesis.settings, self.head.terms, manifest, answer.lengths, speed)
+    fn quote(&self, answer: &Answer, speed: Speed, least_move: Work) -> Quote {
+        let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
+        Quote::with_least_move(
+            settings,
+            self.head.terms,
+            manifest,
+            answer.lengths,
+            speed,
+            least_move,
+        )
+    }
+
+    /// The least time that the server's further moves on `answer` are given.
+    pub fn least_move(&self, answer: &Answer) -> Work {
+        self.ledger[answer.server].least_move.of(answer.no, self.manifest(answer.model))
     }
 
     fn new_deposit(&self, answer: &Answer) -> Deposit {
         let Quote { fee, reserve, bond, .. } =
-            self.quote(answer, self.ledger[answer.server].clock.speed);
+            self.quote(answer, self.ledger[answer.server].clock.speed, self.least_move(answer));
         let fees = self.bisection(answer.model).defender_move_bound(answer.lengths);
         Deposit { terms_version: self.head.terms_version, bond, fee, reserve, fees }
     }

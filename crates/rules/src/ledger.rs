@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Credits, Fund, Funds, LogTime, Offer, PartyKey, Processes, Record, Refusal,
+    Credits, Fund, Funds, LeastMove, LogTime, Offer, PartyKey, Processes, Record, Refusal,
 };
 
 use crate::auditor::Auditor;
@@ -53,6 +53,7 @@ pub(crate) struct Account {
     /// The bonds of its open games as a volunteer. They are locked, but for those that its seat stands for.
     pub volunteer_bonds: Credits,
     pub postponed: Postponed,
+    pub least_move: LeastMove,
     #[borsh(skip)]
     is_changed: bool,
     #[borsh(skip)]
@@ -81,6 +82,7 @@ impl Account {
             processes: Processes::default(),
             volunteer_bonds: Credits::ZERO,
             postponed: Postponed::default(),
+            least_move: LeastMove::default(),
             is_changed: false,
             is_reported: false,
         }

@@ -293,6 +293,9 @@ impl<S: Store> Rules<S> {
                 self.state.start_or_stop_process(party, *number, *is_running)
             }
             Transaction::Declare { version, speed } => self.state.declare(party, *version, *speed),
+            Transaction::DeclareLeastMove { version, time } => {
+                self.state.declare_least_move(party, *version, *time)
+            }
             Transaction::NameStandby { version, standby } => {
                 self.state.name_standby(party, *version, *standby)
             }

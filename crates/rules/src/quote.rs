@@ -14,7 +14,7 @@
 //! time follows from the server's declared speed, and pays for the delay that a demand buys.
 
 use tollgate_protocol::{
-    Bisection, Credits, Economics, GameParams, Lengths, Manifest, Side, Speed,
+    Bisection, Credits, Economics, GameParams, Lengths, Manifest, Side, Speed, Work,
 };
 
 use crate::effort::Effort;
@@ -54,12 +54,25 @@ impl Quote {
         lengths: Lengths,
         speed: Speed,
     ) -> Self {
+        Self::with_least_move(settings, terms, manifest, lengths, speed, Work(0))
+    }
+
+    /// The same, if the server's further moves on that answer are given [at least](tollgate_protocol::LeastMove)
+    /// `least_move`.
+    pub fn with_least_move(
+        settings: &GameParams,
+        terms: Economics,
+        manifest: &Manifest,
+        lengths: Lengths,
+        speed: Speed,
+        least_move: Work,
+    ) -> Self {
         let moves =
             Bisection::new(&manifest.graph, settings.arity).defender_move_bound(lengths).into();
         let Effort { computing, delivery } =
             Effort::worst(settings, manifest, lengths, Side::Server);
         let replay = audit_price(terms, manifest, lengths);
-        let time_ms = speed.time_for(computing).ms().saturating_add(delivery.ms());
+        let time_ms = speed.time_for(computing).max(least_move).ms().saturating_add(delivery.ms());
         let fee = replay + terms.fee_per_work_ms.times(time_ms);
         let reserve = fee.times(moves);
         Self { fee, reserve, bond: terms.bond + reserve, replay, terms }

@@ -8,7 +8,7 @@ use tollgate_game_tree::{
 };
 use tollgate_protocol::{
     AssertionNo, AssertionView, Bisection, By, Credits, DissectionHash, Event, Fingerprint,
-    LogTime, Refusal, Side,
+    LogTime, Refusal, Side, Work,
 };
 
 use crate::clock::{AnswerAllowance, Debt};
@@ -84,7 +84,19 @@ impl TreeHost<'_> {
     pub fn effort(&self, player: &Player, at: &Assertion) -> Effort {
         let answer = &self.dispute.answer;
         let manifest = self.state.manifest(answer.model);
-        Effort::of_move(&self.state.genesis.settings, manifest, answer.lengths, player.id.side, at)
+        let PlayerId { side, .. } = player.id;
+        let effort =
+            Effort::of_move(&self.state.genesis.settings, manifest, answer.lengths, side, at);
+        // An answer's first assertions make up one game at most, and its server has counted those moves itself.
+        let is_further = || at.no.0 > self.bisection().move_bound(answer.lengths).into();
+        match self.state.least_move(answer) {
+            least @ Work(1..)
+                if (account(player.id), side) == (answer.server, Side::Server) && is_further() =>
+            {
+                effort.taking_at_least(least)
+            }
+            _ => effort,
+        }
     }
 
     /// Starts the clock of a move, and tells its player.

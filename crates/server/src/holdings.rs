@@ -117,7 +117,9 @@ impl<'a> Deal<'a> {
         let (order, lengths) = (&self.order.body, self.lengths(output));
         let config = &self.shared.config;
         let terms = *self.shared.terms.lock();
-        Quote::new(&config.client.genesis().settings, terms, &config.manifest, lengths, speed)
+        let (settings, least_move) =
+            (&config.client.genesis().settings, self.provider().least_move);
+        Quote::with_least_move(settings, terms, &config.manifest, lengths, speed, least_move)
             .collateral_for(order.tariff.price(lengths), order.audit)
     }
 

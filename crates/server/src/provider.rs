@@ -8,7 +8,9 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tollgate_client::Party;
-use tollgate_protocol::{CertifiedReceipt, Credits, Filing, Identity, Offer, Refusal, Tariff};
+use tollgate_protocol::{
+    CertifiedReceipt, Credits, Filing, Identity, Offer, Refusal, Tariff, Work,
+};
 
 use crate::capacity::Capacity;
 use crate::claimant::Claimant;
@@ -42,6 +44,8 @@ pub(crate) struct OpenProvider {
     /// The most that it stakes by itself.
     target_stake: Credits,
     pub capacity: Arc<Capacity>,
+    /// The least time that the judge gives its further moves on a new answer. Collateral follows that.
+    pub least_move: Work,
     pub queue: Queue,
     pub is_withdrawn: Arc<AtomicBool>,
     renewals: JoinHandle<()>,
@@ -92,6 +96,11 @@ impl Provider {
         if top_up > Credits::ZERO {
             refused(party.stake(funds.total_staked + top_up).await)?;
         }
+        let mut least_move = view.least_move.of_next(&config.manifest);
+        if let Some(rates) = config.limits.speeds.rates {
+            least_move = rates.least_move(&config.manifest);
+            refused(party.declare_least_move(least_move).await)?;
+        }
         let capacity =
             Capacity::open(party.clone(), config.player_runtime.clone(), config.limits.speeds)
                 .await;
@@ -129,6 +138,7 @@ impl Provider {
             stake: stake.into(),
             target_stake: self.stake,
             capacity,
+            least_move,
             queue: Queue::new(config.limits.queued),
             is_withdrawn,
             renewals,

@@ -248,13 +248,13 @@ mod tests {
 
     /// A further move finds the trace in hand, which spares it one of its two passes over the weights.
     #[test]
-    #[should_panic(expected = "challengers can use up the slack")]
     fn the_slack_covers_challengers_who_scatter_over_the_shortest_answer() {
         let (mut shortfalls, short) = (opened(0, 50), Lengths::plain(1, 1));
         shortfalls.set_sale(0, Some(short));
         let Basis { speed, rates } = shortfalls.basis;
         let needed_us = rates.unwrap().time_for(&shortfalls.manifest, short).0 / 2;
-        let given_us = speed.time_for(Work(shortfalls.load_us(short))).0;
+        let least_move = rates.unwrap().least_move(&shortfalls.manifest);
+        let given_us = speed.time_for(Work(shortfalls.load_us(short))).max(least_move).0;
         assert!(
             needed_us <= given_us || !shortfalls.admits(short),
             "{} challengers can use up the slack",

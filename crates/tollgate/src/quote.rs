@@ -75,7 +75,7 @@ struct Report {
     false_volunteers_cost: Credits,
     /// With a false volunteer of the floor speed, whose cap is full.
     through_slowest_volunteer_verdict_s: f64,
-    /// What a seat that does not report adds to any verdict in which the server times out.
+    /// What a seat that does not answer the call adds to any verdict in which the server times out.
     absent_seat_adds_s: f64,
 }
 

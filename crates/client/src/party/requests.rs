@@ -7,6 +7,7 @@ use tokio::sync::mpsc;
 use tollgate_protocol::{
     Admission, AnswerId, CertifiedReceipt, Claim, Credits, Economics, Effect, Filing, Manifest,
     Offer, Outcome, PartyKey, Permit, Receipt, Refusal, Root, SeatView, Speed, Total, Transaction,
+    Work,
 };
 
 use tollgate_wire::random;
@@ -287,6 +288,21 @@ impl Party {
             }
             match self.transact(Transaction::Declare { version: version + 1, speed }).await {
                 // The version was taken, by this declaration or by another: look again.
+                Err(Refusal::Repeated) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    /// Sees that the [least time](tollgate_protocol::LeastMove) of the party's further moves is `time`.
+    pub async fn declare_least_move(&self, time: Work) -> Result<(), Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            if account.as_ref().is_some_and(|it| it.least_move.time == time) {
+                return Ok(());
+            }
+            let version = account.map_or(0, |it| it.speed_version) + 1;
+            match self.transact(Transaction::DeclareLeastMove { version, time }).await {
                 Err(Refusal::Repeated) => {}
                 outcome => return outcome.map(drop),
             }

@@ -38,8 +38,16 @@ impl Cost<'_> {
         terms: Economics,
     ) -> bool {
         let lengths = Lengths { output, ..self.lengths };
-        let collateral = Quote::new(settings, terms, self.manifest, lengths, server.speed)
-            .collateral_for(self.tariff.price(lengths), self.terms.is_some());
+        let least_move = server.least_move.of_next(self.manifest);
+        let collateral = Quote::with_least_move(
+            settings,
+            terms,
+            self.manifest,
+            lengths,
+            server.speed,
+            least_move,
+        )
+        .collateral_for(self.tariff.price(lengths), self.terms.is_some());
         collateral <= server.funds.stake + server.funds.locked
             && self.manifest.worst_move(Side::Server, lengths) <= settings.cap(server.speed)
     }

@@ -42,6 +42,7 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
         owed_work: Work(0),
         speed: Default::default(),
         speed_version: 0,
+        least_move: Default::default(),
         load: Work(0),
         is_bonded: true,
         obligations: vec![],

@@ -96,6 +96,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Unstake { .. }
         | Transaction::Raise { .. }
         | Transaction::Declare { .. }
+        | Transaction::DeclareLeastMove { .. }
         | Transaction::Offer { .. }
         | Transaction::Confine { .. }
         | Transaction::Process { .. }

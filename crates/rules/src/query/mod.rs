@@ -103,6 +103,7 @@ impl<S: Store> Rules<S> {
             owed_moves: account.clock.owed_moves,
             owed_work: account.clock.owed_work(),
             speed: account.clock.speed,
+            least_move: account.least_move,
             speed_version: account.clock.speed_version,
             load: account.obligations.load(),
             obligations: account.obligations.view(|model| self.state.manifest(model).root()),

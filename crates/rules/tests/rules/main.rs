@@ -24,6 +24,7 @@ mod harness;
 mod hostile;
 mod instants;
 mod largest_disputes;
+mod least_moves;
 mod least_stake;
 mod lost_tokens;
 mod made_up;

@@ -746,7 +746,10 @@ impl RandomPlay {
             },
             2 => {
                 let version = self.mostly(account.speed_version.saturating_add(1));
-                Transaction::Declare { version, speed: Speed::new(number) }
+                match number % 3 {
+                    0 => Transaction::DeclareLeastMove { version, time: Work(number) },
+                    _ => Transaction::Declare { version, speed: Speed::new(number) },
+                }
             }
             3 => {
                 let offer = Offer {

@@ -42,9 +42,17 @@ pub async fn challenge(
         check_fitness(engine.model(), &manifest)?;
         engine.self_test()?;
         let server = patiently(client, client.account(transcript.server)).await?;
-        let speed = server.map(|server| server.speed).unwrap_or_default();
+        let (speed, least_move) = server.map(|it| (it.speed, it.least_move)).unwrap_or_default();
+        let least_move = least_move.of(answer, &manifest);
         let settings = &client.genesis().settings;
-        let quote = Quote::new(settings, terms, &manifest, transcript.lengths(), speed);
+        let quote = Quote::with_least_move(
+            settings,
+            terms,
+            &manifest,
+            transcript.lengths(),
+            speed,
+            least_move,
+        );
         let at_risk = quote.bond + quote.reserve;
         before =
             enter(party, terms.min_stake, at_risk, async || begin(party, answer).await).await?;

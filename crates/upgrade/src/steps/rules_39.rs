@@ -7,7 +7,7 @@
 use std::io;
 
 use tollgate_protocol::LogTime;
-use tollgate_rules::{FORMAT, GENESIS};
+use tollgate_rules::{FORMAT, GENESIS, Table};
 use tollgate_wire::Row;
 
 use super::rewriter::Rewriter;
@@ -15,6 +15,8 @@ use super::{SINGLES, State};
 
 /// The single value that says what answers and timeouts wait for.
 pub const FINALITY: &[u8] = b"finality";
+
+const ACCOUNTS: u8 = Table::Accounts as u8;
 
 /// The frontier of a model that has no seat.
 const NEVER: LogTime = LogTime(u64::MAX);
@@ -37,6 +39,7 @@ pub fn convert_row(row: Row) -> io::Result<Row> {
     let walk = match (row.table, &row.key[..]) {
         (SINGLES, GENESIS) => genesis,
         (SINGLES, FINALITY) => finality,
+        (ACCOUNTS, _) => account,
         _ => return Ok(row),
     };
     Ok(Row { value: Rewriter::row(&row.value, walk)?.into(), ..row })
@@ -46,6 +49,12 @@ fn genesis(row: &mut Rewriter) -> io::Result<()> {
     row.take::<u32>()?;
     row.add(FORMAT)?;
     row.keep_rest()
+}
+
+/// It has declared no least time for its moves.
+fn account(row: &mut Rewriter) -> io::Result<()> {
+    row.keep_rest()?;
+    row.add([0_u64; 3])
 }
 
 /// Each model's frontier gains a time of its own for the calls for volunteers.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use tollgate_protocol::{
     Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, ClaimNote, Counts,
     Economics, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound, LateServer,
-    Lengths, Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit, Processes,
-    PurchaseView, Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope, Sealed,
-    SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict, encode,
+    LeastMove, Lengths, Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit,
+    Processes, PurchaseView, Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope,
+    Sealed, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict, encode,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -53,8 +53,9 @@ messages! {
         key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
         obligations, offer_version, offer,
         offer_expires_at, recent, standby, standby_version, seats, permit, held_for_refunds,
-        processes
+        processes, least_move
     }
+    LeastMove => LeastMove { time, from, earlier }
     Processes => Processes { started, stopped }
     Obligation => Obligation { model, answers, games, last_window_closes_at }
     RecentSales => RecentSales { sold, challenged }

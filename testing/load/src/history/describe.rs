@@ -95,6 +95,7 @@ fn transaction(transaction: &Transaction) -> Value {
         | Transaction::Unstake { .. }
         | Transaction::Raise { .. }
         | Transaction::Declare { .. }
+        | Transaction::DeclareLeastMove { .. }
         | Transaction::Offer { .. }
         | Transaction::Confine { .. }
         | Transaction::Process { .. }
