@@ -11,14 +11,15 @@ has_cores_to_share=$((${#cores[@]} >= 16))
 
 # A lane is a range of the cores, in 32nds. `searches` overlaps other lanes, and gets only the time
 # that they leave idle. `beside` is for stages that are small, or that end about when the build does.
-declare -A lanes=([deadlines]='0 8' [processes]='8 17' [libraries]='17 29' [rules]='29 32'
-    [searches]='8 32' [beside]='8 32' [all]='0 32')
+declare -A lanes=([deadlines]='0 8' [processes]='8 17' [libraries]='17 28' [counting]='28 29'
+    [rules]='29 32' [searches]='8 32' [beside]='8 32' [all]='0 32')
 
 # cores_of LANE: prints the lane's cores, one a line.
 cores_of() {
     local from=0 to=32 count=${#cores[@]}
     ((!has_cores_to_share)) || read -r from to <<<"${lanes[$1]}"
-    printf '%s\n' "${cores[@]:from * count / 32:to * count / 32 - from * count / 32}"
+    local first=$((from * count / 32)) end=$((to * count / 32))
+    printf '%s\n' "${cores[@]:first:$((end > first ? end - first : 1))}"
 }
 
 # logged NAME COMMAND...: runs the command up to its first failure, with its output in the named log.
@@ -27,10 +28,10 @@ logged() {
 }
 
 # stage NAME LANE COMMAND...: runs the command in the background, and prints its result and time.
-# The stages of one lane take turns, except in `searches` and `beside`.
+# The stages of one lane take turns, except in `beside`.
 stage() {
     local name=$1 lane=$2 lock=$2
-    [[ $lane != searches && $lane != beside ]] || lock=$name
+    [[ $lane != beside ]] || lock=$name
     ((has_cores_to_share)) || lock=all
     (
         flock 9
