@@ -190,6 +190,7 @@ and [rejoining](rejoining.md).
 | [bugs](bugs.md) | Each bug, its cause and its test |
 | [fresh-seeds](fresh-seeds.md) | What 30,000 fresh runs and the fuzzers found, and ticks between regions |
 | [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
+| [ci](ci.md) | Why the stages of CI run side by side, their times, and the quick profile |
 | [simulated-time](simulated-time.md) | Runs in which work takes time: tight deadlines, small stakes and overload |
 | [pinning-the-rules](pinning-the-rules.md) | Mutants, by hand and by `cargo mutants`, and assertions that no party can trip |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Whether changed tests and the new measure of the 1 ms are as strict, read independently |
