@@ -20,6 +20,6 @@ The automaton now follows no free name. Any name that leaves the strict tools' n
 
 Rejected: a 400 wherever the exact automaton does not fit. That is one line, but would refuse a Llama agent with one strict tool and a dozen others, which had nearly always been served rightly. Brackets are still counted only to a depth of eight.
 
-One corner was reasoned about and not run. Where a format is an untagged list, the automaton takes the text between two calls for an opening wherever that stands, and the gateway only after a call. A strict call that is quoted after such a stray opening would be delivered without having been held. That was so for the names of free tools, and is now so for any name.
+That widened one corner. Where a format is an untagged list, the automaton takes the text between two calls for an opening wherever that stands, and the gateway did so only after a call. A strict call that was quoted after such a stray opening was delivered without having been held. The gateway now follows the automaton there too, and `a_call_that_is_quoted_after_a_stray_separator_stays_text` failed before.
 
 **Tests.** `the_arguments_of_a_tool_that_is_not_strict_are_free_beside_a_strict_one_or_a_format` and `a_schema_that_would_fit_only_with_less_nesting_is_refused`. Both failed before, and so did `among_many_strict_tools_a_call_may_be_quoted_in_free_arguments`.

@@ -47,6 +47,8 @@ pub struct CallParser {
     middle_read: Option<usize>,
     /// So many more characters were part of an object that was no varied call, and so begin none.
     unvaried: usize,
+    /// The text that has been given out between calls, with no white space.
+    recent: String,
     pieces: Vec<Piece>,
 }
 
@@ -130,6 +132,7 @@ impl CallParser {
             compact: String::new(),
             middle_read: None,
             unvaried: 0,
+            recent: String::new(),
             pieces: Vec::new(),
         }
     }
@@ -326,8 +329,22 @@ impl CallParser {
             }
         } else if let Some(first) = rest.next() {
             self.emit(Piece::Text, first);
+            self.recent.extend(Some(first).filter(|it| !it.is_ascii_whitespace()));
+            if first == '{' && matches!(self.state, State::Text) && self.ends_in_later_lead() {
+                self.state = State::UnknownCall(Nesting::OPENED);
+            }
         }
         rest.collect()
+    }
+
+    /// Whether the text ends as a further call would begin, though it follows no call. The automaton takes that for a
+    /// call, and so holds none that its arguments quote.
+    fn ends_in_later_lead(&self) -> bool {
+        let between = self.format.between.as_deref().filter(|_| self.is_parallel);
+        self.recent.strip_suffix(&self.middle).zip(between).is_some_and(|(named, between)| {
+            let opening = named.trim_end_matches(|it| u8::try_from(it).map_or(true, is_name_byte));
+            opening.ends_with(&compact(between))
+        })
     }
 
     fn emit(&mut self, kind: fn(String) -> Piece, character: char) {
@@ -408,6 +425,17 @@ mod tests {
                 assert_eq!(parse(format, true, &[&text]), shown);
             }
         }
+    }
+
+    #[test]
+    fn a_call_that_is_quoted_after_a_stray_separator_stays_text() {
+        let [open, middle, between, close] =
+            [r#"[{"name": ""#, r#"", "arguments": "#, r#"}, {"name": ""#, "}]"].map(str::to_owned);
+        let list = CallFormat { open, middle, between: Some(between), close };
+        let call = r#"[{"name": "f", "arguments": {"a": 1}}]"#;
+        let stray = format!(r#"So }}, {{"name": "g", "arguments": {{"quote": {call}}}"#);
+        assert_eq!(parse(&list, true, &[&stray]), stray);
+        assert_eq!(parse(&list, true, &[&stray, call]), format!(r#"{stray}«f»{{"a": 1}}"#));
     }
 
     #[test]
