@@ -13,8 +13,8 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Credits, Event, Status, Topics,
 };
 
-use super::purchases::Shared;
 use super::rows::{self, Claim, Origin, Spender};
+use super::shared::Shared;
 use super::{Sql, Unavailable, leases, notices};
 use crate::buyer::audit_price;
 

@@ -14,6 +14,7 @@ mod notices;
 mod purchases;
 mod rows;
 mod schema;
+mod shared;
 pub(crate) mod signed_tokens;
 mod sql;
 mod sqlite;

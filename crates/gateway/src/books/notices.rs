@@ -10,8 +10,8 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::AnswerId;
 
-use super::purchases::Shared;
 use super::rows::{self, Answer};
+use super::shared::Shared;
 use super::webhook::WebhookId;
 use super::{Result, Sql, Webhook, params, unix_s};
 

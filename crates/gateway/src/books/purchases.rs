@@ -6,7 +6,7 @@
 //! 2. Only the judge's state closes or corrects that row: a claim, an expiry, a refund, a verdict or a new history.
 //! 3. A key's spending is the sum of its rows, and stays so when old ones are pruned.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use tollgate_protocol::{AnswerId, Credits, PartyKey};
 use super::holds::{self, Holds, PurchaseHold};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
-use super::webhook::WebhookId;
+use super::shared::Shared;
 use super::{Books, Sql, Unavailable, Webhook, follow, notices};
 use crate::buyer::Unrecorded;
 
@@ -29,19 +29,6 @@ const FIRST_LOOK_S: i64 = 10;
 pub(crate) struct PurchaseLog {
     shared: Arc<Shared>,
     tasks: Mutex<JoinSet<()>>,
-}
-
-/// What the log shares with its tasks.
-pub(super) struct Shared {
-    pub db: Books,
-    pub client: Client,
-    pub holds: Arc<Holds>,
-    lines: Lines,
-    pub overturned: AtomicU64,
-    pub webhook: OnceLock<WebhookId>,
-    pub webhook_due: Notify,
-    /// The rows may have missed some of the judge's news.
-    pub gap: Notify,
 }
 
 impl PurchaseLog {

@@ -1,0 +1,24 @@
+//! What a gateway's purchases share with the tasks that follow the judge and post to the webhook.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+
+use tokio::sync::Notify;
+use tollgate_client::Client;
+
+use super::Books;
+use super::holds::Holds;
+use super::limits::Lines;
+use super::webhook::WebhookId;
+
+pub struct Shared {
+    pub db: Books,
+    pub client: Client,
+    pub holds: Arc<Holds>,
+    pub lines: Lines,
+    pub overturned: AtomicU64,
+    pub webhook: OnceLock<WebhookId>,
+    pub webhook_due: Notify,
+    /// The rows may have missed some of the judge's news.
+    pub gap: Notify,
+}
