@@ -27,6 +27,7 @@ ROUND = {"round_ms": RESPONSE * 250, "longest_round": 40}
 def scenario(table=SCENARIOS, **setup):
     def register(play):
         table[play.__name__.replace("_", "-")] = play, setup
+        return play
     return register
 
 
