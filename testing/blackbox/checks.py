@@ -548,7 +548,9 @@ def games_end(r):
 
 @check("20")
 def answered(r):
-    """Each request and batch gets a reply or a typed refusal, unless a fault cut it short. Retries get each purchase served."""
+    """Each request and batch gets a reply or a typed refusal, unless a fault cut it short. Retries get each purchase served.
+
+    `logprobs_kept` says when one may fail for want of log-probabilities."""
     for a in r.of["attempt"]:
         if a["outcome"] != "hung-up":
             # A gateway that is asked to stop finishes what it has begun.
@@ -567,7 +569,7 @@ def answered(r):
         is_cheated = "server" not in roles or "cheater" in roles and last["code"] in ("overturned", "audit_failed")
         is_cheated |= last["code"] == "audit_failed" and end["n"] in refunded
         is_at_limit = purchase.get("key_name") == "capped" and last["code"] in ("insufficient_quota", "rate_limit_exceeded", "audit_failed")
-        yield unless(end["end"] not in ("gave-up", "refused") or is_cheated or is_at_limit, lambda: f"purchase {end['n']} from {only} ended as {end['end']}: {last['status']} {last['code']} {last['message']}")
+        yield unless(end["end"] not in ("gave-up", "refused") or is_cheated or is_at_limit or last["code"] == "logprobs_lost", lambda: f"purchase {end['n']} from {only} ended as {end['end']}: {last['status']} {last['code']} {last['message']}")
 
 
 @check("21")
@@ -712,6 +714,22 @@ def samples_unshared(r):
     for id, attempts in grouped(shown, "id").items():
         if any(is_sampled(r.purchases[a["n"]]["body"]) and not r.purchases[a["n"]]["key"] for a in attempts):
             yield unless(len(attempts) == 1, lambda: f"sampled answer {id[:8]} went out in {[(a['n'], a['gateway'], a['outcome']) for a in attempts]}")
+
+
+@check("20, 22")
+def logprobs_kept(r):
+    """A response has the log-probabilities that were asked for. A request fails for want of them only if its gateway may never have had them."""
+    for n, attempts in r.attempts.items():
+        is_asked = "logprobs" in r.purchases[n]["body"]
+        for a in attempts:
+            if a["outcome"] == "ok" and is_asked:
+                yield unless(a["logprobs"], lambda: f"purchase {n} was delivered without its log-probabilities")
+            elif a["code"] == "logprobs_lost":
+                others = [b for b in attempts if b is not a and b["sent"] < a["back"]]
+                has_had_them = any(b["gateway"] == a["gateway"] and b["logprobs"] and b["back"] < a["sent"] for b in others)
+                is_cheated = any(claim["n"] == n and claim["id"] in a["message"] and r.role(claim["server"]) == "cheater" for claim in r.claims.values())
+                has_cause = is_cheated or any(b["gateway"] != a["gateway"] for b in others) or r.faults(min(b["sent"] for b in attempts), a["back"])
+                yield unless(is_asked and has_cause and not has_had_them, lambda: f"purchase {n} lost its log-probabilities at {a['gateway']}, at {a['back'] - r.zero:.1f} s")
 
 
 def held_for_refunds(r: Record, server: str) -> tuple[int, int]:

@@ -186,6 +186,7 @@ spoils("pays-once", "a retry with no key pays twice across a lost cache")(pay_tw
 spoils("pays-once", "a buyer who hung up with no byte pays twice across a pause")(pay_twice_across("pause", outcome="hung-up", arrived="nothing"))
 spoils("pays-once", "a sampled call pays twice across a SIGTERM")(pay_twice_across("term", is_sampled=True))
 spoils("pays-once", "a sampled call that got no byte pays twice across a pause")(pay_twice_across("pause", is_sampled=True, outcome="hung-up", arrived="nothing"))
+edit("logprobs-kept", "log-probabilities are left out", lambda r: delivered(r, lambda a, _: a["logprobs"]), logprobs=None)
 spoils("samples-unshared", "a sample goes out twice")(lambda r, events: events.append(delivered(r, lambda a, p: not p["key"] and checks.is_sampled(p["body"]))))
 edit("books-agree", "a key's spending is wrong", lambda r: r.of["books"][0], spent=1)
 edit("books-agree", "a key passes its limit", lambda r: r.of["books"][0], limit=1)

@@ -103,5 +103,17 @@ class SamplesUnshared(unittest.TestCase):
             self.assertFalse(breaks("samples-unshared", body, "a", attempt("ok", "a"), attempt("ok", "a"), key=key))
 
 
+class LogprobsKept(unittest.TestCase):
+    def test_they_are_delivered_or_else_lost_for_a_cause(self):
+        asked, had = {"logprobs": 2}, attempt("ok", "a", logprobs={"count": 1})
+        lost = attempt("error", code="logprobs_lost", message="", logprobs=None, sent=2, back=3)
+        self.assertFalse(breaks("logprobs-kept", asked, "a", had, {**lost, "gateway": "other"}))
+        self.assertFalse(breaks("logprobs-kept", asked, "a", lost, KILL))
+        self.assertTrue(breaks("logprobs-kept", asked, "a", {**had, "logprobs": None}))
+        self.assertTrue(breaks("logprobs-kept", asked, "a", lost))
+        self.assertTrue(breaks("logprobs-kept", asked, "a", had, lost, KILL))
+        self.assertTrue(breaks("logprobs-kept", {}, "a", lost, KILL))
+
+
 if __name__ == "__main__":
     unittest.main()
