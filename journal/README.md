@@ -145,7 +145,8 @@ and [rejoining](rejoining.md).
 | [claiming-what-was-accepted](claiming-what-was-accepted.md) | Speed, stake and model changes under open sales, and settings that cannot work |
 | [no-length-limit](no-length-limit.md) | Chats with no `max_tokens`: a queue at the gateway, small balances, and why stake is not reserved as the output grows |
 | [paying-once](paying-once.md) | Failing over between servers |
-| [sdk-retries](sdk-retries.md) | Telling an SDK's retry from its next call, in one pure table |
+| [keyless-retries](keyless-retries.md) | With no key, an answer is marked as sent before its first byte, and no sample goes out twice |
+| [sdk-retries](sdk-retries.md) | Telling an SDK's retry from its next call, in one pure table. Replaced by keyless-retries |
 | [overload-at-a-gateway](overload-at-a-gateway.md) | Which connection a full port closes, and a goal for goodput that was missed |
 | [cost-of-a-request](cost-of-a-request.md) | What a gateway adds to the first token, and where a saturated one spends its core |
 | [sharing-a-balance](sharing-a-balance.md) | Holding a buyer's credits as its outputs grow |
@@ -268,7 +269,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W19](bug-W19-late-claims.md) | Three ways to lose an answer or its price, found by reasoning | No |
 | [W20](bug-W20-wrong-tokenizer.md) | A gateway sold nonsense under another model's tokenizer | No |
 | [W21](bug-W21-false-auditor.md) | A false auditor made a buyer pay for twelve answers | No |
-| [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [Yes](../README.md#known-issues) |
+| [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [A limit](../docs/buy.md#paying-once) |
 | [W23](bug-W23-small-wrong-answers.md) | Answers that did not fit, settings that were ignored, and a wrong server's name | No |
 | [W24](bug-W24-narrow-ways-to-all-five.md) | The clock ran while no large packet got between the parties and any replica | No |
 | [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | It costs the game, and [not the answer](bugs.md#closed-by-the-game-tree) |
@@ -288,7 +289,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [W39](bug-W39-pause-counted-against-a-retry.md) | A gateway's pause counted against a retry's five minutes | No |
 | [W40](bug-W40-finds-lost-in-restarts.md) | A watcher that was restarted again and again lost lies that it had found | No |
 | [W41](bug-W41-rollback-after-a-snapshot.md) | A mirror that had just taken a snapshot missed a rollback | No |
-| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | [Yes](../README.md#known-issues) |
+| [W42](bug-W42-file-gone-at-a-restart.md) | A gateway that was paused and then stopped forgot purchases that nobody had received | No |
 | [W43](bug-W43-second-outage.md) | A second outage soon after a first held nothing | No |
 | [W44](bug-W44-link-up-for-a-moment.md) | A link that came back for a moment ended every absence | No |
 | [W45](bug-W45-retry-after-pruning.md) | The retry of an audited purchase got 422 once an answer's tokens were pruned | No |
@@ -473,7 +474,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N1](bug-N1-runs-stall-together.md) | Long chats with no limit stalled together | No |
 | [N2](bug-N2-last-credits.md) | A call fails at its user's last credits | [Yes](../README.md#known-issues) |
 | [N3](bug-N3-short-answer-for-a-reused-key.md) | With no length limit, a short answer passes for a whole one | [Yes](../README.md#known-issues) |
-| [N4](bug-N4-retry-of-a-try-that-never-arrived.md) | A retry whose first try never arrived gets another call's answer | [Yes](../README.md#known-issues) |
+| [N4](bug-N4-retry-of-a-try-that-never-arrived.md) | A retry whose first try never arrived gets another call's answer | No |
 | [N6](bug-N6-stop-strings-a-server-misses.md) | Tokens past a stop string that a server does not see, or ignores | [Yes](../README.md#known-issues) |
 | [N7](bug-N7-overloaded-gateway.md) | An overloaded gateway loses goodput, and closes connections unread | [Yes](../README.md#known-issues) |
 | [N8](bug-N8-ten-thousand-streams.md) | Of 11,000 streams, 5,628 ended whole | No |
@@ -583,9 +584,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B273](bug-B273-audited-stream-on-a-hung-disk.md) | A closed stream with an audit ran to its limit while the disk hung | No |
 | [B274](bug-B274-closed-stream-held-from-a-peer.md) | A closed stream that was whole was paid for again at a peer | No |
 | [B275](bug-B275-cleaned-cache-paid-twice.md) | A retry paid twice after the cache was cleaned under a running gateway | No |
-| [B276](bug-B276-retry-of-an-unlogged-call.md) | On a full disk, an SDK's retry got an earlier call's answer | [Yes](../README.md#known-issues) |
-| [B277](bug-B277-cleaned-cache-revived-a-purchase.md) | Cleaning the cache brought back a purchase that a peer had delivered | [Yes](../README.md#known-issues) |
-| [B278](bug-B278-410-beside-a-choice-on-order.md) | A keyed retry got a 410 while another choice was on order | [Yes](../README.md#known-issues) |
+| [B276](bug-B276-retry-of-an-unlogged-call.md) | On a full disk, an SDK's retry got an earlier call's answer | No |
+| [B277](bug-B277-cleaned-cache-revived-a-purchase.md) | Cleaning the cache brought back a purchase that a peer had delivered | No |
+| [B278](bug-B278-410-beside-a-choice-on-order.md) | A keyed retry got a 410 while another choice was on order | No |
 | [B279](bug-B279-key-reused-with-an-audit.md) | A key that was reused with an audit paid for choices that it never got | No |
 | [B237](bug-B237-closed-stream-paid-whole-twice.md) | A closed stream whose server was cut off was paid whole twice | No |
 | [B242](bug-B242-a-watcher-reported-past-lost-tokens.md) | A watcher reported past lies whose tokens were lost | No |

@@ -1,4 +1,6 @@
-# B276: on a full disk, an SDK's retry got an earlier call's answer (partly open)
+# B276: on a full disk, an SDK's retry got an earlier call's answer
+
+**Fixed** by [keyless-retries](keyless-retries.md). There is no log of calls, and no byte of an answer goes out while the books cannot mark it as sent. The tests are `a_sample_that_has_gone_out_goes_to_no_retry_at_any_gateway` and `no_byte_of_an_answer_goes_out_while_the_books_cannot_mark_it_as_sent`. The rest is history.
 
 **Found by** an independent check of clients' records.
 

@@ -1,4 +1,6 @@
-# B277: cleaning the cache brought back a purchase that a peer had delivered (partly open)
+# B277: cleaning the cache brought back a purchase that a peer had delivered
+
+**Fixed** by [keyless-retries](keyless-retries.md). The cache holds no purchase, and peers take one in a transaction. The tests are `an_answer_that_nobody_has_seen_goes_to_just_one_like_request` and `books_that_have_been_copied_offer_no_answer`. The rest is history.
 
 **Found by** an independent check of clients' records.
 

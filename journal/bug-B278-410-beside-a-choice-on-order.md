@@ -1,4 +1,6 @@
-# B278: a keyed retry got a 410 while another choice was on order (partly open)
+# B278: a keyed retry got a 410 while another choice was on order
+
+**Fixed** with [keyless-retries](keyless-retries.md). A fallen keyed choice is always replaced, whatever the other choices have, and also if it falls during the request. An audited stream skips its fallen answers along the audit's own chain of nonces, so the same key without `stream` finds the same purchase. The test that was expected to fail now passes, and `a_keyed_choice_that_falls_during_its_request_is_replaced_even_in_an_audited_stream` has the other two cases. The rest is history.
 
 **Found by** an independent test of the fix for [B295](bug-B295-one-overturned-choice-stranded-the-rest.md), which left this case.
 

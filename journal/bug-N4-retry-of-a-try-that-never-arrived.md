@@ -1,4 +1,6 @@
-# N4: a retry whose first try never arrived gets another call's answer (open)
+# N4: a retry whose first try never arrived gets another call's answer
+
+**Fixed** by [keyless-retries](keyless-retries.md). No retry gets a sample that has gone out, so the gateway need not tell the two cases apart. The test below now passes. The rest is history.
 
 **Found** when [SDK retries](sdk-retries.md) were designed.
 

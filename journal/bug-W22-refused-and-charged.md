@@ -1,5 +1,7 @@
 # W22: refused and charged, and retries that missed their answer
 
+What is left of this is a stated limit: with no key, a sample that may have gone out is bought anew. See [keyless-retries](keyless-retries.md).
+
 **How it showed.** A request got 402, and its server then claimed the order that it had declined: the balance fell by 988. A keyed retry got 503 or 400 once its
 server was unlisted, though the judge held its answer. A retry with no key paid twice after its gateway had restarted.
 

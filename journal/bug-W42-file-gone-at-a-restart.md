@@ -1,5 +1,7 @@
 # W42: a gateway that was paused and then stopped forgot purchases that nobody had received
 
+**Fixed** by [keyless-retries](keyless-retries.md). An answer is marked as sent, with a flush, before its first byte, so no kill can offer it again. A kill just after that mark costs the retry a second payment. The test is `a_sample_is_sent_for_good_though_the_power_fails_as_its_first_byte_is_written`. The rest is history.
+
 Fixed, but for a kill within a round trip of a crossing close.
 
 **How it showed.** A busy gateway was paused, its clients with no key gave up, and it got SIGTERM and SIGCONT, as from `systemctl restart`. In 7 of 180 such restarts, retries at the next process paid again, 21 times in all. With SIGKILL none did.

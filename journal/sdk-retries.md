@@ -1,5 +1,7 @@
 # Telling an SDK's retry from its next call
 
+Replaced by [keyless-retries](keyless-retries.md).
+
 ## The problem
 
 [An earlier entry](bug-W22-refused-and-charged.md#what-has-no-cure) argued that no gateway can tell a retry from a wish for a second answer, since both send the same bytes. That was wrong for the clients that matter.

@@ -6,8 +6,8 @@
 //! | The request | Its purchase, in order of preference |
 //! |---|---|
 //! | Any | One that a like request has let go of, and whose answer no client can have seen |
-//! | A marked retry whose text is fixed | The latest of a like request, even if that has been sent |
-//! | Another marked retry | That of the only earlier try which is still under way, if nothing has been sent |
+//! | A marked retry whose text is fixed | The latest that has been sent for a like request |
+//! | Any marked retry | That of the only earlier try which is still under way, if nothing has been sent |
 //! | Any | A new one |
 //!
 //! [`send`] alone keeps a sample from reaching two calls. It lets one request send each answer, and is flushed before the
@@ -29,6 +29,8 @@ pub const REPEATED_FOR_S: i64 = 15 * 60;
 const SILENT_AFTER_S: i64 = 3;
 /// How long a request waits for a living peer to find out that the client of a like request has left.
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a retry waits for the claim of a closed stream. Its order has expired by then, unless log time stands still.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(120);
 /// The most purchases that one request asks the judge about, or waits for.
 const MOST_CONSIDERED: u32 = 64;
 /// The `gateway` of a purchase that no request holds.
@@ -203,21 +205,23 @@ fn due_for_asking(db: &dyn Sql, request: &Request) -> Result<Vec<Nonce>> {
     )
 }
 
-/// The purchase that a marked retry of a fixed text may have again. A closed stream's may yet be claimed short.
+/// The sent purchase that a marked retry of a fixed text may have again. A closed stream's is left out for as
+/// long as it is being bought, since it may yet be claimed short.
 fn repeatable(db: &dyn Sql, request: &Request) -> Result<Option<Nonce>> {
     if !request.may_repeat() {
         return Ok(None);
     }
     db.row(
-        "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND touched_s > ?2 AND (is_whole OR NOT (is_closed AND ?3))
-         ORDER BY touched_s DESC LIMIT 1",
-        params![request.fingerprint, db.now_s() - REPEATED_FOR_S, request.is_stream],
+        "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND touched_s > ?2 AND sendings > 0
+         AND (is_whole OR NOT is_closed OR gateway = ?3) ORDER BY touched_s DESC LIMIT 1",
+        params![request.fingerprint, db.now_s() - REPEATED_FOR_S, NOBODY],
         first,
     )
 }
 
 /// A retry can overtake its client's close, which only the gateway with that connection can see. So a request that may be
-/// a retry waits for the like purchases that other gateways held when it came.
+/// a retry waits for the like purchases that other gateways held when it came. One that may repeat also waits
+/// for a closed stream, whose answer may turn out whole.
 fn awaited(
     db: &dyn Sql,
     request: &Request,
@@ -235,6 +239,16 @@ fn awaited(
             nonces.extend(db.rows(
                 held,
                 params![request.fingerprint, gateway, MOST_CONSIDERED],
+                first::<Nonce>,
+            )?);
+        }
+    }
+    if request.may_repeat() && search.elapsed < CLOSING_PATIENCE {
+        let closing = "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND gateway = ?2 AND sendings > 0 AND is_closed LIMIT 1";
+        for &(gateway, _) in holders {
+            nonces.extend(db.row(
+                closing,
+                params![request.fingerprint, gateway],
                 first::<Nonce>,
             )?);
         }
@@ -268,7 +282,7 @@ fn hold(db: &dyn Sql, request: &Request, nonce: Nonce) -> Result<Finding> {
     let tenure = db.row(
         "UPDATE keyless SET touched_s = ?2, gateway = ?3, retry_count = ?4, holders = holders + 1,
              term = CASE WHEN holders = 0 THEN term + 1 ELSE term END,
-             maker = CASE WHEN term = 0 THEN maker END
+             maker = CASE WHEN term = 0 THEN maker END, is_closed = is_closed AND (holders > 0 OR sendings = 0)
          WHERE nonce = ?1 RETURNING term, maker IS NULL, sendings > 0 AND NOT is_whole, is_stuck",
         params![nonce, db.now_s(), request.gateway, request.retry_count],
         |row| {
@@ -299,10 +313,11 @@ pub fn send(db: &dyn Sql, tenures: &[Tenure]) -> Result<Vec<usize>> {
         }
     }
     if lost.is_empty() {
-        let mark = "UPDATE keyless SET sendings = sendings + 1, sender = coalesce(?2, sender) WHERE nonce = ?1";
+        let mark = "UPDATE keyless SET sendings = sendings + 1, sender = coalesce(?2, sender),
+            first_sender = CASE WHEN sendings = 0 THEN ?3 END WHERE nonce = ?1";
         for Tenure { request, nonce, .. } in tenures {
             let sender = (!request.may_repeat()).then_some(request.token);
-            db.execute(mark, params![nonce, sender])?;
+            db.execute(mark, params![nonce, sender, request.token])?;
         }
     }
     Ok(lost)
@@ -311,7 +326,7 @@ pub fn send(db: &dyn Sql, tenures: &[Tenure]) -> Result<Vec<usize>> {
 /// Takes [`send`] back, since the client is known to have received none of the answer. It does nothing if the answer has
 /// also gone out in another way.
 pub fn unsend(db: &dyn Sql, tenure: &Tenure) -> Result<()> {
-    let update = "UPDATE keyless SET sendings = 0, sender = NULL WHERE nonce = ?1 AND sender = ?2 AND sendings = 1";
+    let update = "UPDATE keyless SET sendings = 0, sender = NULL WHERE nonce = ?1 AND first_sender = ?2 AND sendings = 1";
     db.execute(update, params![tenure.nonce, tenure.request.token]).map(drop)
 }
 

@@ -19,6 +19,8 @@ CREATE TABLE IF NOT EXISTS keyless (
     sendings INTEGER NOT NULL DEFAULT 0,
     -- The one request that may send it without being a marked retry of a fixed text.
     sender INTEGER,
+    -- The request that made the first sending, and so may take that back.
+    first_sender INTEGER,
 
     -- A `Standing`, and when the judge was last asked whether it has a claim.
     standing INTEGER NOT NULL,

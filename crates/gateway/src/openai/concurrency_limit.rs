@@ -15,7 +15,7 @@ use tollgate_protocol::PartyKey;
 /// The most requests in intake, and the most under way, unless there are over half as many users.
 const INTAKE_PLACES: usize = 1024;
 const PLACES: usize = 24 << 10;
-/// A retry's lock is an open file. Connections take half of a small limit on files, and locks half of the rest.
+/// Under a small limit on open files, clients' connections take half of it, and there are half as many places.
 const FILES_PER_PLACE: u64 = 4;
 const OTHER_FILES: usize = 7 << 10;
 /// Beyond those, there is one spare place for so many. Most users are idle, and enough of them would otherwise hold
@@ -27,7 +27,7 @@ const CALM: Duration = Duration::from_secs(2);
 /// OpenAI's SDKs ignore a `Retry-After` of over a minute.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
-/// How many connections the API's port may hold. The other files are for servers' connections, and for locks.
+/// How many connections the API's port may hold. The other files are for servers' connections and the books.
 pub fn port_capacity() -> usize {
     let files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) as usize;
     let spare = spare_places(files / FILES_PER_PLACE as usize).min(INTAKE_PLACES / 2);

@@ -122,7 +122,7 @@ impl Dispatch {
 impl Sending {
     fn unsend(&self) {
         for tenure in std::mem::take(&mut *self.marked.lock()) {
-            drop(self.books.write_unflushed(move |db| keyless::unsend(db, &tenure)));
+            drop(self.books.write(move |db| keyless::unsend(db, &tenure)));
         }
     }
 }

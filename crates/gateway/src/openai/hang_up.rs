@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::dispatch::Dispatch;
 use super::idempotency::Ticket;
 
-/// How long an abandoned purchase may keep a like request waiting at this gateway, or keep the gateway from stopping.
+/// How long an abandoned purchase may keep every like request waiting at this gateway, or keep the gateway from stopping.
 const SETTLING: Duration = Duration::from_secs(5);
 
 /// Abandons a purchase that is still under way when this is dropped.
@@ -44,8 +44,9 @@ impl Drop for HangUp {
             // The answer may turn out whole after all, and a marked retry of a fixed text should then get it.
             if ticket.close().await && purchase.send(true).is_ok() {
                 _ = timeout(SETTLING, purchase.closed()).await;
+                drop(dispatch);
+                purchase.closed().await;
             }
-            drop((ticket, dispatch));
         });
     }
 }

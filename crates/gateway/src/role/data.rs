@@ -42,7 +42,7 @@ pub fn default_folders(
     address: SocketAddr,
     variable: impl Fn(&str) -> Option<OsString>,
 ) -> anyhow::Result<Folders> {
-    let Choice { folders, signs, found_by } = choose(cache, home, address, variable).context(
+    let Choice { folders, signs, found_by } = choose(cache, home, address, &variable).context(
         "this account has no home directory; name a directory for the books with --data",
     )?;
     if let Some(in_cache) = folders.left.first() {
@@ -55,7 +55,7 @@ pub fn default_folders(
             in_cache.display()
         );
     }
-    if let Some(pointer) = found_by {
+    if let Some(pointer) = &found_by {
         ensure!(
             folders.data.exists(),
             "this cache's books were in {}, which has gone. Put them back, or name a lasting directory with --data. \
@@ -66,6 +66,12 @@ pub fn default_folders(
     }
     // If this fails, so do the books, which say why.
     if disk::make_folder(&folders.data).is_ok() {
+        if found_by.is_none()
+            && !folders.left.is_empty()
+            && is_pointer_taken(&signs[0], &folders.data)
+        {
+            return default_folders(cache, home, address, variable);
+        }
         for sign in signs {
             // A cache that cannot be written stops no sale.
             _ = sign.parent().map(fs::create_dir_all);
@@ -76,6 +82,16 @@ pub fn default_folders(
         }
     }
     Ok(folders)
+}
+
+/// Has `pointer` name `data`, unless a peer has just had it name other books. Peers may reach one cache by two paths.
+fn is_pointer_taken(pointer: &Path, data: &Path) -> bool {
+    let draft = pointer.with_extension(hex::encode(tollgate_wire::random::<8>()));
+    _ = pointer.parent().map(fs::create_dir_all);
+    let text = data.as_os_str().as_encoded_bytes();
+    _ = fs::write(&draft, text).and_then(|()| fs::hard_link(&draft, pointer));
+    _ = fs::remove_file(draft);
+    fs::read(pointer).is_ok_and(|named| !named.is_empty() && named != text)
 }
 
 /// For such a gateway that has been given `data`.
@@ -210,5 +226,24 @@ mod tests {
         let refusal =
             folders(Path::new("/proc/cache"), home.path(), &["TOLLGATE_CACHE"]).unwrap_err();
         assert!(refusal.to_string().contains("`--data /proc/cache/books`"), "{refusal}");
+    }
+
+    #[test]
+    fn peers_that_start_together_and_reach_one_cache_by_two_paths_share_their_books() {
+        for _ in 0..50 {
+            let home = tempfile::tempdir().unwrap();
+            let paths = ["cache", "link"].map(|name| home.path().join(name));
+            fs::create_dir(&paths[0]).unwrap();
+            std::os::unix::fs::symlink(&paths[0], &paths[1]).unwrap();
+            let together = std::sync::Barrier::new(2);
+            let start = |cache| {
+                together.wait();
+                folders(cache, home.path(), &["TOLLGATE_CACHE"]).unwrap().data
+            };
+            std::thread::scope(|scope| {
+                let peer = scope.spawn(|| start(&paths[1]));
+                assert_eq!(start(&paths[0]), peer.join().unwrap());
+            });
+        }
     }
 }

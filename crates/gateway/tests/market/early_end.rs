@@ -368,11 +368,14 @@ async fn the_marked_retry_of_a_closed_stream_whose_answer_was_made_whole_pays_on
     eventually("a permit to end", async || matches!(run.next(), Next::End(_))).await;
     run.made = run.truth.len();
     run.send(3);
-    run.finish(&run.job.order.task);
-    eventually("the purchase has ended", async || gateway.requests() == 0).await;
 
+    let retry = send_stream(&peer.router(), 1, Some(1));
+    // This is longer than any other request would wait for a peer.
+    let early = tokio::time::timeout(Duration::from_secs(5), runs.next()).await;
+    assert!(early.is_err(), "it has bought anew before the claim");
+    run.finish(&run.job.order.task);
     let events = tokio::select! {
-        events = send_stream(&peer.router(), 1, Some(1)) => events.unwrap(),
+        events = retry => events.unwrap(),
         _ = runs.next() => panic!("it has bought anew"),
     };
     let last = events.fold(None, async |_, event| event.ok()).await;

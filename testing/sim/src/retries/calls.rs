@@ -85,7 +85,8 @@ impl Call {
         use Fate::*;
         let mut fates = vec![Delivered];
         if self.tries < FAULTY_TRIES {
-            fates.extend([NeverArrives, HungUp, Overtaken, Unreceived, DiskFails, Refunded]);
+            fates.extend([NeverArrives, HungUp, Unreceived, DiskFails, Refunded]);
+            fates.extend((self.is_lossy || !self.is_shared).then_some(Overtaken));
             if self.is_lossy {
                 fates.extend([Lost, Lost, Fetched]);
                 fates.extend(self.is_stream.then_some(Closed));

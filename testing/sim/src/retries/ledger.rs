@@ -14,6 +14,7 @@ pub struct Ledger {
     paid: BTreeSet<Nonce>,
     refunded: BTreeSet<Nonce>,
     cut_short: BTreeSet<Nonce>,
+    made_whole: BTreeSet<Nonce>,
     /// The first call that each answer has gone out to, and whether that was in a response.
     seen_by: BTreeMap<Nonce, (usize, bool)>,
     /// How many more answers than calls each body may pay for.
@@ -27,6 +28,14 @@ impl Ledger {
 
     pub fn is_refunded(&self, nonce: Nonce) -> bool {
         self.refunded.contains(&nonce)
+    }
+
+    pub fn is_cut_short(&self, nonce: Nonce) -> bool {
+        self.cut_short.contains(&nonce)
+    }
+
+    pub fn note_whole(&mut self, nonce: Nonce) {
+        self.made_whole.insert(nonce);
     }
 
     pub fn note_order(
@@ -49,7 +58,7 @@ impl Ledger {
         require!(
             record,
             Retries,
-            !self.cut_short.contains(&nonce),
+            !self.is_cut_short(nonce) || tenure.may_be_cut_short,
             "call {call} took a closed stream's answer"
         );
         self.ordered.insert(nonce, request.fingerprint);
@@ -83,11 +92,14 @@ impl Ledger {
         self.refunded.insert(nonce);
     }
 
-    /// Another call may have lost its response for this answer, and can no longer have it again.
-    pub fn note_cut_short(&mut self, record: &mut RunRecord, tenure: &Tenure) {
+    /// Ends the run, unless the answer has been made already. Another call may have lost its response for this answer,
+    /// and can then no longer have it again.
+    pub fn note_close(&mut self, record: &mut RunRecord, tenure: &Tenure) {
         record.count("closed streams");
-        self.cut_short.insert(tenure.nonce);
-        self.excuse(tenure.request.fingerprint);
+        if !self.made_whole.contains(&tenure.nonce) {
+            self.cut_short.insert(tenure.nonce);
+            self.excuse(tenure.request.fingerprint);
+        }
     }
 
     /// A response has gone out and is lost. Only a marked retry of a fixed text is promised that answer.
@@ -99,9 +111,16 @@ impl Ledger {
     }
 
     /// A try has ended whose connection was still open when its retry came. That retry pays again if the try
-    /// `has_responded`, or if other calls could have made the try.
+    /// `has_responded` with a sample, or if other calls could have made the try.
     pub fn note_stranded(&mut self, call: &Call, has_responded: bool) {
-        if !call.is_text_fixed && (has_responded || call.is_shared) {
+        if call.is_shared || has_responded && !call.is_text_fixed {
+            self.excuse(call.fingerprint);
+        }
+    }
+
+    /// A gateway is paused before it has seen a client's close. Only a marked retry can join that try's purchase.
+    pub fn note_unseen_close(&mut self, call: &Call) {
+        if !call.counts_retries {
             self.excuse(call.fingerprint);
         }
     }

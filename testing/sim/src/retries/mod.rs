@@ -178,7 +178,12 @@ impl Run {
     fn handle(&mut self, event: Event) {
         let wakes_ms = event.attempt().map_or(0, |it| self.gateways[it.gateway].paused_until_ms);
         match event {
-            _ if wakes_ms > self.record.now_ms => self.plan_at(wakes_ms, event),
+            _ if wakes_ms > self.record.now_ms => {
+                if let Event::End(Try { call, fate: Fate::Overtaken, .. }, _) = event {
+                    self.ledger.note_unseen_close(&self.calls[call]);
+                }
+                self.plan_at(wakes_ms, event);
+            }
             Event::Send { call, gateway } => self.send(call, gateway),
             Event::Search(attempt) => self.search(attempt),
             Event::End(attempt, tenure) => self.end(attempt, tenure),
@@ -220,6 +225,15 @@ impl Run {
     }
 
     fn search(&mut self, mut attempt: Try) {
+        // The kernel has the close of a client that has left, so the real gateway lets that request end first.
+        let has_hung_up = |event: &Event| {
+            matches!(event, Event::End(other, _) if other.fate == Fate::Overtaken
+                && (other.gateway, other.request.fingerprint) == (attempt.gateway, attempt.request.fingerprint))
+        };
+        if attempt.request.retry_count != Some(0) && self.events.values().any(has_hung_up) {
+            attempt.arrived_ms = self.record.now_ms;
+            return self.plan(250, Event::Search(attempt));
+        }
         attempt.search.elapsed = Duration::from_millis(self.record.now_ms - attempt.arrived_ms);
         let Try { request, search, .. } = attempt.clone();
         let gateway = &self.gateways[attempt.gateway];
@@ -268,11 +282,17 @@ impl Run {
         let nonce = tenure.nonce;
         let mut is_over = fate.is_given_up_at_once();
         match fate {
-            Fate::HungUp | Fate::Overtaken => {}
-            Fate::StrandedAndClosed => self.ledger.note_stranded(&self.calls[call], false),
+            Fate::HungUp => {}
+            Fate::Overtaken | Fate::StrandedAndClosed => {
+                self.ledger.note_stranded(&self.calls[call], false)
+            }
             Fate::Fetched => {
                 gateway.write(move |db| keyless::note_fetch_of(db, nonce));
                 self.ledger.note_fetch(&mut self.record, call, &tenure);
+            }
+            // The buyer finds that the claim is short.
+            _ if self.ledger.is_cut_short(nonce) && tenure.request.is_text_fixed => {
+                gateway.write_unflushed(move |db| keyless::void(db, nonce));
             }
             _ if fate == Fate::Refunded || self.ledger.is_refunded(nonce) => {
                 gateway.write_unflushed(move |db| keyless::void(db, nonce));
@@ -313,15 +333,16 @@ impl Run {
         }
         if matches!(fate, Fate::DiskFails | Fate::Unreceived) {
             self.record.count("sendings that were taken back");
-            gateway.write_unflushed(move |db| keyless::unsend(db, &tenure));
+            gateway.write(move |db| keyless::unsend(db, &tenure));
             return Some(false);
         }
         self.ledger.note_response(&mut self.record, call, &tenure);
         if fate == Fate::Closed
             && gateway.write(move |db| keyless::close(db, &tenure)) == Some(true)
         {
-            self.ledger.note_cut_short(&mut self.record, &tenure);
+            self.ledger.note_close(&mut self.record, &tenure);
         } else {
+            self.ledger.note_whole(nonce);
             gateway
                 .write_unflushed(move |db| keyless::note_standing(db, nonce, Standing::Paid, true));
         }
@@ -341,7 +362,7 @@ impl Run {
             let has_ordered = matches!(event, Event::End(..)) || attempt.search.has_lost_race;
             if !(attempt.fate.is_given_up_at_once() && has_ordered) {
                 self.retry(attempt.call);
-            } else if attempt.fate != Fate::Overtaken {
+            } else {
                 self.ledger.note_stranded(&self.calls[attempt.call], false);
             }
         }
