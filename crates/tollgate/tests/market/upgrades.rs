@@ -85,9 +85,7 @@ fn assert_overturned_with_its_history(local: &Local, answer: &Value) {
     let [id, challenger] = [&answer["id"], &game["challenger"]].map(|it| it.as_str().unwrap());
     let path = format!("answers/{id}/games/{challenger}");
     // The explorer shows a step to strangers only once its answer is public.
-    if answer["public"] != true {
-        local.json(&format!("publish {id}"));
-    }
+    local.json(&format!("publish {id}"));
     let history = shown(local, &path, |it| it["ruling"]["winner"] == "challenger");
     // Only the mirror's archive keeps the roots of a game that is over, and the times of its moves.
     let first_round = history["earlier_story"].get(0).unwrap_or(&history["story"][0]);
