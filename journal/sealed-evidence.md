@@ -48,7 +48,10 @@ And the outcome must be under the log's hash. Otherwise a relay could alter one,
 ## Costs
 
 A step now runs on the threads that check signatures, and not on the rules' thread. Each replica runs it once, and the one that the party reached may run it twice. The rules' thread hashes the proof once more, and decodes an entry a second time only if it has evidence.
-The publisher and a mirror decode each entry to find its evidence.
+The publisher and a mirror decode each entry to find its evidence. The storm has not been timed with this change.
+
+By the work meter, the dearest signature of a batch is now 892 µs of the 1,000 allowed. The test of that includes a batch of 256 empty proofs, each of which is hashed by itself.
+Two tests had sent one proof for another node of another graph, which worked while a proof named no step. They now state the step that their game has come to.
 
 ## What a game still shows
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-use tollgate_protocol::{ClusterId, Genesis, encode};
+use tollgate_protocol::{ClusterId, Genesis, PROOFS_TABLE, Seal, encode};
 use tollgate_rules::{FORMAT, GENESIS};
 
 use super::file::{BackupWriter, MAGIC};
@@ -13,8 +13,8 @@ use super::restoring::{UNFINISHED, begin_restore, refuse_unfinished_restore, res
 use crate::Position;
 use crate::host::StateDisk;
 use crate::host::os::FileState;
-use crate::proto::SnapshotPart;
 use crate::proto::snapshot_part::{End, Row};
+use crate::proto::{SnapshotPart, response};
 
 fn genesis() -> Genesis {
     let at = |n| format!("judge{n}:1");
@@ -55,6 +55,20 @@ fn a_backup_that_ends_before_its_last_frame_or_has_a_damaged_payload_is_refused(
         fs::write(&file, bytes).unwrap();
         assert!(restore(&ours, &file, &data).unwrap_err().to_string().contains("damaged"));
         assert!(refuse_unfinished_restore(&data).is_err());
+    }
+}
+
+/// The quorum's hash would pass such a backup, and a restore from it would lose the proof.
+#[tokio::test]
+async fn a_replica_that_sends_a_seal_in_place_of_a_step_proof_gives_no_backup() {
+    for (bytes, is_taken) in [(700, true), (size_of::<Seal>(), false)] {
+        let row = Row { table: PROOFS_TABLE.into(), key: "a".into(), value: vec![1; bytes].into() };
+        let mut end = End::default();
+        end.position.get_or_insert_default();
+        let part = SnapshotPart { rows: vec![row], end: Some(end), ..<_>::default() };
+        let mut responses = futures::stream::iter([Ok(response::Kind::Exported(part))]);
+        let mut file = BackupWriter::new(vec![], genesis().cluster).unwrap();
+        assert_eq!(super::copy_rows(&mut responses, &mut file).await.is_ok(), is_taken);
     }
 }
 

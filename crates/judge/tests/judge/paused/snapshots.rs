@@ -204,6 +204,23 @@ async fn a_snapshot_is_refused_at_its_first_row_that_is_out_of_order_or_has_no_f
     assert!(is_refused(&[&[(0, &[0; MAX_KEY_BYTES + 1])]]).await);
 }
 
+/// The quorum's hash would pass such a snapshot, and the replica would then lack the proof.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_with_a_seal_in_place_of_a_step_proof_is_refused() {
+    let bench = Bench::new().await;
+    let [.., sender, follower] = bench.roles();
+    for (bytes, expected) in [(700, false), (size_of::<tollgate_protocol::Seal>(), true)] {
+        let value = vec![1; bytes].into();
+        let rows = vec![snapshot_part::Row { table: Table::Proofs as u32, key: "a".into(), value }];
+        let part = SnapshotPart { rows, position: Some(<_>::default()), ..Default::default() };
+        let request = Request { kind: Some(Kind::Snapshot(part)), ..Request::default() };
+        let requests = stream::iter([request]).chain(stream::pending()).boxed();
+        let mut answers = follower.replica.exchange(Caller::Replica(sender.id), requests);
+        let is_refused = matches!(timeout(MOMENT, answers.next()).await, Ok(Some(Err(_))));
+        assert_eq!(is_refused, expected, "a row of {bytes} bytes");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_member_gets_no_false_snapshot_installed_at_any_entry_however_long_it_waits() {
     let bench = Bench::new().await;
