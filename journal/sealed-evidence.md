@@ -50,7 +50,9 @@ And the outcome must be under the log's hash. Otherwise a relay could alter one,
 A step now runs on the threads that check signatures, and not on the rules' thread. Each replica runs it once, and the one that the party reached may run it twice. The rules' thread hashes the proof once more, and decodes an entry a second time only if it has evidence.
 The publisher and a mirror decode each entry to find its evidence. The storm has not been timed with this change.
 
-By the work meter, the dearest signature of a batch is now 892 µs of the 1,000 allowed. The test of that includes a batch of 256 empty proofs, each of which is hashed by itself.
+**A batch of 256 empty proofs broke the limit on one check.** Each seal is a hash of its own, so that batch's signature took 1,535,412 instructions where 1,000,000 are allowed, though the work meter passed it at 892 µs.
+A least room for each proof would have bounded their number, but would also have changed how many contradictions fit in a batch. Each seal is now a step of its own, as a payload's pieces are.
+
 Two tests had sent one proof for another node of another graph, which worked while a proof named no step. They now state the step that their game has come to.
 
 ## What a game still shows

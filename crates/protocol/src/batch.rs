@@ -94,11 +94,22 @@ impl Batch {
 
     /// The form that strangers get, which is also the one that is signed.
     pub fn withheld(&self) -> Cow<'_, Self> {
+        self.withheld_in_steps(|| ())
+    }
+
+    /// The same. It calls `end_step` after each seal, since hundreds of them would be too much for one check.
+    pub(crate) fn withheld_in_steps(&self, mut end_step: impl FnMut()) -> Cow<'_, Self> {
         if !self.is_sealed() {
             return Cow::Borrowed(self);
         }
-        let transactions = self.transactions.iter().map(Transaction::withheld).collect();
-        Cow::Owned(Self { transactions })
+        let withhold = |transaction: &Transaction| {
+            let withheld = transaction.withheld();
+            if withheld.is_sealed() {
+                end_step();
+            }
+            withheld
+        };
+        Cow::Owned(Self { transactions: self.transactions.iter().map(withhold).collect() })
     }
 
     /// The queue that it waits in.

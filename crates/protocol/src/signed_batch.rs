@@ -44,7 +44,7 @@ impl Identity {
     /// Signs `body` for use on `cluster` and nowhere else.
     pub fn sign_batch(&self, cluster: ClusterId, body: Batch) -> SignedBatch {
         let signer = self.key();
-        let digest = digest_of(&body, cluster, signer);
+        let digest = digest_of(&body, cluster, signer, || ());
         let secret = short_hash("tollgate 2 batch secret", &(self.secret(), digest));
         let signature = self.sign_bytes(&message(digest, hash_of(secret)));
         SignedBatch { body, secret, signer, signature }
@@ -59,7 +59,17 @@ impl SignedBatch {
 
     /// The signature and what it covers.
     pub fn signed_digest(&self, cluster: ClusterId) -> SignedDigest {
-        let message = message(digest_of(&self.body, cluster, self.signer), hash_of(self.secret));
+        self.signed_digest_in_steps(cluster, || ())
+    }
+
+    /// The same. It calls `end_step` after it has hashed each piece of evidence, which is a check of its own.
+    pub fn signed_digest_in_steps(
+        &self,
+        cluster: ClusterId,
+        end_step: impl FnMut(),
+    ) -> SignedDigest {
+        let message =
+            message(digest_of(&self.body, cluster, self.signer, end_step), hash_of(self.secret));
         SignedDigest { signer: self.signer, message, signature: self.signature }
     }
 
@@ -83,14 +93,29 @@ impl LoggedBatch {
 
     /// The signature and what it covers.
     pub fn signed_digest(&self, cluster: ClusterId) -> SignedDigest {
-        let message = message(digest_of(&self.body, cluster, self.signer), self.secret_hash);
+        self.signed_digest_in_steps(cluster, || ())
+    }
+
+    /// The same. It calls `end_step` after it has hashed each piece of evidence, which is a check of its own.
+    pub fn signed_digest_in_steps(
+        &self,
+        cluster: ClusterId,
+        end_step: impl FnMut(),
+    ) -> SignedDigest {
+        let message =
+            message(digest_of(&self.body, cluster, self.signer, end_step), self.secret_hash);
         SignedDigest { signer: self.signer, message, signature: self.signature }
     }
 }
 
 /// It covers sealed evidence by its seal, so that a reader who is not given the evidence can check it too.
-fn digest_of(body: &Batch, cluster: ClusterId, signer: PartyKey) -> [u8; 32] {
-    digest(PURPOSE, cluster, signer, &*body.withheld())
+fn digest_of(
+    body: &Batch,
+    cluster: ClusterId,
+    signer: PartyKey,
+    end_step: impl FnMut(),
+) -> [u8; 32] {
+    digest(PURPOSE, cluster, signer, &*body.withheld_in_steps(end_step))
 }
 
 fn message(digest: [u8; 32], secret_hash: [u8; SECRET_BYTES]) -> Vec<u8> {

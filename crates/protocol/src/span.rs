@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::{BadProof, Image, Stepped};
 
-use crate::{Bisection, Cut, Fingerprint, Interval, Manifest, NodeIndex, Root, Step};
+use crate::{
+    Bisection, Cut, Fingerprint, Interval, Manifest, NodeIndex, Root, Step, StepProof, Transition,
+};
 
 /// A stretch of a run. Both sides accept the state at its start, and only one that at its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -45,7 +47,25 @@ impl Span {
         Some(Self { interval, start, end: dissection.get(index).copied().unwrap_or(self.end) })
     }
 
-    /// Whether its one step leads from its start to its end, in the run that begins with `start_root`.
+    /// Whether its one step leads to its end, in the run that begins with `start_root`, by the transition that
+    /// `proof` states. None if that is no proof of this step from this start.
+    pub fn reaches_end(
+        self,
+        manifest: &Manifest,
+        start_root: Root,
+        proof: &StepProof,
+    ) -> Option<bool> {
+        let step =
+            Step::new(manifest.image, &manifest.graph, start_root, self.interval.lone_step()?);
+        let (start, end) = match proof.transition {
+            Transition::Unproven => return None,
+            Transition::Overrun(start) => (start, None),
+            Transition::Between(start, end) => (start, Some(end)),
+        };
+        (proof.step == step && start == self.start).then_some(end == Some(self.end))
+    }
+
+    /// The same, by running the bytes of a proof.
     ///
     /// A node's first step must begin with the machine that enters the node, or the proof is bad. Its
     /// last step reaches the end only if the machine has halted.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_vm::{BadProof, Graph, Image, Machine, Stepped};
 
-use crate::{Cut, Fingerprint, Manifest, NodeIndex, Refusal, Root, Sealed, Span, StepIndex};
+use crate::{Cut, Fingerprint, NodeIndex, Refusal, Root, Sealed, StepIndex};
 
 /// One step of one run: all that running its proof takes. None of it is secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -117,24 +117,6 @@ impl StepProof {
     pub fn check(&self) -> Result<(), Refusal> {
         let shown = self.bytes.open().map(|bytes| self.step.transition(bytes));
         if shown == Some(self.transition) { Ok(()) } else { Err(Refusal::BadProof) }
-    }
-
-    /// Whether the one step of `span` leads to its end, in the run that begins with `start_root`. It believes
-    /// the stated transition. None if this is no proof of that step from that start.
-    pub fn reaches_end_of(
-        &self,
-        span: Span,
-        manifest: &Manifest,
-        start_root: Root,
-    ) -> Option<bool> {
-        let step =
-            Step::new(manifest.image, &manifest.graph, start_root, span.interval.lone_step()?);
-        let (start, end) = match self.transition {
-            Transition::Unproven => return None,
-            Transition::Overrun(start) => (start, None),
-            Transition::Between(start, end) => (start, Some(end)),
-        };
-        (self.step == step && start == span.start).then_some(end == Some(span.end))
     }
 
     /// The form that strangers get.

@@ -86,7 +86,7 @@ impl State {
             tree.prove(host, assertion, |host, step| {
                 let answer = &host.dispute.answer;
                 let manifest = host.state.manifest(answer.model);
-                let reaches_end = proof.reaches_end_of(step.span, manifest, answer.start_root);
+                let reaches_end = step.span.reaches_end(manifest, answer.start_root, proof);
                 Ok(reaches_end.ok_or(Refusal::BadProof)?)
             })
         })?;

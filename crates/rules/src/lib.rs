@@ -157,7 +157,7 @@ impl Entry {
     ) -> Result<(), Refusal> {
         let Self::Transactions { batch, skipped } = self else { return Ok(()) };
         batch.body.check_size()?;
-        signatures.push(batch.signed_digest(cluster));
+        signatures.push(batch.signed_digest_in_steps(cluster, || observer.checked()));
         observer.checked();
         for transaction in batch.body.without(skipped).flatten().filter(is_checked) {
             transaction.check_form(batch.signer)?;

@@ -194,7 +194,8 @@ pub fn gather_signatures(
     let cluster = machine.genesis.cluster;
     let mut stopwatch = machine.stopwatch("the digest for a signature");
     let inner = batch.body.transactions.iter().filter_map(|it| it.inner_signature(cluster));
-    for signature in std::iter::once(batch.signed_digest(cluster)).chain(inner) {
+    let own = batch.signed_digest_in_steps(cluster, || stopwatch.lap());
+    for signature in std::iter::once(own).chain(inner) {
         signatures.push(signature);
         stopwatch.lap();
     }

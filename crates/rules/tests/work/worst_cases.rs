@@ -112,7 +112,7 @@ impl WorstCases<'_> {
             let transactions = vec![transaction.clone(); Batch::ROOM / encoded_len(&transaction)];
             let batch = WATCHER.identity().sign_batch(CLUSTER, Batch { transactions });
             (self.meter)("signature of a batch", &mut |inspector| {
-                batch.verify(CLUSTER).unwrap();
+                batch.signed_digest_in_steps(CLUSTER, || inspector.checked()).verify().unwrap();
                 inspector.checked();
             });
         }
