@@ -29,8 +29,8 @@ pub const REPEATED_FOR_S: i64 = 15 * 60;
 const SILENT_AFTER_S: i64 = 3;
 /// How long a request waits for a living peer to find out that the client of a like request has left.
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a retry waits for the claim of a closed stream. Its order has expired by then, unless log time stands still.
-const CLOSING_PATIENCE: Duration = Duration::from_secs(120);
+/// How long a retry waits for a closed stream to be claimed, and audited. OpenAI's SDKs give up then.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(600);
 /// The most purchases that one request asks the judge about, or waits for.
 const MOST_CONSIDERED: u32 = 64;
 /// The `gateway` of a purchase that no request holds.
