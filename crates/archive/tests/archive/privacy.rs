@@ -48,7 +48,7 @@ fn no_altered_task_prompt_or_output_passes_for_the_claimed_one() {
     }
 }
 
-/// Known issue B59. The mirror runs the whole log, and by then the judge has dropped the tokens.
+/// Stated limit B59. The mirror runs the whole log, and by then the judge has dropped the tokens.
 #[test]
 #[should_panic(expected = "a public text is missing")]
 fn a_mirror_that_was_down_for_the_retention_has_every_public_text() {

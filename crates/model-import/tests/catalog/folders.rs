@@ -308,7 +308,7 @@ fn files_that_transformers_reads_otherwise_make_no_new_model_but_a_registered_on
     check(&agreeing.with(CONFIG, json!({"rope_scaling": yarn, ORIGINAL: 32})).on_disk()).unwrap();
 }
 
-/// Known issue B40. A Mistral has no such key in `transformers`, so its window holds either way.
+/// Stated limit B40. A Mistral has no such key in `transformers`, so its window holds either way.
 #[test]
 #[should_panic(expected = "it keeps its old reading")]
 fn a_registered_model_is_read_as_transformers_reads_it() {

@@ -303,7 +303,7 @@ fn a_listing_that_rotted_before_it_had_a_checksum_hides_no_file() {
     }
 }
 
-/// Known issue B39. Such a model has one listing, so nothing in the cache contradicts it.
+/// Stated limit B39. Such a model has one listing, so nothing in the cache contradicts it.
 #[test]
 #[should_panic(expected = "the rotten listing is believed")]
 fn a_listing_that_rotted_before_it_had_a_checksum_hides_no_file_of_a_model_named_by_its_commit() {

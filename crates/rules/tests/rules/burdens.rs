@@ -489,7 +489,7 @@ fn absence(settings: GameParams) -> (Harness, AnswerNo) {
     (room, answer)
 }
 
-/// Known issue W25, which has no cure: a false challenger that has stopped is just as silent.
+/// Stated limit W25, which has no cure: a false challenger that has stopped is just as silent.
 #[test]
 #[should_panic(expected = "an absence has cost a game")]
 fn a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game() {

@@ -379,7 +379,7 @@ async fn a_leader_cannot_have_two_pairs_of_followers_apply_different_entries() {
     );
 }
 
-/// Known issue C2. All four hear each other, and two are far away. The thief leads those two, and then
+/// Stated limit C2. All four hear each other, and two are far away. The thief leads those two, and then
 /// helps the old leader to commit another entry before it has heard of that.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the leader and a pair applied different entries")]
@@ -543,7 +543,7 @@ impl Dial for Swallowing {
     }
 }
 
-/// Known issue C2. A move that is lost in this way forfeits its game.
+/// Stated limit C2. A move that is lost in this way forfeits its game.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an act was given up on one replica's word")]
 async fn a_party_gives_up_no_transaction_on_one_replicas_acknowledgement() {
@@ -600,7 +600,7 @@ impl Dial for Deceiving {
     }
 }
 
-/// Known issue C2. A watcher then misses a wrong answer, and a server a challenge.
+/// Stated limit C2. A watcher then misses a wrong answer, and a server a challenge.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "one replica hid a claim")]
 async fn a_party_hears_of_an_event_that_one_replica_hides() {
