@@ -195,7 +195,7 @@ class Record:
 
     def totals(self):
         faults = Counter(f["what"] for f in self.of["fault"] if f["what"] != "copy")
-        twice = sum(sum(not self.is_ended_early(self.claims[end["id"]]) for end in answers) > 1 for n, answers in self.standing().items() if n and not self.purchases[n]["key"])
+        twice = sum(sum(not self.is_ended_early(self.claims[end["id"]]) for end in answers) > self.purchases[n].get("calls", 1) for n, answers in self.standing().items() if n and not self.purchases[n]["key"])
         return (f"{len(self.purchases)} purchases in {len(self.of['attempt'])} requests, {len(self.ends)} answers"
                 f" ({sum(self.is_right(end) is False for end in self.ends.values())} wrong), {self.ledger['counts']['games'] if self.ledger else '?'} games,"
                 f" {len(self.of['read'])} reads, {sum(faults.values())} faults {dict(faults)}; {sum(map(self.is_ended_early, self.claims.values()))} ended early; {twice} purchases with no key were paid twice;"
@@ -726,7 +726,7 @@ def logprobs_kept(r):
                 yield unless(a["logprobs"], lambda: f"purchase {n} was delivered without its log-probabilities")
             elif a["code"] == "logprobs_lost":
                 others = [b for b in attempts if b is not a and b["sent"] < a["back"]]
-                has_had_them = any(b["gateway"] == a["gateway"] and b["logprobs"] and b["back"] < a["sent"] for b in others)
+                has_had_them = any(b["gateway"] == a["gateway"] and b["logprobs"] and b["ids"][-1] in a["message"] and b["back"] < a["sent"] for b in others)
                 is_cheated = any(claim["n"] == n and claim["id"] in a["message"] and r.role(claim["server"]) == "cheater" for claim in r.claims.values())
                 has_cause = is_cheated or any(b["gateway"] != a["gateway"] for b in others) or r.faults(min(b["sent"] for b in attempts), a["back"])
                 yield unless(is_asked and has_cause and not has_had_them, lambda: f"purchase {n} lost its log-probabilities at {a['gateway']}, at {a['back'] - r.zero:.1f} s")

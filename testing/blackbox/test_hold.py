@@ -44,9 +44,9 @@ def breaks(check, body, paid, *events, key=None, calls=1, claimed_at=1000):
     events = [{"kind": "purchase", "n": 1, "key": key, "habit": "patient", "calls": calls, "body": {"max_tokens": 8, **body}},
               {"kind": "clock", "sent": 1, "back": 1, "now": 1000}, *events]
     for no, id in enumerate(paid):
-        events += [{"kind": "claim", "id": id, "n": 1, "seed": 0, "salt": id},
+        events += [{"kind": "claim", "id": id, "n": 1, "seed": 0, "salt": id, "server": "key"},
                    {"kind": "census", "id": id, "no": no, "pruned": False, "refunded": False, "claimed_at": claimed_at}]
-    with mock.patch.object(checks.Record, "tell", lambda *_: ""):
+    with mock.patch.multiple(checks.Record, tell=lambda *_: "", role=lambda *_: "server"):
         return bool(checks.run(events, [check])[check][1])
 
 
@@ -106,9 +106,10 @@ class SamplesUnshared(unittest.TestCase):
 class LogprobsKept(unittest.TestCase):
     def test_they_are_delivered_or_else_lost_for_a_cause(self):
         asked, had = {"logprobs": 2}, attempt("ok", "a", logprobs={"count": 1})
-        lost = attempt("error", code="logprobs_lost", message="", logprobs=None, sent=2, back=3)
+        lost = attempt("error", code="logprobs_lost", message="a", logprobs=None, sent=2, back=3)
         self.assertFalse(breaks("logprobs-kept", asked, "a", had, {**lost, "gateway": "other"}))
         self.assertFalse(breaks("logprobs-kept", asked, "a", lost, KILL))
+        self.assertFalse(breaks("logprobs-kept", asked, "ab", had, {**lost, "message": "b"}, KILL, calls=2))
         self.assertTrue(breaks("logprobs-kept", asked, "a", {**had, "logprobs": None}))
         self.assertTrue(breaks("logprobs-kept", asked, "a", lost))
         self.assertTrue(breaks("logprobs-kept", asked, "a", had, lost, KILL))
