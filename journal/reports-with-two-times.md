@@ -7,7 +7,7 @@ Current.
 A seat's report was one log time, and it said two things. The seat had checked the answers before that time, and it had answered the calls for volunteers before it. A second act, Report calls, let the calls run ahead of the answers. Nothing let them trail.
 
 A seat that is behind for too long gives up its backlog, and reports up to half a window ago. The judge took that as an answer to every call too. So a lost server's timeout stopped waiting while an honest seat was still replaying its answer, and a right answer could fall.
-It was [found by reading](twentieth-check.md). No run had shown it. The model check could not, since its honest seat never reported answers past a call that it had left open.
+It was [found by reading](twentieth-check.md). No run had shown it, since no kind of run had both a backlog and an open call. The new kind `backlogs` has: with the bug planted again, a right answer falls in 9 of its first 32 runs. The model check could not, since its honest seat never reported answers past a call that it had left open.
 
 ## Options
 
