@@ -182,6 +182,7 @@ and [rejoining](rejoining.md).
 | [three-signatures](three-signatures.md) | Five ways to put three signatures on a receipt, with their round trips |
 | [one-trip](one-trip.md) | A run that starts before the judge is read, what bounds it, and what each change gained |
 | [buying-machine](buying-machine.md) | A purchase as a pure state machine, and its evidence in the books |
+| [checking-retries](checking-retries.md) | What the outside check allows a retry, now that no sample may reach two calls |
 | [gateway-log](gateway-log.md) | A log in place of a file for each purchase; 10,000 streams; a stream that was paid twice |
 | [reads-and-the-pipeline](reads-and-the-pipeline.md) | A claim hop by hop, reads that cost no messages, and a pipeline of 8 ms |
 | [etcd](etcd.md) | A goal that was missed, and why |
