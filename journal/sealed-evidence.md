@@ -51,7 +51,7 @@ A step now runs on the threads that check signatures, and not on the rules' thre
 The publisher and a mirror decode each entry to find its evidence. The storm has not been timed with this change.
 
 **A batch of 256 empty proofs broke the limit on one check.** Each seal is a hash of its own, so that batch's signature took 1,535,412 instructions where 1,000,000 are allowed, though the work meter passed it at 892 µs.
-A least room for each proof would have bounded their number, but would also have changed how many contradictions fit in a batch. Each seal is now a step of its own, as a payload's pieces are.
+A least room for each proof would have bounded their number, but would also have changed how many contradictions fit in a batch. Each seal is now a step of its own, as a payload's pieces are, and the dearest step of any batch takes 830,963.
 
 Two tests had sent one proof for another node of another graph, which worked while a proof named no step. They now state the step that their game has come to.
 
