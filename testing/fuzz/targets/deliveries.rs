@@ -2,7 +2,7 @@
 
 #![no_main]
 
-#[path = "../../../crates/gateway/src/buyer/received.rs"]
+#[path = "../../../crates/gateway/src/buyer/buying/received.rs"]
 mod received;
 
 use std::sync::LazyLock;
@@ -14,6 +14,17 @@ use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
 use tollgate_protocol::{CertifiedReceipt, Decline, Delivery, Equivocation, Genesis, Logprob, Order, Receipt, Refusal, SignedTokens, WantedLogprobs, encode, Contradiction};
 use tollgate_wire::fuzzing::Message;
 
+/// The part of a purchase's plan that `received` reads.
+struct Plan<'a> {
+    genesis: &'a Genesis,
+    manifest: &'a tollgate_protocol::Manifest,
+    is_certified: &'a dyn Fn(&CertifiedReceipt) -> bool,
+    id: tollgate_protocol::AnswerId,
+    task: &'a tollgate_protocol::Task,
+    prompt: &'a [tollgate_protocol::Token],
+    logprobs: Option<WantedLogprobs>,
+}
+
 static SALE: LazyLock<(Genesis, Order, Receipt)> = LazyLock::new(|| {
     let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
@@ -24,7 +35,16 @@ fuzz_target!(init: tollgate_fuzz::sow("deliveries", [seed()]), |stream: &[u8]| h
 
 fn hear(mut stream: &[u8]) {
     let (genesis, order, receipt) = &*SALE;
-    let mut received = received::Received::new(genesis, &TOY.manifest, order, receipt.id);
+    let plan = &Plan {
+        genesis,
+        manifest: &TOY.manifest,
+        is_certified: &|_| true,
+        id: receipt.id,
+        task: &order.task,
+        prompt: &[0],
+        logprobs: Some(WantedLogprobs { rivals: 1, with_prompt: false }),
+    };
+    let mut received = received::Received::new(order);
     while let Ok(bytes) = Vec::<u8>::deserialize(&mut stream) {
         match Message::decode(&bytes) {
             Some(Message::Delivery(Delivery::Excerpt(excerpt))) => {
@@ -33,19 +53,17 @@ fn hear(mut stream: &[u8]) {
                 let is_evidence =
                     evidence.is_some_and(|it| Box::<Contradiction>::from(it).discrepancy.holds(receipt.output_root, 3, false));
                 let was_true = OUTPUT.starts_with(&received.output);
-                if received.accept(&excerpt) && was_true {
+                if received.accept(plan, &excerpt) && was_true {
                     assert_eq!(is_evidence, !OUTPUT.starts_with(&received.output));
                 }
             }
             Some(Message::Delivery(Delivery::Receipt(signed))) => {
-                assert!(!received.is_confirmed_by(&signed) || received.output == OUTPUT);
-                let wanted = WantedLogprobs { rivals: 1, with_prompt: false };
-                let lists = received.take_logprobs(Some(wanted), &[0]);
+                assert!(!received.is_confirmed_by(plan, &signed) || received.output == OUTPUT);
+                let lists = received.take_logprobs(plan);
                 assert!(lists.is_empty() || lists.len() == received.output.len());
             }
             Some(Message::Delivery(Delivery::Logprobs(lists))) => {
-                let wanted = WantedLogprobs { rivals: 1, with_prompt: false };
-                _ = received.accept_logprobs(Some(wanted), &lists);
+                _ = received.accept_logprobs(plan, &lists);
             }
             Some(Message::Delivery(Delivery::Declined(decline))) => {
                 _ = (decline.to_string(), decline.retry_after());
