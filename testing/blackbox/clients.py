@@ -109,8 +109,10 @@ def read_completion(parts):
                                       "unchecked": logprobs.get("unchecked")}}
 
 
-def hang_up(sock: socket.socket | None, response: http.client.HTTPResponse | None) -> str:
+def hang_up(sock: socket.socket | None, response: http.client.HTTPResponse | None, has_read_events: bool) -> str:
     """Sends what a close would, and says how much of the response had arrived by then: "nothing", "part" or "all".
+
+    A stream's head and its keep-alive comments count as nothing.
 
     It is "unread" if the kernel holds bytes, since the close is then a reset, which tells the gateway nothing."""
     if not sock:
@@ -128,6 +130,9 @@ def hang_up(sock: socket.socket | None, response: http.client.HTTPResponse | Non
                 rest += piece
     if rest.endswith((b"}", b"\r\n0\r\n\r\n")) or b"data: [DONE]" in rest:
         return "all"
+    is_stream = b"event-stream" in rest or bool(response and "event-stream" in response.getheader("content-type", ""))
+    if is_stream:
+        return "part" if has_read_events or b"data:" in rest else "nothing"
     return "part" if response or rest else "nothing"
 
 
@@ -319,7 +324,7 @@ class Clients:
         except (OSError, http.client.HTTPException, ValueError):
             pass
         finally:
-            arrived = hang_up(connection.sock, response) if outcome == "hung-up" else None
+            arrived = hang_up(connection.sock, response, bool(parts)) if outcome == "hung-up" else None
             response and response.close()
             connection.close()
         got = {"n": purchase["n"], "gateway": gateway.name, "sent": sent, "back": now(), "outcome": outcome, "status": status, "arrived": arrived,
