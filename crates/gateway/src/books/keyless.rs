@@ -92,6 +92,8 @@ pub struct Tenure {
     pub may_be_cut_short: bool,
     /// See [`note_stuck`].
     pub is_stuck: bool,
+    /// The caller sets this once it has run [`close`].
+    pub has_closed: bool,
     term: i64,
 }
 
@@ -282,9 +284,9 @@ fn hold(db: &dyn Sql, request: &Request, nonce: Nonce) -> Result<Finding> {
     let tenure = db.row(
         "UPDATE keyless SET touched_s = ?2, gateway = ?3, retry_count = ?4, holders = holders + 1,
              term = CASE WHEN holders = 0 THEN term + 1 ELSE term END,
-             maker = CASE WHEN term = 0 THEN maker END, is_closed = is_closed AND (holders > 0 OR sendings = 0)
+             maker = CASE WHEN term = 0 THEN maker END, is_closed = is_closed AND (gateway != ?5 OR sendings = 0)
          WHERE nonce = ?1 RETURNING term, maker IS NULL, sendings > 0 AND NOT is_whole, is_stuck",
-        params![nonce, db.now_s(), request.gateway, request.retry_count],
+        params![nonce, db.now_s(), request.gateway, request.retry_count, NOBODY],
         |row| {
             Ok(Tenure {
                 request: *request,
@@ -293,6 +295,7 @@ fn hold(db: &dyn Sql, request: &Request, nonce: Nonce) -> Result<Finding> {
                 is_resumed: row.get(1)?,
                 may_be_cut_short: request.is_stream && row.get::<bool>(2)?,
                 is_stuck: row.get(3)?,
+                has_closed: false,
             })
         },
     )?;
@@ -351,17 +354,20 @@ pub fn release(db: &dyn Sql, tenure: &Tenure, may_be_ordered: bool) -> Result<()
         let delete = "DELETE FROM keyless WHERE nonce = ?1 AND maker = ?2";
         db.execute(delete, params![tenure.nonce, tenure.request.token])?;
     }
-    let update = "UPDATE keyless SET touched_s = ?3, holders = holders - 1,
-            gateway = CASE WHEN holders = 1 THEN ?4 ELSE gateway END
-        WHERE nonce = ?1 AND term = ?2 AND holders > 0";
-    db.execute(update, params![tenure.nonce, tenure.term, db.now_s(), NOBODY]).map(drop)
+    let update = "UPDATE keyless SET touched_s = ?3, holders = greatest(holders - ?5, 0),
+            gateway = CASE WHEN holders <= ?5 THEN ?4 ELSE gateway END
+        WHERE nonce = ?1 AND term = ?2";
+    let leaving = u32::from(!tenure.has_closed);
+    db.execute(update, params![tenure.nonce, tenure.term, db.now_s(), NOBODY, leaving]).map(drop)
 }
 
 /// The request's client has closed its stream. Says whether the run may end, which it may not while another request
-/// wants the whole answer.
+/// wants the whole answer. The request stops counting as a holder at once, so of two that close together, one ends the run.
 pub fn close(db: &dyn Sql, tenure: &Tenure) -> Result<bool> {
-    let others = "SELECT 1 FROM keyless WHERE nonce = ?1 AND holders > CASE WHEN term = ?2 THEN 1 ELSE 0 END";
-    if db.exists(others, params![tenure.nonce, tenure.term])? {
+    let leave =
+        "UPDATE keyless SET holders = greatest(holders - 1, 0) WHERE nonce = ?1 AND term = ?2";
+    db.execute(leave, params![tenure.nonce, tenure.term])?;
+    if db.exists("SELECT 1 FROM keyless WHERE nonce = ?1 AND holders > 0", params![tenure.nonce])? {
         return Ok(false);
     }
     db.execute("UPDATE keyless SET is_closed = 1 WHERE nonce = ?1", params![tenure.nonce])?;

@@ -17,7 +17,7 @@ use tollgate_listener::Usage;
 
 use super::Gateway;
 use super::error::ApiError;
-use super::idempotency::{RequestTurn, Ticket};
+use super::idempotency::{RequestTurn, Ticket, keep_trying};
 use crate::books::Books;
 use crate::books::keyless::{self, Tenure};
 
@@ -122,7 +122,8 @@ impl Dispatch {
 impl Sending {
     fn unsend(&self) {
         for tenure in std::mem::take(&mut *self.marked.lock()) {
-            drop(self.books.write(move |db| keyless::unsend(db, &tenure)));
+            let books = self.books.clone();
+            keep_trying(move || books.write(move |db| keyless::unsend(db, &tenure)));
         }
     }
 }

@@ -208,6 +208,14 @@ async fn no_byte_of_an_answer_goes_out_while_the_books_cannot_mark_it_as_sent() 
             gateway_on(&square, &[("sk", &user)], Box::new(break_books), memory.books(1)).await;
         eventually("the server answers", async || gateway.servers() > 0).await;
         assert_eq!(send(&gateway, None, &SAMPLED).await.status(), 503);
+        eventually("the answer is free once the books recover", async || {
+            unsent(&gateway).await == 1
+        })
+        .await;
+        eventually("a retry gets it", async || {
+            send(&gateway, None, &SAMPLED).await.status() == 200
+        })
+        .await;
         assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
     }
 }

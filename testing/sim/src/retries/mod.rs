@@ -276,7 +276,7 @@ impl Run {
         self.plan(within_ms, Event::End(attempt, tenure));
     }
 
-    fn end(&mut self, mut attempt: Try, tenure: Tenure) {
+    fn end(&mut self, mut attempt: Try, mut tenure: Tenure) {
         let Try { call, fate, gateway: at, .. } = attempt;
         let gateway = &self.gateways[at];
         let nonce = tenure.nonce;
@@ -311,6 +311,7 @@ impl Run {
                     return self.plan(1, Event::Search(attempt));
                 };
                 is_over |= has_arrived;
+                tenure.has_closed = fate == Fate::Closed;
             }
         }
         self.gateways[at].write_unflushed(move |db| keyless::release(db, &tenure, true));

@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use futures::future::BoxFuture;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::Identity;
 use tollgate_wire::random;
 
@@ -17,6 +19,7 @@ use crate::openai::error::ApiError;
 
 /// A closed stream's run goes on, at its user's cost, while the close waits for the books.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const BETWEEN_WRITES: Duration = Duration::from_millis(500);
 
 /// When it is dropped, a like request can take up a purchase with no key whose answer has not been sent.
 pub struct Ticket {
@@ -33,6 +36,7 @@ struct Held {
     books: Books,
     tenure: Tenure,
     may_be_ordered: AtomicBool,
+    has_closed: AtomicBool,
     /// Has the gateway renew its lease often.
     _holding: Arc<()>,
 }
@@ -56,7 +60,13 @@ impl Ticket {
             nonce: tenure.nonce,
             is_retry: tenure.is_resumed,
             is_inherited: false,
-            held: Some(Held { books, tenure, may_be_ordered: tenure.is_resumed.into(), _holding }),
+            held: Some(Held {
+                books,
+                tenure,
+                has_closed: false.into(),
+                may_be_ordered: tenure.is_resumed.into(),
+                _holding,
+            }),
         };
         let task = tokio::spawn(async { taking.await.map(|finding| finding.map(hold)) });
         Ok(task.await.unwrap_or(Err(Unavailable))?)
@@ -100,11 +110,17 @@ impl Ticket {
 
     /// See [`keyless::close`]. If the books fail, the run ends, and a retry finds that the answer may be short.
     pub async fn close(&self) -> bool {
-        let Some(&Held { ref books, tenure, .. }) = self.held.as_ref() else { return false };
+        let Some(&Held { ref books, tenure, ref has_closed, .. }) = self.held.as_ref() else {
+            return false;
+        };
         let closing = books.write_unflushed(move |db| keyless::close(db, &tenure));
         // Only a fixed text is ever sent to two requests.
-        !tenure.request.is_text_fixed
-            || !matches!(timeout(CLOSE_TIMEOUT, closing).await, Ok(Ok(false)))
+        if !tenure.request.is_text_fixed {
+            return true;
+        }
+        let may_end = timeout(CLOSE_TIMEOUT, closing).await.unwrap_or(Ok(true));
+        has_closed.store(may_end.is_ok(), Relaxed);
+        may_end.unwrap_or(true)
     }
 
     /// See [`keyless::note_stuck`].
@@ -124,8 +140,27 @@ impl Ticket {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        let tenure = self.tenure;
+        let mut tenure = self.tenure;
+        tenure.has_closed = *self.has_closed.get_mut();
         let may_be_ordered = *self.may_be_ordered.get_mut();
-        drop(self.books.write_unflushed(move |db| keyless::release(db, &tenure, may_be_ordered)));
+        let books = self.books.clone();
+        keep_trying(move || {
+            books.write_unflushed(move |db| keyless::release(db, &tenure, may_be_ordered))
+        });
     }
+}
+
+/// Queues a `write` at once, and again while the books fail. Without it, a paid answer would go to no retry once they recover.
+pub fn keep_trying(
+    write: impl Fn() -> BoxFuture<'static, Result<(), Unavailable>> + Send + 'static,
+) {
+    let mut writing = write();
+    let Ok(runtime) = Handle::try_current() else { return };
+    runtime.spawn(async move {
+        let began = Instant::now();
+        while writing.await.is_err() && began.elapsed().as_secs() < keyless::OFFERED_FOR_S as u64 {
+            sleep(BETWEEN_WRITES).await;
+            writing = write();
+        }
+    });
 }
