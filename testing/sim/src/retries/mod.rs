@@ -299,7 +299,7 @@ impl Run {
                 self.ledger.note_refund(&mut self.record, nonce);
             }
             _ => {
-                if fate == Fate::Stranded {
+                if fate == Fate::Stranded && !attempt.search.has_lost_race {
                     self.ledger.note_stranded(&self.calls[call], true);
                 }
                 let Some(has_arrived) = self.respond(&attempt, tenure) else {
