@@ -62,13 +62,14 @@ Before its order, a request with no key now waits for one flush, where an SDK's 
 
 ## Checks
 
-The simulator's `retries` runs two gateways on the real books, with kills, pauses, power cuts, restores and failing writes. It found three faults in my first design, none of which shared a sample:
+The simulator's `retries` runs two gateways on the real books, with kills, pauses, power cuts, restores and failing writes. It found four faults in my first design, none of which shared a sample:
 
 | Seed | What paid again | Fix |
 |---|---|---|
 | 7 | A marked retry's sending was never taken back, so the next unmarked request bought anew | The row names its first sender |
 | 8 | A marked retry of a fixed text took the latest like purchase, which another call was waiting for | It repeats only one that has been sent |
 | 34 | A power cut lost the write that took a sending back | That write is flushed |
+| A later one | The new purchase of a try that had lost a race made a second candidate, so its call's next retry joined neither | A loser counts as unmarked |
 
 It now holds in 500 runs of 200 calls, and each of its two planted bugs falls in the first run.
 

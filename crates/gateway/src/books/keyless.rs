@@ -68,7 +68,7 @@ pub struct Search {
     pub awaited: Option<Awaited>,
     /// How long it has searched.
     pub elapsed: Duration,
-    /// Whether it has lost a race to send. It then joins no other purchase that is under way.
+    /// Whether it has lost a race to send. It then counts as unmarked, so it joins no purchase and no retry joins its own.
     pub has_lost_race: bool,
 }
 
@@ -132,6 +132,8 @@ pub enum Standing {
 
 /// Finds the purchase for `request`. A new one gets `new_nonce`.
 pub fn take(db: &dyn Sql, request: &Request, search: &Search, new_nonce: Nonce) -> Result<Finding> {
+    let retry_count = request.retry_count.filter(|_| !search.has_lost_race);
+    let request = &Request { retry_count, ..*request };
     let holders = living_holders(db, request)?;
     let free = free_purchases(db, request)?;
     if let Some(&(best, is_paid)) = free.first() {
@@ -147,9 +149,7 @@ pub fn take(db: &dyn Sql, request: &Request, search: &Search, new_nonce: Nonce) 
     if !awaited.nonces.is_empty() {
         return Ok(Finding::Wait(awaited));
     }
-    if !search.has_lost_race
-        && let Some(nonce) = only_earlier_try(db, request, &holders)?
-    {
+    if let Some(nonce) = only_earlier_try(db, request, &holders)? {
         return hold(db, request, nonce);
     }
     db.execute(
