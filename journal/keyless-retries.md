@@ -75,7 +75,7 @@ It now holds in 500 runs of 200 calls, and each of its two planted bugs falls in
 
 Its check of bills first allowed nothing for a retry that overtakes its own close. That holds for a body of one call. Among like calls, or if the first gateway is paused and the retry is unmarked, no gateway can know of the close in time, and the check now excuses it. The old run had no such tries.
 
-A test that failed once showed that two requests which closed one fixed stream together each saw the other, so that neither ended the run. A close now stops counting as a holder in its own transaction. Reading that code again, I found that a release which the books refused was never repeated, so a paid answer stayed held. It is now.
+A test that failed once showed that two requests which closed one fixed stream together each saw the other, so that neither ended the run. A close now stops counting as a holder in its own transaction. Reading that code again, I found that a release which the books refused was never repeated, so a paid answer stayed held. An independent test on a full disk found the same. It is now repeated, and a taking whose acknowledgement was lost is undone.
 
 The outside check found that my first version made a marked retry of a seeded stream pay again, in 3 of 1,659 purchases. Each stream had been closed after its whole answer was made, and its claim or audit was late. So such a retry now waits. In that run, under faults and with separate books, 64 of 248 requests for log-probabilities got the 410, and 15 of those were first tries.
 

@@ -282,11 +282,11 @@ fn only_earlier_try(
 
 fn hold(db: &dyn Sql, request: &Request, nonce: Nonce) -> Result<Finding> {
     let tenure = db.row(
-        "UPDATE keyless SET touched_s = ?2, gateway = ?3, retry_count = ?4, holders = holders + 1,
+        "UPDATE keyless SET touched_s = ?2, gateway = ?3, retry_count = ?4, taker = ?6, holders = holders + 1,
              term = CASE WHEN holders = 0 THEN term + 1 ELSE term END,
              maker = CASE WHEN term = 0 THEN maker END, is_closed = is_closed AND (gateway != ?5 OR sendings = 0)
          WHERE nonce = ?1 RETURNING term, maker IS NULL, sendings > 0 AND NOT is_whole, is_stuck",
-        params![nonce, db.now_s(), request.gateway, request.retry_count, NOBODY],
+        params![nonce, db.now_s(), request.gateway, request.retry_count, NOBODY, request.token],
         |row| {
             Ok(Tenure {
                 request: *request,
@@ -300,6 +300,15 @@ fn hold(db: &dyn Sql, request: &Request, nonce: Nonce) -> Result<Finding> {
         },
     )?;
     Ok(Finding::Taken(tenure.expect("this transaction has just found the row")))
+}
+
+/// Lets go of whatever [`take`] has given to a `request` that was told that it had failed.
+pub fn undo_take(db: &dyn Sql, request: &Request) -> Result<()> {
+    let update = "UPDATE keyless SET taker = NULL, holders = greatest(holders - 1, 0),
+            gateway = CASE WHEN holders <= 1 THEN ?4 ELSE gateway END
+        WHERE fingerprint = ?1 AND gateway = ?2 AND taker = ?3";
+    db.execute(update, params![request.fingerprint, request.gateway, request.token, NOBODY])
+        .map(drop)
 }
 
 /// Marks all the choices of one response as sent, or none. Gives the places in `tenures` of those that it may not send.

@@ -10,7 +10,8 @@ CREATE TABLE IF NOT EXISTS keyless (
     holders INTEGER NOT NULL DEFAULT 0,
     -- Rises whenever it is taken while free, so that a request which was given up for dead frees nothing.
     term INTEGER NOT NULL DEFAULT 0,
-    -- The retry count of the last request to take it, if that had one.
+    -- The last request to take it, and its retry count if it had one.
+    taker INTEGER,
     retry_count INTEGER,
     -- The request that made it, for as long as no other has taken it.
     maker INTEGER,

@@ -56,6 +56,8 @@ impl Ticket {
         let _holding = gateway.idempotency.holding.clone();
         let nonce = random();
         let taking = books.write_unflushed(move |db| keyless::take(db, &request, &search, nonce));
+        let failing = books.clone();
+        let undo = move || failing.write_unflushed(move |db| keyless::undo_take(db, &request));
         let hold = move |tenure: Tenure| Self {
             nonce: tenure.nonce,
             is_retry: tenure.is_resumed,
@@ -68,7 +70,9 @@ impl Ticket {
                 _holding,
             }),
         };
-        let task = tokio::spawn(async { taking.await.map(|finding| finding.map(hold)) });
+        let task = tokio::spawn(async {
+            taking.await.inspect_err(|_| keep_trying(undo)).map(|finding| finding.map(hold))
+        });
         Ok(task.await.unwrap_or(Err(Unavailable))?)
     }
 
