@@ -199,7 +199,7 @@ pub struct CrowdRounds {
 #[derive(Default)]
 struct Round {
     began: LogTime,
-    paused_polls: u32,
+    polls: u32,
     /// In how many of those the port had room. Each lets its part of the round pass.
     roomy_polls: u32,
     /// Whether a party has been evicted for want of memory, so that free slots show no room.
@@ -235,16 +235,14 @@ impl CrowdRounds {
             return false;
         }
         let round = self.round.get_or_insert(Round { began: log_time, ..Round::default() });
-        if Self::POLL * round.paused_polls < queue.retry_within {
-            round.paused_polls += 1;
-            round.lacks_memory |= has_evicted;
-            round.roomy_polls += u32::from(queue.has_room && !round.lacks_memory);
-            round.is_waiting = true;
-            let part = (Self::POLL * round.roomy_polls).div_duration_f64(queue.retry_within);
-            return log_time.since(round.began) as f64 >= part * self.round_ms as f64;
-        }
-        let last_turn = *round.last_turn.get_or_insert(queue.last_turn);
-        round.is_waiting = queue.first_turn.is_some_and(|turn| turn <= last_turn);
-        round.is_waiting
+        round.is_waiting = Self::POLL * round.polls < queue.retry_within || {
+            let last_turn = *round.last_turn.get_or_insert(queue.last_turn);
+            queue.first_turn.is_some_and(|turn| turn <= last_turn)
+        };
+        round.polls += 1;
+        round.lacks_memory |= has_evicted;
+        round.roomy_polls += u32::from(queue.has_room && !round.lacks_memory);
+        let part = (Self::POLL * round.roomy_polls).div_duration_f64(queue.retry_within).min(1.0);
+        round.is_waiting && log_time.since(round.began) as f64 >= part * self.round_ms as f64
     }
 }

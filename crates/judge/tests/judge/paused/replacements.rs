@@ -304,13 +304,17 @@ async fn three_frozen_replicas_go_on_without_two_that_are_dead() {
 /// A replica that wakes cannot yet know whether it has been replaced.
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_has_been_frozen_is_not_ready_until_a_peer_has_confirmed_its_place() {
-    let (hosts, all @ [.., frozen]) = Hosts::founded().await;
-    sleep(SECOND).await;
+    thread_local!(static NOW_S: std::cell::Cell<u64> = const { std::cell::Cell::new(1 << 30) });
+    let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;
+    let start = Start { wall_clock_s: Some(|| NOW_S.get()), ..hosts.kill(id) };
+    let frozen = hosts.start(id, start).await;
+    hosts.connect(&[a, b, c, d, frozen]);
+    sleep(5 * SECOND).await;
     let replica = &hosts[frozen].replica;
     assert_eq!(replica.readiness(), Ok(()));
-    tokio::time::advance(3 * SECOND).await;
+    // Only the wall clock shows that a host has been suspended.
+    NOW_S.set(NOW_S.get() + 60);
     assert_eq!(replica.readiness(), Err("it has stalled, and may have been replaced".to_owned()));
-    assert!(hosts.issue(&all, 200).await);
     sleep(SECOND).await;
     assert_eq!(replica.readiness(), Ok(()));
 }

@@ -5,7 +5,7 @@ use tollgate_protocol::LogTime;
 
 use super::{REPLICA, Run};
 use crate::faults::Fault;
-use crate::scenario::{Kind, Scenario};
+use crate::scenario::{Attack, Crowd, Kind, Scenario};
 use crate::world::Node;
 
 impl Run {
@@ -36,8 +36,27 @@ fn log_time_regains_its_pace_between_regions_after_a_spell_of_slow_disks() {
         run.pass(8000);
         let after_ms = run.gain_ms(5000);
         assert!(
-            after_ms * 100 >= before_ms * 95,
+            before_ms.min(after_ms) >= 4500,
             "{before_ms} ms and then {after_ms}, with seed {seed}"
         );
+    }
+}
+
+/// The leader goes on waiting for the keys that it has refused, since they may yet ask again.
+#[test]
+fn log_time_does_not_stand_for_a_crowd_that_has_left_the_ports_with_room() {
+    let scenarios = (0..).map(|seed| Scenario::draw(seed, Kind::Crowd));
+    for mut scenario in scenarios.filter(|it| it.crowd().unwrap().keys > 32).take(2) {
+        let crowd = Crowd { disputants: 0, greedy: 0, redial_ms: 300, ..scenario.crowd().unwrap() };
+        scenario.attack = Some(Attack::Crowd(crowd));
+        scenario.genesis.settings.max_tick_ms = 40;
+        scenario.errands.clear();
+        let mut run = Run::calm(scenario);
+        run.put_off_healing(4000);
+        run.milestones.lock().healed_at_ms = None;
+        run.pass(6000);
+        let gains_ms = [(); 4].map(|()| run.gain_ms(2000));
+        let is_slow = |&gain_ms: &u64| (1..1000).contains(&gain_ms);
+        assert!(gains_ms.iter().all(is_slow), "{gains_ms:?}");
     }
 }
