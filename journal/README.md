@@ -68,6 +68,7 @@ and [rejoining](rejoining.md).
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |
 | [floor-speed](floor-speed.md) | How slow an honest party may be |
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
+| [pace-of-log-time](pace-of-log-time.md) | Why watchers, distance and a rush slowed the clock, and the causes of two simulated freezes |
 | [one-governor](one-governor.md) | Seven mechanisms that paused log time become one pure decision, which the simulator drives |
 | [ticks-between-sites](ticks-between-sites.md) | Keeping log time at real time when a commit takes longer than a tick |
 | [bonds](bonds.md) | What is locked, burned and rewarded |
@@ -564,7 +565,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B233 to B235](bug-B233-to-B235-holds-and-deleted-keys.md) | Credits were held twice, and a deleted key went on ordering | No |
 | [B236](bug-B236-a-sale-that-nothing-woke.md) | A sale stood still for good at the end of its advance | No |
 | [B301](bug-B301-a-lie-became-final-in-a-simulated-run.md) | A lie became final in a simulated run | No |
-| [B300](bug-B300-a-replaced-replica-wakes-ready.md) | A replaced replica can say that it is ready just after it wakes (open) | [Yes](../README.md#known-issues) |
+| [B300](bug-B300-a-replaced-replica-wakes-ready.md) | A replaced replica can say that it is ready just after it wakes | No |
 | [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | A restarted watcher held its report back, and lost its seat within its allowance | No |
 | [B298](bug-B298-a-closed-stream-paid-as-one-token.md) | A closed stream whose server is cut off was paid for as one token | No |
 | [B263](bug-B263-a-barred-seat-reads-new-audits.md) | A barred reader's seat reads prompts that were sold after its removal (partly open) | [Yes](../README.md#known-issues) |
@@ -595,9 +596,9 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B260](bug-B260-a-long-tick-forgot-an-outage.md) | A long tick made the judge forget an outage | No |
 | [B261](bug-B261-a-long-tick-failed-purchases.md) | A long tick failed sound purchases | No |
 | [B262](bug-B262-a-void-answer-held-up-reads.md) | A void answer held up reads while a replica was down | No |
-| [B264](bug-B264-a-restarting-voter-ends-slow-installs.md) | A voter that keeps restarting ends the others' slow installs | [Yes](../README.md#known-issues) |
+| [B264](bug-B264-a-restarting-voter-ends-slow-installs.md) | A voter that keeps restarting ends the others' slow installs | No |
 | [B265](bug-B265-a-pause-ended-every-transfer.md) | A candidate's short pause ended every transfer | No |
-| [B266](bug-B266-a-replica-stops-purging-its-log.md) | A replica stops purging its log | [Yes](../README.md#known-issues) |
+| [B266](bug-B266-a-replica-stops-purging-its-log.md) | A replica stops purging its log | No |
 | [B231, B232](bug-B231-B232-adapters-and-hubs-under-a-path.md) | An adapter was ignored, and a hub under a path failed | No |
 | [B47](bug-B47-smaller-faults-of-settings.md) | Smaller faults of settings and tokenizers | No |
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |

@@ -1,4 +1,4 @@
-# B300: a replaced replica can say that it is ready just after it wakes (open)
+# B300: a replaced replica can say that it is ready just after it wakes
 
 **Found by** a fault test that failed once in CI, and a review of [the change to its wait](twentieth-check.md#the-tests).
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading, readiness heeds a peer's refusal, but not the guard against stalls.
 
-**Fix.** None was tried. Readiness could wait until its place is confirmed.
+**Fixed.** A replica that has stalled is not ready until its place is confirmed.
 
-**Test.** None. The moment lasts one round trip to a peer.
+**Test.** judge `a_replica_that_has_been_frozen_is_not_ready_until_a_peer_has_confirmed_its_place`.

@@ -11,7 +11,8 @@ The workload `full-ports` begins with 4,000 clients that connect at once. In one
 
 **Why it is open.** The runs on separate machines were not repeated, and their `slow_commits` is not explained. And when `full-ports` shared its cores with another copy of itself, the same rush still froze log time: about 15 s for `parties_absent`, and then 15 s for `port_crowded`.
 
-**One more way to `port_crowded`.** A party that is refused in a rush, and then cut off, holds the clock for 12 s though the port soon has room. The leader cannot tell it from one that is still trying the other replicas.
-To go on at once could keep that one out for over half a response window. Running the round's 2.5 s slowly over those 12 s might suit both, and has not been tried.
+**A second cause is fixed.** A party that was refused in a rush, and then cut off, held the clock for 12 s though the port soon had room. To go on at once could keep out one that is still trying the other replicas. So while the port has room, the round's 2.5 s are spread over those 12 s. And callers that only wait for a handshake [no longer fill the slots](pace-of-log-time.md#a-rush).
 
-**Test,** expected to fail: judge `log_time_soon_goes_on_though_a_party_that_was_refused_in_a_rush_never_asks_again`. That the fleet met this case is not shown.
+**Tests.** judge `log_time_soon_goes_on_though_a_party_that_was_refused_in_a_rush_never_asks_again` and `a_party_that_waits_for_its_handshake_at_a_port_with_room_takes_no_slot`; sim `log_time_does_not_stand_for_a_crowd_that_has_left_the_ports_with_room`.
+
+**The question for separate machines.** Does `real-fleet` still freeze for over 5 s, and with which reason? No test on one machine shows what is left.

@@ -26,6 +26,14 @@ fn real_market_keeps_every_promise() {
     assert_holds("real-market");
 }
 
+/// Known issue T6.
+#[test]
+#[ignore = "it needs nine quiet cores"]
+#[should_panic(expected = "pace: log time kept")]
+fn far_latch_keeps_its_pace() {
+    assert_holds("far-latch");
+}
+
 /// Known issue N29.
 #[test]
 #[ignore = "220 processes, on 14 quiet cores or more"]
