@@ -2,7 +2,7 @@
 
 use tollgate_protocol::{AnswerId, CertifiedReceipt, Logprob, OutputKey, Task, Token};
 
-use super::visit::Visit;
+use super::progress::Visit;
 use super::{Buying, Claim, Event, Request, State};
 use crate::buyer::{Bought, Failure};
 

@@ -18,6 +18,7 @@ mod ending;
 mod limit;
 mod messages;
 mod plan;
+mod progress;
 mod received;
 mod rounds;
 mod sale;
@@ -35,9 +36,9 @@ use self::ending::Search;
 use self::limit::Limit;
 pub use self::messages::{Action, Claim, Event, Moment, Now, Request};
 pub use self::plan::Plan;
+use self::progress::{Step, Visit};
 use self::rounds::{Pause, Rounds};
 pub use self::shortening::{NOTICE, TextEnd};
-use self::visit::{Step, Visit};
 use super::{Failure, Listing};
 
 pub struct Buying<'a> {

@@ -1,40 +1,17 @@
 //! Following one order at its server: taking its tokens, storing and streaming them, and permitting an early end.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use tollgate_protocol::{BusyCause, CHUNK_TOKENS, Credits, Decline, Delivery, Order, Signed};
 
+use super::progress::{Sale, SaleStep, Step, Visit};
 use super::received::Received;
 use super::shortening::Shortening;
-use super::visit::{Step, Visit};
 use super::{Action, Buying, Event, Moment, Request, State};
 use crate::buyer::{FUNDED_AHEAD_TOKENS, Failure};
 
 /// An honest server declines sooner. One that takes longer has held the purchase up, and so has failed.
 const LATEST_DECLINE_MS: u64 = 20_000;
-
-pub struct Sale {
-    /// The order that a permit must name: the one sent, or the one that began the sale which it has joined.
-    order: Box<Order>,
-    ordered_at: Moment,
-    /// When the order was sent. None once a token has come.
-    sent_at: Option<Instant>,
-    received: Received,
-    shortening: Shortening,
-    /// The server's messages that have not been looked at.
-    inbox: VecDeque<Delivery>,
-    /// Where each excerpt ends that has come since the last save.
-    new_ends: Vec<usize>,
-}
-
-pub enum SaleStep {
-    /// Credits are being held for the tokens up to this length.
-    Funding(u32),
-    Listening,
-    /// No token may reach the reader while a restart would lose the proof of it.
-    Saving,
-}
 
 fn selling(visit: Box<Visit>, sale: Box<Sale>, step: SaleStep) -> State {
     State::Visiting(visit, Step::Selling(sale, step))

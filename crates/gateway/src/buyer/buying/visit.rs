@@ -1,47 +1,15 @@
 //! One server's part in a round: recording its order, checking its reason for declining, and rating it.
 
-use std::time::Instant;
-
-use tollgate_protocol::{
-    AccountView, AnswerId, BusyCause, Credits, Decline, Economics, Fund, Order, Refusal,
-};
+use tollgate_protocol::{AccountView, BusyCause, Credits, Decline, Economics, Fund, Refusal};
 
 use super::claim::Occasion;
-use super::sale::{Sale, SaleStep};
-use super::{Action, Buying, Event, Moment, Request, State};
+use super::progress::{Step, Visit};
+use super::{Action, Buying, Event, Request, State};
 use crate::buyer::outcome::service;
 use crate::buyer::{Bought, Failure, Listing, Service};
 
 /// How far ahead of its output a server sets stake aside, for a run with no stated limit.
 const BACKED_AHEAD_TOKENS: u32 = 512;
-
-pub struct Visit {
-    pub listing: Listing,
-    began: Instant,
-    /// See [`Event::Balance`].
-    pub audit_terms: Option<Economics>,
-    /// How many tokens the server has sent in the last sale that brought any.
-    pub made: u32,
-    /// Whether the server went on long after it was asked to stop.
-    pub has_run_on: bool,
-}
-
-pub enum Step {
-    /// No server can tell that a part of the balance is for other purchases, so the limit is fitted first.
-    FittingLimit,
-    AwaitingJudge,
-    /// The order was made at this moment, and is not signed yet.
-    Recording(Box<Order>, Moment),
-    Selling(Box<Sale>, SaleStep),
-    /// The server says that the nonce has bought this answer.
-    CheckingSpent(AnswerId),
-    /// The server says that the user is short of credits.
-    CheckingBalance,
-    /// The server says that it has another price.
-    CheckingPrice(Failure),
-    /// The server says that it can back no more than it has sent.
-    CheckingStake(Failure),
-}
 
 impl Buying<'_> {
     pub(super) fn visit(&mut self, listing: Listing) -> State {
