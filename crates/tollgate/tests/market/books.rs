@@ -34,7 +34,7 @@ fn purchases_outlast_a_restart_on_other_ports_with_no_cache_and_an_emptied_data_
     assert_eq!(books(&local), books_of(&answer));
     local.wipe("gateway");
     drop(local);
-    fs::remove_dir_all(cache.path().join("gateways")).unwrap();
+    fs::remove_dir_all(cache.path()).unwrap();
 
     let local = up();
     assert_eq!(books(&local), books_of(&answer));

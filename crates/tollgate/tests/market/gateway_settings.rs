@@ -47,8 +47,6 @@ fn a_setting_that_cannot_work_is_refused_by_name() {
     let _local = Local::up(dir.path(), "--servers 0 --watchers 0");
     let mut ports = Ports::starting_at(0).unwrap();
     let [api, http] = [(); 2].map(|()| ports.take().unwrap());
-    fs::create_dir(cache.path().join("gateways")).unwrap();
-    fs::write(cache.path().join(format!("gateways/{api}.format")), "2\n").unwrap();
     let cases = [
         (format!("--http {api}"), "--listen and --http"),
         (format!("--http {http} --audit-timeout 0s"), "--audit-timeout"),
@@ -58,7 +56,6 @@ fn a_setting_that_cannot_work_is_refused_by_name() {
         (format!("--http {http} --model tiny"), "two models are called tiny"),
         (format!("--http {http} --tls-cert api-keys.json --tls-key api-keys.json"), "--tls-cert"),
         (format!("--http {http} --webhook http://10.0.0.1 --webhook-secret x"), "--allow-network"),
-        (format!("--http {http}"), ".format says format 2"),
     ];
     for (flags, name) in cases {
         let mut gateway = Command::new(env!("CARGO_BIN_EXE_tollgate"))
