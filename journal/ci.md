@@ -65,7 +65,7 @@ Seconds for `cargo test --no-run -p CRATE` on eight cores. The edit changed one 
 | The judge | 201 | 139 | 13 and 12 | 11 and 10 |
 | The gateway | 239 | 168 | 9 and 9 | 9 and 9 |
 
-The guess that `dev` was slow to rebuild was wrong for so small an edit. `quick` mostly gains on a clean build. Those builds and the third run had SQLite at `opt-level = 1`. At 2, its C file took 79 s of the first run's build, and the gateway started as it ended. The whole build took 229 s then and 227 s with the change, since the cores are full either way.
+The guess that `dev` was slow to rebuild was wrong for so small an edit. `quick` mostly gains on a clean build. Those builds and the third run had SQLite at `opt-level = 1`. At 2, its C file took 79 s of the first run's build, and the gateway started as it ended. The whole build took 229 s then and 227 s with the change, since the cores are full either way. So [that change](ci-sqlite.patch) was left out.
 
 ## What failed, or was left out
 
