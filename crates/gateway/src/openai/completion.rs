@@ -27,11 +27,13 @@ use super::payer::{self, LoggedPurchase, Payer};
 use super::records::RecordsOf;
 use super::reply::{self, AfterOneCall, Ending, Marks, Reply, Section};
 use super::request::{Endpoint, Prompt, Request};
-use super::stop::Stops;
+use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, keep_alive, logprobs, other_prompts};
 use crate::books::Nonce;
 use crate::books::keyless::Standing;
-use crate::buyer::{Bought, Buyer, EarlyEnd, Failure, HeldCredits, Purchase, Unrecorded};
+use crate::buyer::{
+    Bought, Buyer, EarlyEnd, Failure, HeldCredits, Purchase, StopStrings, Unrecorded,
+};
 use crate::directory::Lottery;
 
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
@@ -62,6 +64,9 @@ pub struct Completion {
     earlier_answer: Arc<Mutex<Option<(AnswerId, Lengths)>>>,
     stop_tokens: Vec<Token>,
     stops: Stops,
+    /// Set if an earlier release may have ended the run at one of these strings in its reasoning. Only the whole
+    /// output shows that, so none of it is streamed before its claim.
+    earlier_stops: Option<Arc<RequestedStops>>,
     marks: Marks,
     echo: Option<Echo>,
     /// The echo, until it has been sent.
@@ -124,8 +129,11 @@ impl Completion {
         let echo = request.echo.then(|| echo_of(&model, &request, &input.prompt));
         let (hang_up, is_abandoned) = HangUp::new(ticket.clone(), dispatch);
         let stops = requested.search();
+        let requested = (!request.stop.is_empty()).then(|| Arc::new(requested));
+        let earlier_stops =
+            requested.clone().filter(|_| ticket.is_inherited && first_section != Section::Answer);
         let early_end = EarlyEnd {
-            stop_strings: (!request.stop.is_empty()).then(|| Arc::new(requested) as _),
+            stop_strings: requested.map(|it| it as _),
             surplus: AfterOneCall::of(&request, &model.tokenizer),
             fits_balance: request.max_tokens.is_none(),
             is_limit_stated: request.max_tokens.is_some(),
@@ -165,6 +173,7 @@ impl Completion {
             hides_output: request.hides_output,
             wants_logprobs: request.logprobs.is_some(),
             stops,
+            earlier_stops,
             marks: Marks::new(&request),
             _hang_up: hang_up,
             echo,
@@ -182,7 +191,7 @@ impl Completion {
     pub async fn respond(mut self) -> Result<Response, ApiError> {
         if self.tokens.is_none() {
             let bought = self.bought().await?;
-            let text = self.text(&bought.output);
+            let text = self.whole_text(&bought.output);
             let (rest, ending) = self.end(bought);
             let body = self.reply.whole(&(text + &rest), ending);
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
@@ -207,7 +216,9 @@ impl Completion {
 
     /// Some of a stream's events, and whether they are its last.
     async fn step(&mut self) -> Result<(Vec<reply::Event>, bool), ApiError> {
-        while let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await {
+        while self.earlier_stops.is_none()
+            && let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await
+        {
             self.note_earlier_answer(None);
             let text = self.text(&tokens);
             let events = self.reply.events(&text, None);
@@ -216,8 +227,9 @@ impl Completion {
             }
         }
         let bought = self.bought().await?;
+        let held_back = self.earlier_stops.is_some().then(|| self.whole_text(&bought.output));
         let (rest, ending) = self.end(bought);
-        Ok((self.reply.events(&rest, Some(ending)), true))
+        Ok((self.reply.events(&(held_back.unwrap_or_default() + &rest), Some(ending)), true))
     }
 
     /// Has the response describe the answer that an earlier try bought under another id, if the purchase has found
@@ -275,6 +287,15 @@ impl Completion {
             _ => {}
         }
         Err(error)
+    }
+
+    /// The text of an `output` of which nothing has been shown, cut as the release that bought it would have.
+    fn whole_text(&mut self, output: &[Token]) -> String {
+        if let Some(earlier) = self.earlier_stops.as_ref().filter(|it| it.ended_earlier_run(output))
+        {
+            self.stops = Stops::new(earlier.earlier_text());
+        }
+        self.text(output)
     }
 
     fn text(&mut self, tokens: &[Token]) -> String {

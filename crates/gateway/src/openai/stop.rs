@@ -130,6 +130,11 @@ impl RequestedStops {
         Stops::new(self.text.clone())
     }
 
+    /// What the first releases looked for. They took the whole output for the answer.
+    pub fn earlier_text(&self) -> StopText {
+        StopText { reasoning: None, ..self.text.clone() }
+    }
+
     fn scanner_for(&self, text: StopText) -> StopScanner {
         let mut search = StopSearch::new(text);
         let tokenizer = self.tokenizer.clone();
@@ -156,7 +161,7 @@ impl StopStrings for RequestedStops {
     }
 
     fn ended_earlier_run(&self, tokens: &[Token]) -> bool {
-        let scanner = self.scanner_for(StopText { reasoning: None, ..self.text.clone() });
+        let scanner = self.scanner_for(self.earlier_text());
         tokens.iter().copied().position(scanner).is_some_and(|last| last + 1 == tokens.len())
     }
 }

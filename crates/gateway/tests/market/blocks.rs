@@ -1,12 +1,16 @@
 //! How each API shows an answer's reasoning, and a call that is cut off.
 
+use std::sync::{Arc, OnceLock};
+
 use axum::Router;
 use serde_json::{Value, json};
+use tollgate_gateway::buyer::{Purchase, StopScanner, Surplus};
+use tollgate_gateway::openai::earlier_keyed_nonce;
 use tollgate_protocol::{Delivery, Token};
 
 use crate::api::{gateway, post_to};
 use crate::bills::usage_in;
-use crate::square::{PLENTY, Square};
+use crate::square::{PLENTY, Square, purchase};
 
 const THOUGHTFUL: &str = "<think>\nhm\n</think>\n\nyes";
 
@@ -136,6 +140,85 @@ async fn a_stop_string_applies_only_to_the_answer() {
         let message = choice_for(THOUGHTFUL, json!({"stop": stop})).await["message"].take();
         assert_eq!([&message["reasoning"], &message["content"]], ["hm", content], "{stop:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_string_does_not_end_a_chat_in_white_space_before_its_reasoning() {
+    let choice = choice_for("\n<think>hm</think>yes\nno", json!({"stop": "\n"})).await;
+    assert_eq!([&choice["message"]["content"], &choice["finish_reason"]], ["yes", "stop"]);
+}
+
+/// Has a buyer end its run at this token, as the first releases did at a stop string of several tokens.
+#[derive(Debug)]
+struct EndsAt(Token);
+
+impl Surplus for EndsAt {
+    fn scanner(&self) -> StopScanner {
+        let last = self.0;
+        Box::new(move |token| token == last)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_of_a_chat_that_an_earlier_release_stopped_in_its_reasoning_ends_as_it_did_then() {
+    const OUTPUT: &str = "<think>so hm";
+    let square = Square::open().await;
+    let first_order = Arc::new(OnceLock::new());
+    let noted = first_order.clone();
+    let server = square.rogue("server", move |mut deal| {
+        noted.get_or_init(|| (deal.order.body.task.clone(), deal.prompt.clone()));
+        async move {
+            let output = Vec::from_iter(OUTPUT.bytes().map(Token::from));
+            let task = &deal.order.body.task;
+            let is_whole =
+                task.max_tokens as usize == output.len() || task.stop.contains(&b'm'.into());
+            match is_whole {
+                true => {
+                    vec![deal.says(&output), Delivery::Receipt(deal.claim(&output).await.unwrap())]
+                }
+                false => vec![Delivery::Receipt(deal.run_until_permit(&output).await.unwrap())],
+            }
+        }
+    });
+    let server = server.await;
+    let user = square.party(PLENTY).await;
+    let gateway = gateway(&square, &user).await;
+    let ask = async |key: &str, stop: &str, max_tokens: usize, stream: bool| {
+        let body = json!({"model": "tiny", "messages": [{"role": "user", "content": "hi"}], "seed": 7,
+            "max_tokens": max_tokens, "stop": stop, "stream": stream});
+        let reply = post_to(gateway.clone(), "/v1/chat/completions", Some(key), body).await;
+        assert_eq!(reply.status, 200, "{reply:?}");
+        let reasoning = if stream { "delta/reasoning_content" } else { "message/reasoning" };
+        [reasoning, "finish_reason"].map(|place| {
+            let place = format!("/choices/0/{place}");
+            String::from_iter(reply.parts.iter().filter_map(|it| it.pointer(&place)?.as_str()))
+        })
+    };
+
+    // A run of this release may reach its limit just after such a string.
+    for stream in [false, true] {
+        assert_eq!(ask("new", "m", OUTPUT.len(), stream).await, ["so hm", "length"]);
+    }
+    let (task, prompt) = first_order.get().unwrap();
+    for (stop, reasoning) in [("m", "so h"), (" hm", "so")] {
+        let mut earlier = Purchase {
+            nonce: earlier_keyed_nonce(&user, stop.trim().as_bytes()),
+            prompt: prompt.clone(),
+            sampling: task.sampling,
+            stop: task.stop.clone(),
+            max_tokens: 40,
+            ..purchase(&user, &[&server])
+        };
+        match stop.as_bytes() {
+            &[token] => earlier.stop.push(token.into()),
+            _ => earlier.early_end.surplus = Some(Arc::new(EndsAt(b'm'.into()))),
+        }
+        square.buyer.buy(earlier).await.unwrap();
+        for stream in [false, true] {
+            assert_eq!(ask(stop.trim(), stop, 40, stream).await, [reasoning, "stop"], "{stop:?}");
+        }
+    }
+    assert_eq!(square.client.overview().await.counts.claimed, 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
