@@ -1,6 +1,7 @@
 //! What a buyer makes of servers that fail or cheat.
 
-use std::sync::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -130,6 +131,45 @@ async fn an_order_that_was_claimed_while_its_buyer_paused_is_not_sent_again() {
     let purchase = purchase(&user, &[&slow.await, &busy.await]);
     let bought = square.buyer.buy(Purchase { retry_for: Duration::MAX, ..purchase }).await;
     assert_eq!(bought.unwrap().output, square.truth());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_that_is_far_back_in_the_queue_finds_the_answer_that_another_buyer_has_bought() {
+    /// As many as have places at the front of a user's line.
+    const AHEAD: usize = 16;
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let orders = Arc::new(Mutex::new(BTreeMap::<_, usize>::new()));
+    let counted = orders.clone();
+    let full = square.rogue("full", move |deal| {
+        *counted.lock().unwrap().entry(deal.order.body.nonce).or_default() += 1;
+        async { vec![Delivery::Declined(Decline::busy(BusyCause::Sales, 250))] }
+    });
+    let (full, free) = (full.await, square.plain_server("free").await);
+    let orders_of = |it: &Purchase| orders.lock().unwrap().get(&it.nonce).copied().unwrap_or(0);
+    let buyer = square.new_buyer().with_queue(Duration::from_secs(3600));
+    let ahead = [(); AHEAD].map(|()| purchase(&user, &[&full]));
+    let retry = purchase(&user, &[&full]);
+
+    let buy_elsewhere = async {
+        eventually("the retry is declined", async || orders_of(&retry) > 0).await;
+        Box::pin(square.buyer.buy(Purchase { servers: vec![free], ..retry.clone() })).await.unwrap()
+    };
+    let wait_behind = async {
+        let have_places = async || ahead.iter().all(|it| orders_of(it) > 1);
+        eventually("the front of the line is taken", have_places).await;
+        let waiting = tokio::time::timeout(
+            Duration::from_secs(120),
+            Box::pin(buyer.buy_again(retry.clone())),
+        );
+        waiting.await.expect("the retry waits for an answer that has been bought").unwrap()
+    };
+    let (bought, found) = tokio::select! {
+        ended = futures::future::join_all(ahead.iter().map(|it| Box::pin(buyer.buy(it.clone())))) => panic!("{ended:?}"),
+        both = async { tokio::join!(buy_elsewhere, wait_behind) } => both,
+    };
+    assert_eq!(found.receipt, bought.receipt);
+    assert_eq!(orders_of(&retry), 1, "it has come to the front");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -90,6 +90,9 @@ async fn a_server_sells_no_more_short_answers_than_it_could_defend_at_the_speed_
         let each = rates.shortfall(&square.manifest, lengths, account.speed);
         let all_us = account.obligations[0].answers * each.0;
         assert!((1..=slack.0).contains(&all_us), "{name}: {all_us} of {slack:?}");
+        // The slack covers one game on each answer. The further moves need a time of their own.
+        assert!(account.least_move.time.0 > 0, "{name} has declared no least time for a move");
+        assert_eq!(account.least_move.time, rates.least_move(&square.manifest));
     }
 }
 

@@ -9,6 +9,16 @@ fn chat(extra: &Value) -> Result<Request, ApiError> {
 }
 
 #[test]
+fn servers_are_ranked_by_price_only_if_the_request_sorts_them() {
+    for (sort, is_by_price) in
+        [(json!("price"), true), (json!({"by": "price"}), true), (Value::Null, false)]
+    {
+        let request = chat(&json!({"provider": {"sort": sort}})).unwrap();
+        assert_eq!(request.ranking.is_by_price, is_by_price, "{sort}");
+    }
+}
+
+#[test]
 fn settings_at_their_defaults_change_nothing() {
     let defaults = json!({"n": 1, "presence_penalty": 0.0, "logprobs": null, "tools": [],
         "logit_bias": {}, "user": "ann", "response_format": {"type": "text"}, "top_p": 1});
