@@ -26,7 +26,7 @@ The older promises about receipts, verdicts, texts and webhooks were checked in 
 
 ## The runs
 
-Each market had five replicas, two servers, two cheaters, two watchers, a standby, a mirror, and three gateways, of which two shared their books. The model was `tiny`, the build an optimised debug one, and the machine had 32 cores at loads of 60 to 420. The recorder is not part of the project. Every run that began is listed.
+Each market had five replicas, two servers, two cheaters, two watchers, a standby, a mirror, and three gateways, of which two shared their books. The model was `tiny`, the build an optimised debug one, and the machine had 32 cores at loads of 60 to 420. The recorder is not part of the project. Every run is listed, but for those that could not start: three lacked `nft`, and in four the gateway rightly refused default books on a tmpfs.
 
 | Commit | Seeds | Purchases | Tries | Faults | Broke a check |
 |---|---|---|---|---|---|
@@ -51,7 +51,7 @@ Some requests for several choices waited 240 s, where the manual says two minute
 
 **Not counted as faults:**
 
-- Thirteen calls that had received no byte paid again across a kill or an upgrade. Eight were at an upgrade, which takes a claimed order for sent. A record cannot show that a kill fell between the flush and the first byte, and one or two of the other five may have been the fault above.
+- Thirteen calls that had received no byte paid again across a kill or an upgrade. Nine were at an upgrade, which takes a claimed order for sent. A record cannot show that a kill fell between the flush and the first byte, and one or two of the other four may have been the fault above.
 - `spent` ended above `limit` for 8 of 72 keys. Each had keyed answers that were also asked for at the gateway with other books, and was within its limit without those. Books list such an answer whoever ordered it, so a limit is exact only within one set of books.
 - Books that were restored from an older backup lacked 470 later answers, and 37 calls with no key paid again across a restore of the books. The manual states both.
 
