@@ -36,7 +36,7 @@ fn log_time_regains_its_pace_between_regions_after_a_spell_of_slow_disks() {
         run.pass(8000);
         let after_ms = run.gain_ms(5000);
         assert!(
-            before_ms.min(after_ms) >= 4500,
+            before_ms >= 4500 && after_ms * 100 >= before_ms * 95,
             "{before_ms} ms and then {after_ms}, with seed {seed}"
         );
     }
