@@ -45,7 +45,7 @@ The recorder's checks did fail on doctored records: a repeated sample, one credi
 **A call that ended on a full disk paid again.** The write that lets go of a purchase failed, and nothing repeated it. The purchase stayed held by a living gateway, so the retry bought anew, though no byte had gone out. Staged, five calls paid for ten answers, in three runs of three. `89623a48` paid for five. The simulator missed it, since its disk fails one write and not the next. The gateway now repeats that write, and the staged case holds at `87ad34e8`.
 
 **After a restore of the judge, a limited key can wait for minutes.** Seven purchases gave up after 429s, in two of three markets with restores. Credits were still held at the end, as the manual says of an undone order that did not end at a stop. Which orders held them was not traced. This was no starvation: the waits were 120 s to the second.
-Some requests for several choices waited 240 s, where the manual says two minutes. By reading, `fund_choices` waits a second time for a retry, as it did at `89623a48`. That is open.
+Some requests for several choices waited 240 s, where the manual says two minutes. By reading, `fund_choices` waits a second time for a retry, as it did at `89623a48`. The manual now states that wait.
 
 **An unmarked retry of a seeded stream paid again** after `audit_timeout`. Its tokens had gone out, so the rule requires that, and the recorder now counts it apart. The manual's "a retry waits on" is true there only of a key or a marked retry.
 
