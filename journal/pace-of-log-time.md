@@ -81,3 +81,8 @@ A round also [runs slowly in place of stopping](bug-Y1-freezes-on-separate-machi
 | 1800005721 | Not traced: it gives another run at `89623a48`. It too had two emptied replicas | | |
 
 judge `a_candidate_sends_its_snapshot_at_once_though_a_quorum_could_store_entries` holds the first. Three tries at staging it in the simulator did not meet the case. After these changes, 300 fresh runs from seed 2710000000 and 30 of crowds from 2720000000 broke no promise.
+
+## The simulator does not show the fault between regions
+
+`log_time_regains_its_pace_between_regions_after_a_spell_of_slow_disks` passes with the ticker's fix taken out, at round trips of 160, 164 and 180 ms. So only the ticker's model check guards that fix.
+From 190 ms on, the run breaks the check of pace in its first 5 s, with the fix or without it: the first leader comes after more than 3 s.
