@@ -34,7 +34,8 @@ Each was a fresh checkout on a new machine with 32 virtual cores of an AMD EPYC,
 | 2. Searches on idle time, and ten library tests at once on ten cores | Stopped unfinished at 1,020 s. The libraries were two thirds done after 530 s, since many of their tests wait. The build took 480 s and got 17 cores' worth with none idle, so the host was probably busy |
 | 3. Sixteen library tests at once on twelve cores | 937 s. Three tests failed, for a circle of imports, stale names in a document and a broken promise in the simulator. None failed by a deadline |
 
-In the third run, every stage with deadlines had ended by 738 s, and up to 72% of the cores were idle after that. So the count of instructions now has one of the libraries' cores to itself, and the model searches run before the simulations. That layout has not been timed here. The estimate is 850 s.
+In the third run, every stage with deadlines had ended by 738 s, and up to 72% of the cores were idle after that. So the count of instructions now has one of the libraries' cores to itself, and the model searches run before the simulations. We guessed 850 s for that layout. It took 935 s in a fresh clone at `901dd0ec`, with other tests on the machine during its build: the model searches and the simulations still end last, one after the other.
+One test failed in that run. `tokens_and_health_are_where_vllm_has_them` asked for `/health` without waiting for the gateway's first probe of its server, and now waits.
 
 ## What each change gains
 

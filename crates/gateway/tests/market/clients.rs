@@ -11,7 +11,7 @@ use tollgate_protocol::{Delivery, Lengths, Token};
 use tower::ServiceExt;
 
 use crate::api::gateway;
-use crate::square::{PLENTY, Square, TARIFF};
+use crate::square::{PLENTY, Square, TARIFF, eventually};
 
 const CHAT: &str = "/v1/chat/completions";
 const END: Token = 256;
@@ -288,7 +288,7 @@ async fn tokens_and_health_are_where_vllm_has_them() {
     let tokens = whole(&api, "/tokenize", json!({"prompt": "hi"})).await;
     assert_eq!((&tokens["tokens"], &tokens["count"]), (&json!([104, 105]), &json!(2)));
     assert_eq!(whole(&api, "/detokenize", json!({"tokens": [104, 105]})).await["prompt"], "hi");
-    assert_eq!(health(api).await, 200);
+    eventually("the server has answered a probe", async || health(api.clone()).await == 200).await;
     let deserted = Square::open().await;
     assert_eq!(health(gateway(&deserted, &deserted.party(PLENTY).await).await).await, 503);
 }
