@@ -122,6 +122,7 @@ and [rejoining](rejoining.md).
 | [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |
 | [work-meter](work-meter.md) | The 1 ms by a meter, without the disk, and by the clock beside a control |
 | [cost-of-closing-the-holes](cost-of-closing-the-holes.md) | What the meter, credit and overflow checks cost a storm, and where the judge's extra time goes |
+| [cost-of-right-answers](cost-of-right-answers.md) | What the one store, sealed evidence and the new clock cost a storm and a purchase, and 18 workloads run on them |
 
 | The parties | |
 |---|---|
