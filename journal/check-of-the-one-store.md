@@ -85,3 +85,15 @@ These were read, and not run.
 | `load`'s surge crosses `--round-trip` | Another workload where that is set, so its figures do not compare with earlier ones |
 
 **Not covered:** power cuts, hung disks, TLS, real tokenizers, log-probabilities, short retention, and full disks of any role but the gateway.
+
+## The last run
+
+The same recorder ran on fresh seeds 31 to 37, on a build of `901dd0ec`: seven markets, 5,191 purchases, 19,156 tries and 261 faults. No sample reached two calls, no limit was passed, and the books equalled the judge's.
+Its check of payments flagged two purchases. Both were sampled, audited and had no key or retry header, and neither client had received a byte.
+
+| Seed | What the record shows | The stated case that it fits |
+|---|---|---|
+| 33 | The client hung up, and its gateway was paused 40 ms later for 14 s. Its retries at a peer bought a second answer | A retry with no header, while the first gateway is paused |
+| 36 | The books were moved during the first try, whose answer was paid for. The retry was a new purchase, and got a 402 at the key's limit | A retry that reaches books which were moved |
+
+Both were matched by their times, and not traced in the gateways' logs. The check has no excuse for them, so those two runs count as failed.

@@ -165,7 +165,9 @@ def time_tokenizing(client: Client, case: Case, repeats: int) -> None:
     tokens = time_query(client, case.name, "/tokenize", bodies["/v1/chat/completions"], repeats)["tokens"]
     counted = time_query(client, case.name, "/v1/messages/count_tokens", bodies["/v1/messages"], repeats)
     text = time_query(client, case.name, "/detokenize", {"tokens": tokens}, repeats)["prompt"]
-    assert counted["input_tokens"] == len(tokens) >= (LONG_TOKENS if case is LONG else 1)
+    assert counted["input_tokens"] >= len(tokens) >= (LONG_TOKENS if case is LONG else 1)
+    is_steered = bool(case.schema) or any(tool.get("strict") for tool in case.tools)
+    assert (counted["input_tokens"] > len(tokens)) == is_steered, "the count includes the steering"
     assert text.count(SENTENCE.strip()) == case.turns * case.sentences_a_turn + len(case.tools)
 
 
