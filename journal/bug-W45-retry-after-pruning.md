@@ -24,7 +24,7 @@ By default the window is seven days, so this needed an audit that was open for l
 **The cause.** The judge kept an answer's tokens for `--retention` after its window, and beyond that only while it was pending. So the act that settled it dropped them.
 A long game did the same, and so did an audit that was given up. An answer that was settled just before its retention ran out kept its tokens only for the rest of it.
 
-**The fix** (`rules/src/retention.rs`). The retention counts from the window's close or from the settlement, whichever is later.
+**The fix** (`rules/src/answers/retention.rs`). The retention counts from the window's close or from the settlement, whichever is later.
 An answer is marked as late if a game or an audit keeps it pending past its window. The pruning cursor spares a late answer's tokens, as it does a pending one's.
 Its settlement puts it in a queue, from which ticks prune at most 32 each. The queue's rows are in the store, so snapshots, backups and mirrors have them, and memory holds only two numbers.
 

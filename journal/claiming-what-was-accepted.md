@@ -6,7 +6,7 @@ In an outside trial (SmolLM2-1.7B, 8 buyers, a horizon of 60 s) a server had fin
 beside its own sales. The result was low. It had no pending answer yet, so it declared the lower speed, and its open sales no longer fitted under the cap.
 
 The judge knows nothing of a run until its claim. So everything that it checks at a claim can change between the server's yes and that claim. Reading
-`rules/src/claim.rs` from top to bottom gave the whole list.
+`rules/src/answers/claim.rs` from top to bottom gave the whole list.
 
 | What the judge checks | How the server could spoil it | Now |
 |---|---|---|

@@ -1,6 +1,6 @@
 //! How much deferred work one entry of the log may do.
 
-use crate::dispute::Dispute;
+use crate::disputes::dispute::Dispute;
 use crate::paging::Observer;
 
 /// The work left to one call, in units of what one game's deferred step takes: a few hundred

@@ -2,7 +2,7 @@
 
 use tollgate_protocol::{Event, Insider};
 
-use crate::blocks::Blocks;
+use crate::rows::blocks::Blocks;
 
 #[derive(Default)]
 pub(crate) struct EventBuffer(Blocks<Item>);

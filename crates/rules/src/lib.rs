@@ -3,11 +3,11 @@
 //! It has no clock, socket, thread or randomness, and knows nothing of transformers: to it a model
 //! is a [`Manifest`](tollgate_protocol::Manifest), and a run is a sequence of roots.
 //!
-//! To follow an answer, read `claim` (it is filed), `entry` and `game` (it is disputed), `verdict` (it
-//! is settled), `payout` and `forfeits` (bonds go back, or to the winners) and `tick` (time passes). The game itself is the crate
-//! `game-tree`, which `tree_host` gives its rows, clocks and money. `clock` has the deadlines, `quote`,
-//! `tariff` and `ledger` the money, and `audit` the replays that the judge demands. `reports` says how far
-//! the watchers have got, and `payment` pays for the answers that they have passed.
+//! To follow an answer, read `answers::claim` (it is filed), then in `disputes` the modules `entry` and `game` (it is
+//! disputed), `verdict` (it is settled), `payout` and `forfeits` (bonds go back, or to the winners), and last `tick`
+//! (time passes). The game itself is the crate `game-tree`, which `disputes::tree_host` gives its rows, clocks and money.
+//! `clock` has the deadlines, `prices` and `accounts` the money, and `audit` the replays that the judge demands.
+//! `answers::reports` says how far the watchers have got, and `answers::payment` pays for the answers that they have passed.
 //! `rows` and `paging` keep all that in a store, and decide nothing. No rule can reach the store: one that
 //! asks for a row which is not in memory is refused, and is run again once the row has been loaded.
 //!
@@ -25,51 +25,19 @@
 // with it.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
-mod admin;
-mod answer;
+mod accounts;
+mod answers;
 mod audit;
-mod audit_stage;
-mod auditor;
-mod backups;
-mod blocks;
 mod budget;
-mod claim;
 mod clock;
-mod dispute;
-mod effort;
-mod entry;
+mod disputes;
 mod event_buffer;
-mod forfeits;
-mod game;
-mod import;
-mod inline_vec;
-mod late_refund;
-mod ledger;
-mod lost_tokens;
-mod numbers;
-mod obligations;
-mod open_audits;
-mod outlook;
 mod paging;
-mod payment;
-mod payout;
-mod players;
-mod pruning;
+mod prices;
 mod query;
-mod quote;
-mod raises;
-mod readers;
-mod recent;
-mod reports;
-mod retention;
-mod rosters;
 mod rows;
 mod state;
-mod status;
-mod tariff;
 mod tick;
-mod tree_host;
-mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
@@ -77,18 +45,20 @@ use tollgate_protocol::{
     SignedDigest, Status, Transaction, Verifier, all_valid,
 };
 
-pub use crate::import::{EarlierDispute, EarlierGame, EarlierPayout, EarlierRound, receipt_in_row};
-pub use crate::outlook::Outlook;
+pub use crate::answers::retention::LiveAnswers;
+pub use crate::clock::outlook::Outlook;
+pub use crate::disputes::import::{
+    EarlierDispute, EarlierGame, EarlierPayout, EarlierRound, receipt_in_row,
+};
 use crate::paging::DisputeCache;
 pub use crate::paging::{FORMAT, GENESIS, GRACE, Observer, PREFETCHED_CHECKS, check_genesis};
+pub use crate::prices::quote::{Quote, audit_price, seat_bond};
+pub use crate::prices::tariff::{default_tariff, least_tariff};
 pub use crate::query::{AssertionCopy, NextMove};
-pub use crate::quote::{Quote, audit_price, seat_bond};
-pub use crate::retention::LiveAnswers;
 pub use crate::rows::{
     FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,
 };
 use crate::state::State;
-pub use crate::tariff::{default_tariff, least_tariff};
 
 /// What the judge's log is made of.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,14 +8,14 @@ use tollgate_protocol::{
     Refusal, Root, SequenceNo, Work,
 };
 
-use crate::audit_stage::Undrawn;
+use crate::accounts::ledger::Ledger;
+use crate::answers::reports::Frontiers;
+use crate::audit::open_audits::OpenAudits;
+use crate::audit::rosters::Rosters;
+use crate::audit::stage::Undrawn;
 use crate::event_buffer::EventBuffer;
-use crate::ledger::Ledger;
-use crate::numbers::{AccountNo, ModelNo, TenureNo};
-use crate::open_audits::OpenAudits;
-use crate::reports::Frontiers;
-use crate::rosters::Rosters;
 use crate::rows::Resident;
+use crate::rows::numbers::{AccountNo, ModelNo, TenureNo};
 
 pub(crate) struct State {
     pub rows: Resident,
@@ -26,7 +26,7 @@ pub(crate) struct State {
     /// What is left of the grace after an upgrade. Ticks use it up before they move log time.
     pub grace_ms: u64,
     pub ledger: Ledger,
-    /// The answers before the pruning cursor whose tokens are [spared](crate::retention). It mirrors their rows.
+    /// The answers before the pruning cursor whose tokens are [spared](crate::answers::retention). It mirrors their rows.
     pub spared: BTreeSet<AnswerNo>,
     /// When each dispute next needs attention. It mirrors their alarms.
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
@@ -55,7 +55,7 @@ pub(crate) struct Head {
     pub pruning_cursor: AnswerNo,
     /// The settled answers whose tokens that cursor spares.
     pub expiries: Expiries,
-    /// The first answer whose games the operator has not had [pruned](crate::pruning).
+    /// The first answer whose games the operator has not had [pruned](crate::answers::pruning).
     pub pruned_before: AnswerNo,
     /// The claims that wait for their draw. The leader makes it within a tick or so.
     pub undrawn: BTreeMap<AnswerNo, Undrawn>,
@@ -67,7 +67,7 @@ pub(crate) struct Head {
     pub is_behind: bool,
 }
 
-/// Who may [read](crate::readers) every answer. It is saved whole.
+/// Who may [read](crate::answers::readers) every answer. It is saved whole.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Readers {
     pub is_public: bool,
@@ -81,7 +81,7 @@ pub(crate) struct Readers {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Finality {
     pub frontiers: Frontiers,
-    /// The models whose [payments](crate::payment) lag behind the common cursor.
+    /// The models whose [payments](crate::answers::payment) lag behind the common cursor.
     pub held: BTreeMap<ModelNo, HeldCursor>,
     /// When each model last had a seat end that its party did not give up.
     pub seat_lost_at: BTreeMap<ModelNo, LogTime>,
@@ -95,7 +95,7 @@ pub(crate) struct HeldCursor {
     pub waits_for: LogTime,
 }
 
-/// A settled answer in the queue of those whose tokens are [spared](crate::retention).
+/// A settled answer in the queue of those whose tokens are [spared](crate::answers::retention).
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Expiry {
     pub answer: AnswerNo,

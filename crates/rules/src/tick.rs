@@ -6,11 +6,11 @@ use tollgate_protocol::{AnswerNo, Event, LogTime, Refusal, Status};
 
 use crate::audit::AuditDeferredWork;
 use crate::budget::Budget;
-use crate::dispute::Dispute;
+use crate::disputes::dispute::Dispute;
+use crate::disputes::players::{Owed, Stance};
+use crate::disputes::tree_host::TreeHost;
 use crate::paging::Pager;
-use crate::players::{Owed, Stance};
 use crate::state::State;
-use crate::tree_host::TreeHost;
 use crate::{Observer, Rules, Store};
 
 /// One step of the work that a dispute has deferred.

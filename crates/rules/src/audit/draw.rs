@@ -15,14 +15,14 @@
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerNo, Entropy, Refusal, Side};
 
-use crate::answer::Answer;
-use crate::audit_stage::{Cause, Commission, Stage, Undrawn};
-use crate::auditor::List;
+use crate::answers::answer::Answer;
+use crate::audit::auditor::List;
+use crate::audit::stage::{Cause, Commission, Stage, Undrawn};
 use crate::budget::Budget;
-use crate::dispute::Dispute;
-use crate::effort::Effort;
-use crate::numbers::AccountNo;
-use crate::players::{is_beaten, loss};
+use crate::clock::effort::Effort;
+use crate::disputes::dispute::Dispute;
+use crate::disputes::players::{is_beaten, loss};
+use crate::rows::numbers::AccountNo;
 use crate::state::State;
 use crate::{Observer, Rules, Store};
 

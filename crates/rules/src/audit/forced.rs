@@ -6,10 +6,10 @@
 
 use tollgate_protocol::Credits;
 
-use crate::answer::Answer;
-use crate::audit_stage::{Cause, Commission, Stage};
-use crate::numbers::AccountNo;
-use crate::quote::audit_price;
+use crate::answers::answer::Answer;
+use crate::audit::stage::{Cause, Commission, Stage};
+use crate::prices::quote::audit_price;
+use crate::rows::numbers::AccountNo;
 use crate::state::State;
 
 impl State {

@@ -15,19 +15,23 @@
 //! A pass is paid at once and is never taken back. To punish it when the answer later falls would let
 //! a server frame its auditor, by throwing a game on a right answer.
 
+pub(crate) mod auditor;
 mod draw;
 mod forced;
+pub(crate) mod open_audits;
+pub(crate) mod rosters;
 mod seat;
+pub(crate) mod stage;
 
 use tollgate_protocol::{
     AuditStatus, AuditView, Credits, Event, LogTime, PassProof, Refusal, SequenceNo, Side,
 };
 
-use crate::answer::Answer;
-use crate::audit_stage::{Audit, Cause, Commission, Stage, Undrawn};
-use crate::auditor::List;
+use crate::answers::answer::Answer;
+use crate::audit::auditor::List;
+use crate::audit::stage::{Audit, Cause, Commission, Stage, Undrawn};
 use crate::clock::Debt;
-use crate::numbers::AccountNo;
+use crate::rows::numbers::AccountNo;
 use crate::state::State;
 
 /// An audit that is past its wait looks again after this fraction of it.

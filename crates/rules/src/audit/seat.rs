@@ -7,7 +7,7 @@
 //! A seat that is left is drawn no more, but must finish the audits that it has. A seat that is lost ends
 //! at a stroke: its audits name its *tenure*, which then no longer exists. Ticks have them drawn again.
 //!
-//! A seat that is taken owes [reports](crate::reports), and is left if it misses one. So does a seat that is
+//! A seat that is taken owes [reports](crate::answers::reports), and is left if it misses one. So does a seat that is
 //! *suspended*: that is drawn no more, but keeps its bond and its place. A watcher can thus stop with no risk of
 //! missing a new audit, and lies still wait for its return.
 //!
@@ -20,11 +20,11 @@ use tollgate_protocol::{
     SeatView, SequenceNo, Staffing,
 };
 
-use crate::answer::Answer;
-use crate::auditor::{Awaited, List, Seat, Tenure};
-use crate::numbers::{AccountNo, ModelNo, TenureNo};
-use crate::quote::seat_bond;
-use crate::reports::SeatId;
+use crate::answers::answer::Answer;
+use crate::answers::reports::SeatId;
+use crate::audit::auditor::{Awaited, List, Seat, Tenure};
+use crate::prices::quote::seat_bond;
+use crate::rows::numbers::{AccountNo, ModelNo, TenureNo};
 use crate::state::State;
 
 impl State {

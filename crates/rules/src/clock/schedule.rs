@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::Allowance;
 use tollgate_protocol::{LogTime, Speed, Work};
 
-use crate::effort::Effort;
+use crate::clock::effort::Effort;
 
 /// One server's.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

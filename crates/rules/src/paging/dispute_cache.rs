@@ -13,14 +13,14 @@ use tollgate_protocol::{AnswerNo, Refusal, Status};
 use super::by_answer::ByAnswer;
 use super::records::answer_key;
 use super::{Observer, Paged, Pager};
-use crate::answer::Answer;
-use crate::dispute::Dispute;
-use crate::numbers::AccountNo;
+use crate::answers::answer::Answer;
+use crate::answers::status::pending;
+use crate::disputes::dispute::Dispute;
+use crate::rows::numbers::AccountNo;
 use crate::rows::{
     MISS, Pages, ROW_OVERHEAD_BYTES, Rows, Store, Table, Weight, charge_cached_row, prefetch,
 };
 use crate::state::State;
-use crate::status::pending;
 
 #[derive(Default)]
 pub(crate) struct DisputeCache {

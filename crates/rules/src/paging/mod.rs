@@ -21,8 +21,8 @@ pub(crate) use self::dispute_cache::DisputeCache;
 pub use self::prefetch::PREFETCHED_CHECKS;
 pub use self::saving::{FORMAT, GENESIS, GRACE, check_genesis};
 use crate::Rules;
-use crate::dispute::Dispute;
-use crate::numbers::AccountNo;
+use crate::disputes::dispute::Dispute;
+use crate::rows::numbers::AccountNo;
 use crate::rows::{MISS, Store};
 use crate::state::State;
 

@@ -12,8 +12,8 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, Sealed, encode,
 };
 
-use crate::answer::Answer;
-use crate::dispute::Dispute;
+use crate::answers::answer::Answer;
+use crate::disputes::dispute::Dispute;
 use crate::rows::{Item, Store, Table, decode};
 use crate::state::{Expiry, State};
 
@@ -43,7 +43,7 @@ fn indexed_reply(assertion: &Assertion) -> Option<Reply> {
     assertion.reply.filter(|_| assertion.no.0 as usize >= Assertion::PER_PAGE)
 }
 
-/// The key of a place in the [queue](crate::retention) of spared tokens. It is longer than an answer's.
+/// The key of a place in the [queue](crate::answers::retention) of spared tokens. It is longer than an answer's.
 fn expiry_key(place: u64) -> Vec<u8> {
     encode(&(b'e', place.to_be_bytes()))
 }

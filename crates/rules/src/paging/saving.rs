@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use tollgate_protocol::{Genesis, encode};
 
 use super::DisputeCache;
-use crate::dispute::Dispute;
+use crate::accounts::ledger::Ledger;
+use crate::audit::open_audits::OpenAudits;
+use crate::audit::rosters::Rosters;
+use crate::disputes::dispute::Dispute;
 use crate::event_buffer::EventBuffer;
-use crate::ledger::Ledger;
-use crate::open_audits::OpenAudits;
-use crate::rosters::Rosters;
 use crate::rows::{FIRST_GAMES, FIRST_TOKENS, Resident, Rows, Store, Table};
 use crate::state::{Finality, Head, State};
 use crate::{ForeignStore, Rules};

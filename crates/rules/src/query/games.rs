@@ -11,10 +11,10 @@ use tollgate_protocol::{
 };
 
 use super::{account_from, page};
-use crate::dispute::Dispute;
-use crate::numbers::AccountNo;
-use crate::players::{Player, Stance, account, defender_id, player_key, stance_key};
+use crate::disputes::dispute::Dispute;
+use crate::disputes::players::{Player, Stance, account, defender_id, player_key, stance_key};
 use crate::rows::Item;
+use crate::rows::numbers::AccountNo;
 use crate::{Rules, Store};
 
 pub(super) const LAST_ASSERTION: AssertionNo = AssertionNo(u32::MAX);

@@ -11,7 +11,7 @@ use tollgate_protocol::{
 };
 
 pub use self::tree::{AssertionCopy, NextMove};
-use crate::numbers::AccountNo;
+use crate::rows::numbers::AccountNo;
 use crate::{LiveAnswers, Rules, Store};
 
 /// What one page may cost, in units of about one row read or 100 bytes sent.

@@ -8,7 +8,7 @@ use tollgate_protocol::{
 };
 
 use super::games::{LAST_ASSERTION, imported_assertion, newest_assertion};
-use crate::players::{account, defender_id, stance_key, standby_id};
+use crate::disputes::players::{account, defender_id, stance_key, standby_id};
 use crate::rows::Key;
 use crate::{Rules, Store};
 

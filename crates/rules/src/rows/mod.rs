@@ -2,7 +2,10 @@
 //!
 //! [`paging`](crate::paging) decides which rows are in memory.
 
+pub(crate) mod blocks;
 mod dissections;
+pub(crate) mod inline_vec;
+pub(crate) mod numbers;
 mod paged_list;
 mod resident;
 mod stack;

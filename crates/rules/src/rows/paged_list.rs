@@ -19,7 +19,7 @@ use tollgate_protocol::{AnswerNo, LogTime, Refusal};
 
 use super::MISS;
 use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
-use crate::inline_vec::InlineVec;
+use crate::rows::inline_vec::InlineVec;
 
 /// Wide enough for a player and an assertion together.
 pub(crate) type Key = u128;

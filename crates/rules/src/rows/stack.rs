@@ -8,7 +8,7 @@ use tollgate_protocol::{AnswerNo, Refusal, encode};
 
 use super::Resident;
 use super::store::{Table, decode};
-use crate::inline_vec::InlineVec;
+use crate::rows::inline_vec::InlineVec;
 
 const PER_ROW: usize = 32;
 

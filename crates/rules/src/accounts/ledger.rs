@@ -1,0 +1,391 @@
+//! Accounts, and the only code that moves credits.
+//!
+//! Each operation takes from one place exactly what it gives to another, so credits are conserved:
+//! those issued are those in accounts plus those burned. Each also asserts that. The sum over all
+//! accounts is counted when the ledger is opened and kept up from then on, so it takes constant time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{
+    Credits, Fund, Funds, LeastMove, LogTime, Offer, PartyKey, Processes, Record, Refusal,
+};
+
+use crate::accounts::obligations::Obligations;
+use crate::accounts::raises::Raises;
+use crate::answers::recent::Recent;
+use crate::audit::auditor::Auditor;
+use crate::clock::{Clock, Postponed};
+use crate::rows::blocks::Blocks;
+use crate::rows::numbers::{AccountNo, ModelNo};
+
+/// The models on which a party's claims are taken.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Sells {
+    Any,
+    /// It has confined itself to this one, or to none.
+    Only(Option<ModelNo>),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Account {
+    pub key: PartyKey,
+    funds: Funds,
+    /// The fees of its challenges, and the prices of its pending answers' audits, that have been neither
+    /// lost nor repaid, since it last unstaked.
+    fees_advanced: Credits,
+    pub clock: Clock,
+    pub record: Record,
+    pub obligations: Obligations,
+    pub recent: Recent,
+    pub raises: Raises,
+    pub offer_version: u64,
+    pub offer: Option<Box<Offer>>,
+    pub offer_expires_at: LogTime,
+    pub sells: Sells,
+    pub standby: Option<PartyKey>,
+    pub standby_version: u64,
+    pub auditor: Option<Box<Auditor>>,
+    /// The part of its locked stake that is held for [late refunds](crate::answers::late_refund).
+    pub held_for_refunds: Credits,
+    pub processes: Processes,
+    /// The bonds of its open games as a volunteer. They are locked, but for those that its seat stands for.
+    pub volunteer_bonds: Credits,
+    pub postponed: Postponed,
+    pub least_move: LeastMove,
+    #[borsh(skip)]
+    is_changed: bool,
+    #[borsh(skip)]
+    is_reported: bool,
+}
+
+impl Account {
+    fn new(key: PartyKey) -> Self {
+        Self {
+            key,
+            funds: Funds::default(),
+            fees_advanced: Credits::ZERO,
+            clock: Clock::default(),
+            record: Record::default(),
+            obligations: Obligations::default(),
+            recent: Recent::default(),
+            raises: Raises::default(),
+            offer_version: 0,
+            offer: None,
+            offer_expires_at: LogTime(0),
+            sells: Sells::Any,
+            standby: None,
+            standby_version: 0,
+            auditor: None,
+            held_for_refunds: Credits::ZERO,
+            processes: Processes::default(),
+            volunteer_bonds: Credits::ZERO,
+            postponed: Postponed::default(),
+            least_move: LeastMove::default(),
+            is_changed: false,
+            is_reported: false,
+        }
+    }
+
+    pub fn funds(&self) -> Funds {
+        self.funds
+    }
+
+    /// All its credits, whatever they are set aside for.
+    fn held(&self) -> Credits {
+        self.funds.balance + self.funds.escrowed + self.staked()
+    }
+
+    pub fn staked(&self) -> Credits {
+        self.funds.stake + self.funds.locked
+    }
+
+    /// Whether it has anything locked that it may have to make a move for.
+    pub fn is_at_risk(&self) -> bool {
+        self.funds.locked > self.held_for_refunds
+    }
+
+    /// What counts toward the least stake. Fees do, so that a party stops being bonded only by losing
+    /// or by unstaking, and never by what an opponent does. They buy no bond cheaply, being burned.
+    pub fn committed(&self) -> Credits {
+        self.staked() + self.fees_advanced
+    }
+
+    /// So much of the fees that it has advanced is repaid, or belongs to a game that it has lost.
+    pub fn write_off_fees(&mut self, amount: Credits) {
+        self.fees_advanced -= amount.min(self.fees_advanced);
+    }
+}
+
+/// One of the four places in which an account holds credits.
+type Pocket = fn(&mut Funds) -> &mut Credits;
+const BALANCE: Pocket = |funds| &mut funds.balance;
+const ESCROWED: Pocket = |funds| &mut funds.escrowed;
+const STAKE: Pocket = |funds| &mut funds.stake;
+const LOCKED: Pocket = |funds| &mut funds.locked;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    accounts: Blocks<Account>,
+    by_key: BTreeMap<PartyKey, AccountNo>,
+    /// A batch is hundreds of transactions by one signer; this saves looking it up for each.
+    last_signer: Option<(PartyKey, AccountNo)>,
+    /// A tree, since a vector would now and then have one transaction move a megabyte.
+    changed: BTreeSet<AccountNo>,
+    changes: u64,
+    /// The accounts that have changed since they were reported to a mirror's archive. A replica
+    /// reports none, so it finds them all here already and pays nothing for each change.
+    unreported: BTreeSet<AccountNo>,
+    /// The accounts that have an offer, listed or not.
+    pub sellers: BTreeSet<AccountNo>,
+    pub issued: Credits,
+    pub burned: Credits,
+    /// The sum of [`Account::held`].
+    held: Credits,
+}
+
+impl Ledger {
+    /// A ledger whose accounts are yet to be [pushed](Self::push).
+    pub fn new(issued: Credits, burned: Credits) -> Self {
+        Self { issued, burned, ..Self::default() }
+    }
+
+    /// Grows with every change to an account.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// How many accounts have changed since they were last [taken](Self::take_changed).
+    pub fn changed_accounts(&self) -> usize {
+        self.changed.len()
+    }
+
+    pub fn take_changed(&mut self) -> Option<(AccountNo, &Account)> {
+        let no = self.changed.pop_first()?;
+        let account = &mut self.accounts[no.0];
+        account.is_changed = false;
+        Some((no, account))
+    }
+
+    /// See [`Rules::ledger_page`](crate::Rules::ledger_page).
+    pub fn page(&self, turn: u64) -> (Credits, Credits, Vec<(PartyKey, Funds)>) {
+        const ACCOUNTS: u32 = 1024;
+        let len = self.accounts.len();
+        let first = (turn % u64::from(len.div_ceil(ACCOUNTS).max(1))) as u32 * ACCOUNTS;
+        let accounts = (first..len.min(first + ACCOUNTS)).map(|no| &self.accounts[no]);
+        (self.issued, self.burned, accounts.map(|it| (it.key, it.funds)).collect())
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = AccountNo> {
+        (0..self.accounts.len()).map(AccountNo)
+    }
+
+    pub fn take_unreported(&mut self) -> Option<AccountNo> {
+        let no = self.unreported.pop_first()?;
+        self.accounts[no.0].is_reported = true;
+        Some(no)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = PartyKey> {
+        self.by_key.keys().copied()
+    }
+
+    pub fn find(&self, key: PartyKey) -> Option<AccountNo> {
+        self.by_key.get(&key).copied()
+    }
+
+    /// As [`find`](Self::find), for a key that is likely to be asked for again at once.
+    pub fn signer(&mut self, key: PartyKey) -> Option<AccountNo> {
+        if self.last_signer.is_none_or(|(last, _)| last != key) {
+            self.last_signer = self.find(key).map(|no| (key, no));
+        }
+        self.last_signer.map(|(_, no)| no)
+    }
+
+    /// The party's account, if `fund` holds what is `needed`.
+    pub fn covering(
+        &self,
+        party: Option<AccountNo>,
+        fund: Fund,
+        needed: Credits,
+    ) -> Result<AccountNo, Refusal> {
+        let available = party.map_or(Credits::ZERO, |party| match fund {
+            Fund::Balance => self[party].funds.balance,
+            Fund::Stake => self[party].funds.stake,
+        });
+        party.filter(|_| available >= needed).ok_or(Refusal::Unfunded { fund, needed, available })
+    }
+
+    pub fn issue(&mut self, key: PartyKey, amount: Credits) {
+        let to = self.find(key).unwrap_or_else(|| self.push(Account::new(key)));
+        self.issued += amount;
+        assert!(self.issued <= Credits::SUPPLY, "no sum of credits can saturate");
+        self[to].funds.total_issued += amount;
+        self.change(to, |funds| funds.balance += amount);
+        self.assert_conserved();
+    }
+
+    pub fn stake(&mut self, party: AccountNo, amount: Credits) {
+        self.transfer((party, BALANCE), (party, STAKE), amount);
+        self[party].funds.total_staked += amount;
+    }
+
+    pub fn unstake(&mut self, party: AccountNo, amount: Credits) {
+        self.transfer((party, STAKE), (party, BALANCE), amount);
+        self[party].funds.total_unstaked += amount;
+        self[party].fees_advanced = Credits::ZERO;
+    }
+
+    pub fn escrow(&mut self, user: AccountNo, price: Credits) {
+        self.transfer((user, BALANCE), (user, ESCROWED), price);
+    }
+
+    /// A challenger pays a user for what that has in escrow.
+    pub fn buy_escrow(&mut self, challenger: AccountNo, user: AccountNo, price: Credits) {
+        self.transfer((challenger, BALANCE), (user, BALANCE), price);
+        self.transfer((user, ESCROWED), (challenger, ESCROWED), price);
+    }
+
+    /// Pays out of an escrow: to the server, or back to its owner.
+    pub fn release(&mut self, payer: AccountNo, to: AccountNo, price: Credits) {
+        self.transfer((payer, ESCROWED), (to, BALANCE), price);
+    }
+
+    /// Pays for a drawn audit out of what `server` has locked. That counts as stake until the answer is
+    /// settled, so that no draw takes a server under the least stake.
+    pub fn advance_audit_price(&mut self, server: AccountNo, auditor: AccountNo, price: Credits) {
+        self.award(server, auditor, price);
+        self[server].fees_advanced += price;
+    }
+
+    /// Pays for an answer out of an escrow. What `server` has `advanced` for its audit goes back to its stake.
+    pub fn pay(&mut self, payer: AccountNo, server: AccountNo, price: Credits, advanced: Credits) {
+        let restaked = advanced.min(price);
+        self.transfer((payer, ESCROWED), (server, STAKE), restaked);
+        self.release(payer, server, price - restaked);
+        self[server].write_off_fees(advanced);
+    }
+
+    pub fn lock(&mut self, party: AccountNo, amount: Credits) {
+        self.transfer((party, STAKE), (party, LOCKED), amount);
+    }
+
+    pub fn unlock(&mut self, party: AccountNo, amount: Credits) {
+        self.transfer((party, LOCKED), (party, STAKE), amount);
+    }
+
+    /// Locks the price of an answer that has just been paid for.
+    pub fn hold(&mut self, server: AccountNo, price: Credits) {
+        self.lock(server, price);
+        self[server].held_for_refunds += price;
+    }
+
+    pub fn release_held(&mut self, server: AccountNo, price: Credits) {
+        self.unlock(server, price);
+        self[server].held_for_refunds -= price;
+    }
+
+    pub fn refund_held(&mut self, server: AccountNo, user: AccountNo, price: Credits) {
+        self.award(server, user, price);
+        self[server].held_for_refunds -= price;
+    }
+
+    /// Gives some of what `from` has locked to another party.
+    pub fn award(&mut self, from: AccountNo, to: AccountNo, amount: Credits) {
+        self.transfer((from, LOCKED), (to, BALANCE), amount);
+    }
+
+    /// Gives some of what `server` has locked to a challenger's stake. That is where its fees came
+    /// from, so a watcher that keeps winning never has to top its stake up.
+    pub fn reward(&mut self, server: AccountNo, challenger: AccountNo, amount: Credits) {
+        self.transfer((server, LOCKED), (challenger, STAKE), amount);
+        self[challenger].write_off_fees(amount);
+    }
+
+    /// Burns a fee out of what `challenger` has set aside.
+    pub fn charge_fee(&mut self, challenger: AccountNo, fee: Credits) {
+        self.burn(challenger, fee);
+        self[challenger].fees_advanced += fee;
+    }
+
+    /// Destroys some of what `from` has locked.
+    pub fn burn(&mut self, from: AccountNo, amount: Credits) {
+        self.change(from, |funds| funds.locked -= amount);
+        self.burned += amount;
+        self.assert_conserved();
+    }
+
+    /// Destroys `amount` of a party's free stake and then of its balance, as far as they go.
+    pub fn fine(&mut self, party: AccountNo, amount: Credits) {
+        let Funds { stake, balance, .. } = self[party].funds;
+        let amount = amount.min(stake + balance);
+        self.lock(party, amount.min(stake));
+        self.transfer((party, BALANCE), (party, LOCKED), amount - amount.min(stake));
+        self.burn(party, amount);
+    }
+
+    /// Stops the replica if the source holds less than `amount`: callers have checked that.
+    fn transfer(
+        &mut self,
+        (from, source): (AccountNo, Pocket),
+        (to, target): (AccountNo, Pocket),
+        amount: Credits,
+    ) {
+        self.change(from, |funds| *source(funds) -= amount);
+        self.change(to, |funds| *target(funds) += amount);
+        self.assert_conserved();
+    }
+
+    fn change(&mut self, party: AccountNo, change: impl FnOnce(&mut Funds)) {
+        let account = &mut self[party];
+        let before = account.held();
+        change(&mut account.funds);
+        let after = account.held();
+        self.held = self.held - before + after;
+    }
+
+    fn assert_conserved(&self) {
+        assert_eq!(self.held + self.burned, self.issued, "credits are conserved");
+    }
+
+    pub fn push(&mut self, account: Account) -> AccountNo {
+        let no = AccountNo(self.accounts.len());
+        self.by_key.insert(account.key, no);
+        self.held += account.held();
+        if account.offer.is_some() {
+            self.sellers.insert(no);
+        }
+        self.accounts.push(account);
+        self.unreported.insert(no);
+        no
+    }
+}
+
+impl Index<AccountNo> for Ledger {
+    type Output = Account;
+
+    fn index(&self, no: AccountNo) -> &Account {
+        &self.accounts[no.0]
+    }
+}
+
+impl IndexMut<AccountNo> for Ledger {
+    /// Every change to an account comes through here, so none can be left out of a save.
+    #[inline]
+    fn index_mut(&mut self, no: AccountNo) -> &mut Account {
+        #[cold]
+        fn note(accounts: &mut BTreeSet<AccountNo>, no: AccountNo) {
+            accounts.insert(no);
+        }
+        let account = &mut self.accounts[no.0];
+        if !std::mem::replace(&mut account.is_changed, true) {
+            note(&mut self.changed, no);
+        }
+        if std::mem::take(&mut account.is_reported) {
+            note(&mut self.unreported, no);
+        }
+        self.changes += 1;
+        account
+    }
+}

@@ -1,0 +1,6 @@
+//! Parties' accounts: their credits, their stakes and offers, and what they must stay online for.
+
+pub(crate) mod admin;
+pub(crate) mod ledger;
+pub(crate) mod obligations;
+pub(crate) mod raises;

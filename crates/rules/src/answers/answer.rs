@@ -1,0 +1,127 @@
+//! Answers. There can be hundreds of millions, so they live in the store and not in memory.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, Credits, Lengths, LogTime, PassLock, Receipt, Root, Side, Status,
+    StopFacts, Work,
+};
+
+use crate::audit::stage::Audit;
+use crate::rows::numbers::{AccountNo, ModelNo};
+
+/// All that a verdict or a payment needs to know of an answer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Answer {
+    pub no: AnswerNo,
+    pub id: AnswerId,
+    pub user: AccountNo,
+    pub server: AccountNo,
+    pub model: ModelNo,
+    pub lengths: Lengths,
+    /// The server's and a challenger's: see [`worst_move`](Self::worst_move).
+    pub worst_moves: [Work; 2],
+    /// The state that the order implies.
+    pub start_root: Root,
+    /// The state that the server claims.
+    pub root: Root,
+    pub output_root: Root,
+    pub price: Credits,
+    pub collateral: Credits,
+    /// The challenger who has bought the purchase. Until the answer is settled, only the copy in its
+    /// dispute says so. After a [late refund](crate::answers::late_refund) it is the server, and only its row says so.
+    pub refunded_by: Option<AccountNo>,
+    /// Its audit, from the draw on. That too is only in its dispute's copy until it is settled.
+    pub audit: Option<Box<Audit>>,
+    pub claimed_at: LogTime,
+    pub window_closes_at: LogTime,
+    /// The status as far as money has moved. An answer can be final for a moment before it is paid.
+    pub settled: Status,
+    /// Whether the payment cursor had to leave it unpaid. Its row says that it is pending if the
+    /// cursor did pay it, too, so that an ordinary answer is written only once.
+    pub is_overdue: bool,
+    pub flags: Flags,
+}
+
+/// The end of an answer's row: a byte with a bit for each field, and then `sealed` and `stops` if they are there. A new
+/// field thus needs no row to be rewritten.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Flags {
+    /// Whether anything has kept it pending past its window: see [`retention`](crate::answers::retention).
+    /// Until it is settled, this may not say so yet.
+    pub is_late: bool,
+    /// See [`Claim::is_cut_short`](tollgate_protocol::Claim::is_cut_short).
+    pub is_cut_short: bool,
+    /// Whether its price is held for a [late refund](crate::answers::late_refund). Earlier releases held none.
+    pub is_refundable: bool,
+    /// None if it was claimed under a release that had the tokens in the log.
+    pub sealed: Option<Sealed>,
+    /// As in its claim. The id of its payload depends on them.
+    pub stops: Option<StopFacts>,
+}
+
+/// What a row keeps of a claim's header because the rules never see the task.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Sealed {
+    pub max_tokens: u32,
+    pub pass_lock: PassLock,
+}
+
+impl BorshSerialize for Flags {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let [late, cut_short, refundable, sealed] =
+            [self.is_late, self.is_cut_short, self.is_refundable, self.sealed.is_some()]
+                .map(u8::from);
+        let stops = u8::from(self.stops.is_some());
+        (late | cut_short << 1 | refundable << 2 | sealed << 3 | stops << 4).serialize(writer)?;
+        self.sealed.map_or(Ok(()), |sealed| sealed.serialize(writer))?;
+        self.stops.map_or(Ok(()), |stops| stops.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Flags {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            bits @ 0..32 => Ok(Self {
+                is_late: bits & 1 != 0,
+                is_cut_short: bits & 2 != 0,
+                is_refundable: bits & 4 != 0,
+                sealed: (bits & 8 != 0).then(|| Sealed::deserialize_reader(reader)).transpose()?,
+                stops: (bits & 16 != 0)
+                    .then(|| StopFacts::deserialize_reader(reader))
+                    .transpose()?,
+            }),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an answer has unknown flags")),
+        }
+    }
+}
+
+impl Answer {
+    /// What it adds to the load of its server, or of each challenger.
+    pub fn worst_move(&self, side: Side) -> Work {
+        self.worst_moves[usize::from(side == Side::Challenger)]
+    }
+
+    /// Whose escrow holds the price.
+    pub fn payer(&self) -> AccountNo {
+        self.refunded_by.unwrap_or(self.user)
+    }
+
+    pub fn pass_lock(&self) -> PassLock {
+        self.flags.sealed.map_or(PassLock::NONE, |sealed| sealed.pass_lock)
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        Receipt {
+            id: self.id,
+            answer: self.no,
+            root: self.root,
+            output_len: self.lengths.output,
+            output_root: self.output_root,
+            price: self.price,
+            claimed_at: self.claimed_at,
+            window_closes_at: self.window_closes_at,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Challengers who let the first one play for them, for as long as it plays briskly.
+//!
+//! The first challenger of a contest is its *lead*. The next ones are *backups*. Each has locked its
+//! own bond, and wins if the answer falls. But it has no clock and no row in the tree, so a move costs
+//! the judge nothing for it.
+//!
+//! A backup starts from the top when it moves, which it may do at any time, or when all are *called*.
+//! So it is never late for a move that it was not told of, whatever the lead does.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_game_tree::Standing;
+use tollgate_protocol::LogTime;
+
+use crate::disputes::players::{Challenge, Player, Risk, account, challenger_id};
+use crate::rows::numbers::AccountNo;
+
+/// Backups are part of their dispute's row, so only so many challengers can be one. Later ones play
+/// from the start.
+const MOST_BACKUPS: u16 = 512;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Backups {
+    /// In order of account.
+    list: Vec<Backup>,
+    /// The lead as it entered. A backup has its contest and its deposit.
+    lead: Option<Player>,
+    /// The backups are called unless the lead has moved by then.
+    called_after: Option<LogTime>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Backup {
+    challenger: AccountNo,
+    rank: u16,
+    is_over_cap: bool,
+}
+
+impl Backups {
+    /// An empty list, for a contest that `lead` has just opened.
+    pub fn behind(lead: Player) -> Self {
+        Self { lead: Some(lead), ..Self::default() }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.list.len() as u32
+    }
+
+    /// The list's memory, for prefetching.
+    pub fn as_slice(&self) -> &[impl Sized] {
+        &self.list
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.list[..])
+    }
+
+    /// The last moment before they are called.
+    pub fn called_after(&self) -> Option<LogTime> {
+        self.called_after
+    }
+
+    /// The lead must move by `due_at`, or has no move to make. One that has been slow stays so, or it
+    /// could be slow in every round by moving just before the call.
+    pub fn pace_lead(&mut self, now: LogTime, due_at: Option<LogTime>) {
+        self.called_after = self.called_after.filter(|&slow_after| slow_after < now).or(due_at);
+    }
+
+    pub fn end_lead(&mut self) {
+        self.called_after = None;
+    }
+
+    /// The player that `challenger` is, if it is a backup.
+    pub fn find(&self, challenger: AccountNo) -> Option<Player> {
+        self.iter_from(challenger).next().filter(|player| account(player.id) == challenger)
+    }
+
+    /// The backups from `challenger` on, in order of account.
+    pub fn iter_from(&self, challenger: AccountNo) -> impl Iterator<Item = Player> {
+        self.list[self.place(challenger)..].iter().filter_map(|&backup| self.player(backup))
+    }
+
+    /// The backup with the highest account number.
+    pub fn last(&self) -> Option<Player> {
+        self.player(*self.list.last()?)
+    }
+
+    /// The backup at `place` in the list.
+    pub fn get(&self, place: u32) -> Option<Player> {
+        self.player(*self.list.get(place as usize)?)
+    }
+
+    /// Whether a party's game with this `serial` differs so little from the lead's that it can be kept here.
+    pub fn has_room_for(&self, serial: u32, challenge: Challenge) -> bool {
+        let has_leads_deposit = matches!(
+            self.lead,
+            Some(Player { deposit: Risk::Challenge(lead), .. }) if lead.deposit == challenge.deposit
+        );
+        has_leads_deposit
+            && serial == 0
+            && !challenge.is_backed_by_seat
+            && challenge.rank < MOST_BACKUPS.into()
+    }
+
+    /// Keeps a challenger that there [is room for](Self::has_room_for).
+    pub fn insert(
+        &mut self,
+        challenger: AccountNo,
+        Challenge { rank, is_over_cap, .. }: Challenge,
+    ) {
+        let backup = Backup { challenger, rank: rank as u16, is_over_cap };
+        self.list.insert(self.place(challenger), backup);
+    }
+
+    /// Forgets a backup that has started.
+    pub fn remove(&mut self, challenger: AccountNo) {
+        let removed = self.list.remove(self.place(challenger));
+        assert_eq!(removed.challenger, challenger, "only a backup is removed");
+    }
+
+    fn player(&self, Backup { challenger, rank, is_over_cap }: Backup) -> Option<Player> {
+        let lead @ Player { deposit: Risk::Challenge(Challenge { deposit, .. }), .. } = self.lead?
+        else {
+            return None;
+        };
+        let challenge =
+            Challenge { deposit, rank: rank.into(), is_over_cap, is_backed_by_seat: false };
+        Some(Player {
+            id: challenger_id(challenger, 0),
+            standing: Standing::Backup,
+            deposit: Risk::Challenge(challenge),
+            ..lead
+        })
+    }
+
+    fn place(&self, challenger: AccountNo) -> usize {
+        if self.list.last().is_none_or(|last| last.challenger < challenger) {
+            return self.list.len();
+        }
+        // Halving would wait for memory at each step. Counting asks for all of it at once.
+        self.list.iter().filter(|backup| backup.challenger < challenger).count()
+    }
+}
