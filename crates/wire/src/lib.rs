@@ -15,6 +15,7 @@ mod file;
 mod first_key_file;
 mod footprint;
 mod founding;
+pub mod frames;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod history;
