@@ -22,7 +22,7 @@ import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Sequence
 
 import tables
 from llama_cpp import Llama
@@ -79,7 +79,8 @@ class Load:
                 return {"failed": last_line(done)}
             report = json.loads(report.read_text())
         figures = {name: dig(report, where) for name, where in FIGURES.items()}
-        figures["failed"] = next(iter(report.get("violations", [])), None)
+        failures = report.get("violations", []) + unopened_games(workload, report, self.flags)
+        figures["failed"] = next(iter(failures), None)
         return {name: figure for name, figure in figures.items() if figure is not None}
 
 
@@ -108,6 +109,15 @@ def buyers(threads):
         f"-p tollgate-server --bench batching -- smollm2 {threads}",
         {"one_per_s": rate(1), "sixteen_per_s": rate(16), "sixteen_times": r"16 buyers: .* ([\d.]+) times"},
     )
+
+
+def unopened_games(workload: dict, report: dict, flags: Sequence) -> list[str]:
+    """A verdict that comes before the other challenges saves their games, and would flatter the times."""
+    planned = sum(round(it["answers"] * it["wrong"]) * it["honest_challengers"] for it in workload.get("storms", []))
+    # A fault may take a watcher away, and a storm that is held back is another benchmark.
+    if workload.get("faults") or "--hold-back" in flags or report.get("games", planned) >= 0.99 * planned:
+        return []
+    return [f"games: the storm opened {report['games']} of {planned}, and must open 99%"]
 
 
 def tenfold(workload):

@@ -17,11 +17,14 @@ HERE = Path(__file__).resolve().parent
 ONE_CORE = ["--judge-cores", "1"]
 SAMPLED = ["--checked-share", "0.01"]
 PRUNED = [*SAMPLED, "--retention", "10s"]
+MADE_UP = ["--checked-share", "0.001", "--retention", "5s"]
 # The flags that README.md asks for.
 FLAGS = {
     "agents": PRUNED,
+    "burst-4000": MADE_UP,
     "calm": ["--round-trip", "80ms"],
-    "far-latch": ["--checked-share", "0.001", "--retention", "5s", "--round-trip", "165ms", "--judge-cores", "5"],
+    "far-4000": [*MADE_UP, "--round-trip", "150ms"],
+    "far-latch": [*MADE_UP, "--round-trip", "165ms", "--judge-cores", "5"],
     "flood-transfer": ONE_CORE,
     "flood-transfers": ONE_CORE,
     "full-ports-storm": ["--checked-share", "0.001", "--retention", "10s"],
@@ -33,8 +36,12 @@ FLAGS = {
     "real-storm": ["--checked-share", "0.0001", "--cache-mib", "12000"],
     "regions": ["--shipped", *SAMPLED, "--round-trip", "150ms"],
     "regions-small": ["--shipped", *SAMPLED, "--round-trip", "150ms"],
+    "saturate-4000": MADE_UP,
+    "steady-4000": MADE_UP,
+    "storm-apart": ["--watcher-shares", "50", "--checked-share", "0.0001", "--cache-mib", "1500"],
     "surge": ONE_CORE,
     "surge-small": ONE_CORE,
+    "two-lost-4000": MADE_UP,
     "watchers-4000": [*SAMPLED, "--retention", "5s", "--watcher-shares", "200", "--cache-mib", "16"],
 }
 

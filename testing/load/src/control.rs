@@ -94,6 +94,12 @@ pub enum Note {
     /// A share of users has finished all its purchases, and will make no more.
     DoneBuying,
     Filed(Filed),
+    /// A watcher's replay has shown that an answer is wrong.
+    Found {
+        ticket: Ticket,
+        at: Moment,
+    },
+    Exchanged(Exchange),
     /// A watcher has learned that a wrong answer is settled.
     Verdict {
         ticket: Ticket,
@@ -139,6 +145,14 @@ pub enum Ending {
     Rejected(String),
     /// No answer came, for this reason.
     Unserved(String),
+}
+
+/// A batch of challenges or of moves, from leaving its client until the judge had answered it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    pub has_challenges: bool,
+    pub sent: Moment,
+    pub answered: Moment,
 }
 
 /// A server's view of one claim.

@@ -39,6 +39,7 @@ impl Serialize for Figure {
 pub struct Spread {
     pub count: usize,
     pub p50: Option<Figure>,
+    pub p90: Option<Figure>,
     pub p99: Option<Figure>,
     pub max: Option<Figure>,
 }
@@ -52,7 +53,7 @@ impl Spread {
             let rank = (times.len() * percent).div_ceil(100);
             Some(Figure(times[rank.checked_sub(1)?]))
         };
-        Self { count: times.len(), p50: at(50), p99: at(99), max: at(100) }
+        Self { count: times.len(), p50: at(50), p90: at(90), p99: at(99), max: at(100) }
     }
 }
 
@@ -98,7 +99,7 @@ mod tests {
         let never = Wait { from: Moment(0), until: None };
         assert_eq!(longest_outage_s(&[wait(0, 1), never]), f64::INFINITY);
         let spread = Spread::of([wait(0, 1); 99].into_iter().chain([never]).map(Wait::seconds));
-        let expected = serde_json::json!({ "count": 100, "p50": 1.0, "p99": 1.0, "max": f64::MAX });
+        let expected = serde_json::json!({ "count": 100, "p50": 1.0, "p90": 1.0, "p99": 1.0, "max": f64::MAX });
         assert_eq!(serde_json::to_value(spread).unwrap(), expected);
     }
 }

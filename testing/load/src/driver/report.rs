@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::Serialize;
 use tollgate_protocol::{AuditStatus, MAX_TRANSACTION_BYTES};
@@ -11,6 +12,7 @@ use super::figures::{Figure, Spread, Wait, longest_outage_s};
 use super::freeze::PACE_SPAN;
 use super::mirror::MirrorReport;
 use super::monitor::JudgeReport;
+use super::phases::Phases;
 use super::readback::{Audits, Findings, Gains};
 use super::tally::{Beat, Fight, Life, Tally};
 use super::transfer::Transfers;
@@ -34,6 +36,8 @@ pub struct Report {
     wrong_verdicts: usize,
     verdict_s: Spread,
     refund_s: Spread,
+    /// None if no watcher challenged.
+    phases: Option<Phases>,
     after_first_move_s: Option<Figure>,
     clearing_s: Spread,
     receipt_ms: Spread,
@@ -57,6 +61,7 @@ pub struct Report {
     party_cpu_s: Figure,
     replays: u64,
     shares: BTreeMap<String, Spent>,
+    zero_unix_s: f64,
     run_s: Figure,
     timeline: Vec<Beat>,
 }
@@ -114,8 +119,7 @@ impl Run {
         let shares = tally.spending();
         let players =
             || shares.iter().filter(|(share, _)| is_server_or_watcher(**share)).map(|it| it.1);
-        let watchers =
-            shares.iter().filter(|it| matches!(it.0, Share::Watcher(_) | Share::Watchers(_)));
+        let watchers = shares.iter().filter(|it| it.0.has_watchers());
         let first_tokens = ordinary()
             .filter_map(|it| it.first_token.map(|at| Wait { from: it.due, until: Some(at) }));
         let delivered =
@@ -123,6 +127,8 @@ impl Run {
         let made_up = tally.surge_receipts.keys().map(|&index| Ticket::Surge(index));
         let made_up = made_up.filter(|_| self.plan.workload.has_made_up_surge());
         let stored = delivered().map(|it| it.ticket).chain(made_up);
+        let first_storm = storms.iter().map(|storm| storm.from).min();
+        let wall_zero = SystemTime::now() - self.clock.now().since(zero);
         Report {
             violations: tally.violations.list(),
             answers: self.count_answers(tally, findings),
@@ -137,6 +143,7 @@ impl Run {
             refund_s: Spread::of(
                 fights().filter_map(|it| refund(tally, it, zero)).map(Wait::seconds),
             ),
+            phases: first_storm.and_then(|began| Phases::of(tally, zero, began)),
             after_first_move_s: tally.released.map(|from| {
                 let waits = storms.iter().map(|storm| Wait { from, ..*storm }.seconds());
                 Figure(waits.fold(0.0, f64::max))
@@ -162,6 +169,7 @@ impl Run {
             party_cpu_s: Figure(players().map(|spent| spent.cpu_s).sum()),
             replays: players().map(|spent| spent.replays).sum(),
             shares: shares.iter().map(|(share, spent)| (share.to_string(), *spent)).collect(),
+            zero_unix_s: wall_zero.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
             run_s: Figure(ended.since(zero).as_secs_f64()),
             timeline: tally.timeline.clone(),
         }
@@ -338,6 +346,9 @@ impl fmt::Display for Report {
         writeln!(f, "verdict, s         {}", self.verdict_s)?;
         if let Some(Figure(seconds)) = self.after_first_move_s {
             writeln!(f, "  after first move {seconds:.2}")?;
+        }
+        if let Some(phases) = &self.phases {
+            write!(f, "{phases}")?;
         }
         writeln!(f, "refund, s          {}", self.refund_s)?;
         writeln!(f, "clearing, s        {}", self.clearing_s)?;

@@ -7,6 +7,7 @@ use tollgate_protocol::{AnswerId, AnswerNo, AuditStatus};
 
 use super::figures::{Spread, Wait};
 use super::monitor::Usage;
+use super::storm_log::StormLog;
 use super::tokens::Unread;
 use super::transfer::Transfers;
 use super::violations::{Broken, Violations};
@@ -72,6 +73,7 @@ pub struct Life {
     pub heard: Moment,
     /// Each time that it had no replica to turn to.
     pub cutoffs: Vec<Wait>,
+    pub storm_log: StormLog,
 }
 
 /// How one of a storm's answers has fared.
@@ -108,6 +110,7 @@ impl Tally {
             is_over: false,
             heard: now,
             cutoffs: vec![],
+            storm_log: StormLog::default(),
         });
         self.lives.len() - 1
     }
@@ -117,9 +120,11 @@ impl Tally {
     }
 
     pub fn handle_note(&mut self, life: usize, note: Note, now: Moment) {
-        self.lives[life].heard = now;
+        let Life { heard, storm_log, spent, .. } = &mut self.lives[life];
+        *heard = now;
+        storm_log.handle_note(&note, spent);
         match note {
-            Note::WhatTime | Note::Hello { .. } => {}
+            Note::WhatTime | Note::Hello { .. } | Note::Found { .. } | Note::Exchanged(_) => {}
             Note::Ready => _ = self.ready.insert(self.lives[life].share),
             Note::CutOff(from) => self.lives[life].cutoffs.push(Wait { from, until: None }),
             Note::Back(at) => {

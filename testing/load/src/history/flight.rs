@@ -40,6 +40,10 @@ impl Flight {
         self.batches.insert(id, Sent { at: now, batch, lane, turn_at });
     }
 
+    pub fn lane(&self, id: u64) -> Option<TrafficClass> {
+        self.batches.get(&id)?.lane
+    }
+
     /// Returns the batch, and when it was sent.
     pub fn handle_ack(
         &mut self,

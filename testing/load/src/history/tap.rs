@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use tollgate_protocol::{Batch, Identity, Query, Reply, Topics};
+use tollgate_protocol::{Batch, Identity, Query, Reply, Topics, TrafficClass};
 use tollgate_wire::{
     Ack, Cluster, Cursor, Dial, Directory, EventBatch, Heartbeat, Judge, Pace, ReplicaId,
     Submission, Unavailable,
@@ -22,6 +22,7 @@ use super::Recorder;
 use super::describe::{self, Fate};
 use super::flight::Flight;
 use crate::clock::{Clock, Moment};
+use crate::control::{Exchange, Note};
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -48,12 +49,13 @@ struct Clerk {
     client: Arc<str>,
     recorder: Recorder,
     clock: Clock,
+    times_games: bool,
 }
 
 impl Tap {
     /// `client` is what the history calls this process.
     pub fn new(cluster: Cluster, client: &str, recorder: Recorder, clock: Clock) -> Self {
-        let clerk = Clerk { client: client.into(), recorder, clock };
+        let clerk = Clerk { client: client.into(), recorder, clock, times_games: false };
         Self {
             directory: cluster.into(),
             clerk,
@@ -61,6 +63,11 @@ impl Tap {
             is_closed: Arc::default(),
             traffic: Arc::default(),
         }
+    }
+
+    /// The same tap, which may also tell the driver how long each batch of challenges or moves took.
+    pub fn timing_games(self, times_games: bool) -> Self {
+        Self { clerk: Clerk { times_games, ..self.clerk }, ..self }
     }
 
     /// The cluster, with its replicas where they were last heard to be.
@@ -122,7 +129,7 @@ impl Dial for Tap {
         let count = move |judge: &_| traffic.lock().open.push((Arc::downgrade(judge), 0));
         let judge = self.directory.dial(replica).inspect_ok(count).boxed();
         let tap = self.clone();
-        if !tap.clerk.recorder.keeps_history() {
+        if !tap.clerk.recorder.keeps_history() && !tap.clerk.times_games {
             return judge;
         }
         judge.map_ok(move |judge| Arc::new(Tapped { judge, replica, tap }) as _).boxed()
@@ -207,7 +214,14 @@ impl Judge for Tapped {
         });
         let record = move |Ack { id, response, .. }: &Ack| {
             let now = unanswered.clerk.clock.now();
-            if let Some(batch) = unanswered.flight.lock().handle_ack(*id, response, now) {
+            let mut flight = unanswered.flight.lock();
+            let lane = flight.lane(*id).filter(|it| it.is_timed() && unanswered.clerk.times_games);
+            if let Some(batch) = flight.handle_ack(*id, response, now) {
+                if let Some(lane) = lane {
+                    let has_challenges = lane == TrafficClass::Challenges;
+                    let exchange = Exchange { has_challenges, sent: batch.0, answered: now };
+                    unanswered.clerk.recorder.note(Note::Exchanged(exchange));
+                }
                 unanswered.record(batch, Fate::Answered(response.clone()));
             }
         };
@@ -227,6 +241,9 @@ impl Judge for Tapped {
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         let (clerk, replica) = (self.tap.clerk.clone(), self.replica);
+        if !clerk.recorder.keeps_history() {
+            return self.judge.feed(after, topics);
+        }
         let (heard, mut last) = (describe::topics(&topics), after);
         let record = move |event_batch: &EventBatch| {
             if event_batch.gap || !event_batch.events.is_empty() {

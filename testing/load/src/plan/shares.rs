@@ -51,6 +51,14 @@ pub enum Share {
 }
 
 impl Share {
+    pub(crate) fn has_watchers(self) -> bool {
+        matches!(self, Self::Watchers(_) | Self::Watcher(_))
+    }
+
+    pub(crate) fn has_storm_servers(self) -> bool {
+        matches!(self, Self::Storm(_) | Self::StormServer(_))
+    }
+
     /// Whether it is one party, which a shipped role plays.
     pub fn is_solo(self) -> bool {
         matches!(

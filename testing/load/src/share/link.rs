@@ -75,7 +75,8 @@ impl Link {
             thread::spawn(move || keeper.keep(share, &recorder));
         }
         let tap =
-            Tap::new(briefing.cluster.clone(), &share.to_string(), recorder.clone(), clock.clone());
+            Tap::new(briefing.cluster.clone(), &share.to_string(), recorder.clone(), clock.clone())
+                .timing_games(share.has_watchers() || share.has_storm_servers());
         let clients = Mutex::default();
         Ok(Self { share, briefing: *briefing, clock, phase, recorder, host, tap, clients })
     }

@@ -78,12 +78,12 @@ impl Targets {
 
     /// Whether a watcher's replay is right to have found this answer wrong. If not, the driver is told.
     pub fn confirm_wrong(&self, id: AnswerId) -> bool {
-        let is_wrong = self.wrong.contains_key(&id);
-        if !is_wrong {
-            let violation = format!("a watcher's replay differs from right answer {id}");
-            self.stage.recorder.note(Note::Violation(violation));
-        }
-        is_wrong
+        let ticket = self.wrong.get(&id);
+        self.stage.recorder.note(match ticket {
+            Some(&ticket) => Note::Found { ticket, at: self.stage.clock.now() },
+            None => Note::Violation(format!("a watcher's replay differs from right answer {id}")),
+        });
+        ticket.is_some()
     }
 
     fn due(&self, id: AnswerId) -> Duration {
