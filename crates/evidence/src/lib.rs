@@ -4,6 +4,7 @@
 pub mod earlier_receipts;
 mod hex_value;
 mod legend;
+mod proof;
 mod receipt;
 mod response;
 mod step;
@@ -11,6 +12,7 @@ mod step;
 use tollgate_protocol::{By, Credits, GameView, Side, Status};
 
 pub use crate::legend::{Legend, Scale};
+pub use crate::proof::{BadProof, SavedProof, Texts};
 pub use crate::receipt::{BadReceipt, SavedReceipt, Vouched};
 pub use crate::response::{BadResponse, SavedResponse};
 pub use crate::step::{BadStep, Operand, Ruling, SavedStep};

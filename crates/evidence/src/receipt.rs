@@ -99,6 +99,11 @@ pub enum BadReceipt {
 }
 
 impl SavedReceipt {
+    /// The output's tokens, unless its buyer has removed them.
+    pub(crate) fn tokens(&self) -> Option<&[Token]> {
+        self.receipt.tokens.as_deref()
+    }
+
     /// Whether it shows its tokens with no salt. No gateway of this release makes such a purchase.
     pub fn is_unsalted(&self) -> bool {
         self.receipt.tokens.is_some() && self.receipt.output_key.is_none()

@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::Value;
 use serde_json::value::RawValue;
+use tollgate_protocol::Token;
 
 use crate::SavedReceipt;
 
@@ -21,6 +25,26 @@ pub struct SavedResponse {
     pub choices: Vec<SavedReceipt>,
     /// The paths of the fields that no signature covers, such as `choices[].text`.
     pub unchecked: BTreeSet<String>,
+    /// The plain text of each choice, if it has one.
+    texts: Vec<Option<String>>,
+}
+
+/// Where a response, or one of its choices, has its text.
+#[derive(Deserialize)]
+struct Shown {
+    text: Option<Value>,
+    message: Option<Box<Shown>>,
+    content: Option<Value>,
+    tool_calls: Option<IgnoredAny>,
+}
+
+impl Shown {
+    /// None if it is in blocks or between calls, since its tokens then do not spell it in one piece.
+    fn plain_text(json: &str) -> Option<String> {
+        let shown: Self = serde_json::from_str(json).ok()?;
+        let shown = shown.message.map_or(shown.text, |it| it.content.filter(|_| it.tool_calls.is_none()));
+        shown?.as_str().map(str::to_owned)
+    }
 }
 
 /// Why a file is not a response that a gateway has given.
@@ -35,6 +59,11 @@ pub enum BadResponse {
     /// One purchase is passed off as two.
     #[error("choice {0} has the id of an earlier choice")]
     Repeated(usize),
+    /// The text of the choice in this place has been changed.
+    #[error(
+        "the text of choice {0} is not what its tokens spell. If it echoes its prompt, verify its proof instead"
+    )]
+    Text(usize),
 }
 
 impl SavedResponse {
@@ -65,7 +94,28 @@ impl SavedResponse {
                 .extend(unchecked_in(&fields, &receipt).map(|path| format!("choices[].{path}")));
             choices.push(receipt);
         }
-        Ok(Self { receipt, choices, unchecked })
+        let texts = match &listed[..] {
+            [] => vec![Shown::plain_text(response)],
+            listed => listed.iter().map(|choice| Shown::plain_text(choice.get())).collect(),
+        };
+        Ok(Self { receipt, choices, unchecked, texts })
+    }
+
+    /// Fails if a choice shows words that its signed tokens do not spell, by `decode`. A stop string or reasoning
+    /// leaves some out, and an echo adds a prompt. So a text that passes is still not known to be whole.
+    pub fn check_texts(
+        &self,
+        decode: impl Fn(&[Token]) -> Option<String>,
+    ) -> Result<(), BadResponse> {
+        for (place, text) in self.texts.iter().enumerate() {
+            let receipt = self.choices.get(place).unwrap_or(&self.receipt);
+            if let Some((text, tokens)) = text.as_ref().zip(receipt.tokens())
+                && !decode(tokens).is_some_and(|it| it.contains(text) || text.ends_with(&it))
+            {
+                return Err(BadResponse::Text(place));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -39,7 +39,7 @@ macro_rules! files {
 const FILES: &[(&str, &str, &str)] = &files! {
     "text/javascript": "main.js", "dom.js", "live.js", "words.js", "chart.js", "funnel.js",
         "market.js", "answer.js", "game.js", "parties.js", "playground.js", "lists.js",
-        "party.js", "mirror.js", "search.js", "gateway.js", "text.js";
+        "party.js", "mirror.js", "search.js", "gateway.js", "text.js", "proof.js";
     "text/css": "base.css", "parts.css", "game.css";
     "image/svg+xml": "icon.svg";
 };

@@ -3,6 +3,7 @@
 import { card, facts, h, notice, show, table } from "./dom.js";
 import { pager, place } from "./lists.js";
 import { follow } from "./live.js";
+import { proofOffer } from "./proof.js";
 import { followText, hasExpired } from "./text.js";
 import {
   auditPill,
@@ -26,7 +27,8 @@ const NEIGHBOURS = 13;
 
 export function answerPage(main, name) {
   const [top, texts, rest] = [h("div.stack"), h("div.stack"), h("div.stack")];
-  main.append(top, texts, rest);
+  const proof = h("div.stack");
+  main.append(top, texts, proof, rest);
   let [answer, text, rightCard, right] = [];
   const drawTexts = () => {
     if (text && answer.status === "overturned" && !rightCard) beginRightText();
@@ -60,6 +62,7 @@ export function answerPage(main, name) {
     const title = h("div.title", heading, status(answer), auditPill(answer, "audit "), visibility);
     show(top, title, standing(answer), gapNote(answer), uncheckedNote(answer), choicesNote(answer));
     show(rest, games(answer), h("div.columns", receipt(answer), checks(answer)));
+    if (hasNewReaders) proofOffer(answer, proof);
     if (hasNewReaders) followText(answer, onText, (...parts) => text || show(texts, parts));
     const isOver = answer.status !== "pending" && !answer.is_uncopied;
     if (isOver) drawTexts();

@@ -46,11 +46,11 @@ async function readAsBuyer(gateway, answer, onText, instead) {
   }
 }
 
-function signInForm(gateway, onKey) {
+export function signInForm(gateway, onKey, subject = "text") {
   const key = h("input", { name: "key", type: "password", required: "" });
   const form = h(
     "form.card.order",
-    h("p", `Its text is private. If you bought it, sign in. Your key goes only to ${gateway}.`),
+    h("p", `Its ${subject} is private. If you bought it, sign in. Your key goes only to ${gateway}.`),
     h("label", h("span.label", "API key"), key),
     h("button", "Sign in"),
   );

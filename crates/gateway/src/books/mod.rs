@@ -11,6 +11,7 @@ mod limits;
 pub(crate) mod logprobs;
 mod memory;
 mod notices;
+pub(crate) mod proofs;
 mod purchases;
 mod rows;
 mod schema;

@@ -8,6 +8,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -19,7 +20,7 @@ use super::holds::{self, Holds, PurchaseHold};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
 use super::shared::Shared;
-use super::{Books, Sql, Unavailable, Webhook, follow, notices};
+use super::{Books, Sql, Unavailable, Webhook, follow, notices, proofs};
 use crate::buyer::Unrecorded;
 
 /// How long after an order the judge is first asked about it, if its purchase has not ended.
@@ -40,6 +41,7 @@ impl PurchaseLog {
             lines: Lines::default(),
             overturned: 0.into(),
             webhook: OnceLock::new(),
+            proofs_kept_for_s: OnceLock::new(),
             webhook_due: Notify::new(),
             gap: Notify::new(),
         });
@@ -56,6 +58,11 @@ impl PurchaseLog {
     pub fn notify(&self, webhook: Webhook) {
         self.shared.webhook.get_or_init(|| webhook.id());
         self.tasks.lock().spawn(notices::post_all(self.shared.clone(), webhook));
+    }
+
+    /// From now on, has the proof of each answer kept for so long after its order.
+    pub fn keep_proofs(&self, duration: Duration) {
+        self.shared.proofs_kept_for_s.get_or_init(|| rows::signed(duration.as_secs()));
     }
 
     /// How many of its answers this process has seen overturned.
@@ -89,6 +96,7 @@ impl PurchaseLog {
         origin: Origin,
         limit: Option<Credits>,
     ) -> Result<Result<(), Unrecorded>, Unavailable> {
+        let add = self.adding(order.id, origin.clone());
         let record = move |db: &dyn Sql| {
             if holds::is_kept_for_another(db, order.nonce, order.id)? {
                 return Ok(Err(Unrecorded::Contested));
@@ -98,7 +106,7 @@ impl PurchaseLog {
             {
                 return Ok(Err(Unrecorded::OverLimit));
             }
-            rows::add(db, order.id, &origin, db.now_s() + FIRST_LOOK_S)?;
+            add(db)?;
             rows::reserve(db, &order).map(Ok)
         };
         self.shared.db.write(record).await
@@ -136,7 +144,20 @@ impl PurchaseLog {
     /// A retry has found that answer `id` may have been ordered elsewhere, or by an earlier release. Nothing else
     /// would charge it to its API key, so it must not be delivered if this fails.
     pub async fn adopt(&self, id: AnswerId, origin: Origin) -> Result<(), Unavailable> {
-        self.shared.db.write(move |db| rows::add(db, id, &origin, db.now_s() + FIRST_LOOK_S)).await
+        self.shared.db.write(self.adding(id, origin)).await
+    }
+
+    /// The job that gives answer `id` a row, and has its proof kept if the gateway keeps those.
+    fn adding(
+        &self,
+        id: AnswerId,
+        origin: Origin,
+    ) -> impl FnOnce(&dyn Sql) -> anyhow::Result<()> + Clone + use<> {
+        let kept_for_s = self.shared.proofs_kept_for_s.get().copied();
+        move |db| {
+            rows::add(db, id, &origin, db.now_s() + FIRST_LOOK_S)?;
+            kept_for_s.map_or(Ok(()), |it| proofs::want(db, id, &origin.spender, Some(it)))
+        }
     }
 
     /// Brings the row of answer `id` to what the judge has now. This goes ahead whether or not anyone waits for it.

@@ -15,6 +15,8 @@ const TABLES: &[&str] = &[
     include_str!("signed_tokens.sql"),
     // What a retry needs.
     include_str!("keyless.sql"),
+    // What outlasts the judge's retention.
+    include_str!("proofs.sql"),
 ];
 
 /// Format 2 listed each changed row, for a spare copy of the books to follow.

@@ -18,6 +18,8 @@ pub struct Shared {
     pub lines: Lines,
     pub overturned: AtomicU64,
     pub webhook: OnceLock<WebhookId>,
+    /// For how many seconds each answer's proof is kept, if it is.
+    pub proofs_kept_for_s: OnceLock<i64>,
     pub webhook_due: Notify,
     /// The rows may have missed some of the judge's news.
     pub gap: Notify,

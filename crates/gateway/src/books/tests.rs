@@ -252,3 +252,39 @@ async fn books_in_memory_fail_as_they_are_told_and_a_power_cut_takes_only_unflus
     let ids = books.read(|db| Ok(Vec::from_iter(listed(db).iter().map(|it| it.claim.id))));
     assert_eq!(ids.await.unwrap(), [id(2)]);
 }
+
+#[test]
+fn a_proof_is_fetched_by_one_gateway_once_it_is_claimed_and_kept_for_its_time_or_for_good() {
+    static NOW_S: AtomicI64 = AtomicI64::new(1000);
+    let books = Memory::new(|| NOW_S.load(SeqCst)).books(1);
+    let job = |db: &dyn Sql| {
+        for byte in 1..=3 {
+            order(db, byte);
+            proofs::want(db, id(byte), &ann(), Some(100))?;
+        }
+        assert_eq!(proofs::take_due(db, 9)?, []);
+        rows::set_claim(db, &claim(1))?;
+        rows::set_claim(db, &claim(2))?;
+        assert_eq!([proofs::take_due(db, 9)?.len(), proofs::take_due(db, 9)?.len()], [2, 0]);
+        proofs::save(db, id(1), Some("one"))?;
+
+        // The gateway that took the second has died, and the third order has expired.
+        NOW_S.fetch_add(99, SeqCst);
+        assert_eq!(proofs::take_due(db, 9)?, [(id(2), USER)]);
+        proofs::save(db, id(2), Some("two"))?;
+        rows::set_unclaimed(db, id(3), LogTime(9), LogTime(9))?;
+        proofs::prune(db)?;
+        assert_eq!(proofs::unkept(db)?, 0);
+
+        proofs::want(db, id(2), &ann(), None)?;
+        proofs::want(db, id(2), &ann(), Some(1))?;
+        let file = |byte| proofs::find(db, id(byte)).unwrap().and_then(|it| it.file);
+        assert_eq!([file(1), file(2)], [Some("one".into()), Some("two".into())]);
+        NOW_S.fetch_add(1, SeqCst);
+        assert_eq!([file(1), file(2)], [None, Some("two".into())]);
+        proofs::prune(db)?;
+        assert_eq!(db.query("SELECT 1 FROM proofs", params![])?.len(), 1);
+        Ok(())
+    };
+    futures::executor::block_on(books.write(job)).unwrap();
+}

@@ -8,12 +8,15 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
 use tollgate_protocol::{
-    AnswerRef, AnswerView, AuditStatus, Funds, Identity, PartyKey, Refusal, Transcript, encode,
+    AnswerRef, AnswerView, AuditStatus, Funds, PartyKey, Refusal, Root, Transcript, encode,
 };
 
 use super::error::ApiError;
+use super::models::Model;
+use super::payer::spender;
 use super::{Gateway, auth};
-use crate::books::keyless;
+use crate::api_keys::ApiKey;
+use crate::books::{keyless, proofs};
 
 /// Long enough for an election.
 const JUDGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,9 +49,9 @@ pub async fn content(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    let (buyer, view) = answer_of_key(&gateway, &headers, &id).await?;
-    let reading = gateway.client.bought_transcript(view.receipt.answer, &buyer);
-    let transcript = ask(&gateway, buyer.key(), reading).await?;
+    let (key, view) = answer_of_key(&gateway, &headers, &id).await?;
+    let reading = gateway.client.bought_transcript(view.receipt.answer, &key.user);
+    let transcript = ask(&gateway, key.user.key(), reading).await?;
     let gone = || {
         ApiError::new(
             StatusCode::GONE,
@@ -57,12 +60,7 @@ pub async fn content(
         )
     };
     let Transcript { task, prompt, output, .. } = transcript.ok_or_else(gone)?;
-    let mut model = gateway.models.iter().find(|model| model.manifest().root() == view.model);
-    if model.is_none() {
-        let registered = ask(&gateway, buyer.key(), gateway.client.models()).await?;
-        let manifest = registered.iter().find(|it| it.root() == view.model);
-        model = manifest.and_then(|it| gateway.models.named(it.former_name()?).ok());
-    }
+    let model = model_of(&gateway, view.model).await?;
     let text = |tokens| model.and_then(|model| model.tokenizer.decode(tokens).ok());
     Ok(Json(json!({
         "id": view.receipt.id,
@@ -76,29 +74,41 @@ pub async fn content(
     })))
 }
 
-/// Lets anyone read an answer's prompt and output, for good.
+/// The gateway's model with this `root`, or the one that has taken over that model's name and tokenizer.
+pub async fn model_of(gateway: &Gateway, root: Root) -> Result<Option<&Arc<Model>>, ApiError> {
+    if let Some(model) = gateway.models.iter().find(|model| model.manifest().root() == root) {
+        return Ok(Some(model));
+    }
+    let registered = in_time(gateway.client.models()).await?;
+    let manifest = registered.iter().find(|it| it.root() == root);
+    Ok(manifest.and_then(|it| gateway.models.named(it.former_name()?).ok()))
+}
+
+/// Lets anyone read an answer's prompt and output. The books then keep its proof for good.
 pub async fn publish(
     State(gateway): State<Arc<Gateway>>,
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    let (buyer, view) = answer_of_key(&gateway, &headers, &id).await?;
-    let party = gateway.client.party(buyer);
+    let (key, view) = answer_of_key(&gateway, &headers, &id).await?;
+    let party = gateway.client.party(key.user.clone());
     let outcome = ask(&gateway, party.key(), party.publish(view.receipt.id)).await?;
     outcome.map_err(|refusal| match refusal {
         Refusal::Pruned => ApiError::new(StatusCode::GONE, "answer_pruned", refusal.to_string()),
         _ => ApiError::unavailable("no_judge", refusal.to_string()),
     })?;
+    let id = view.receipt.id;
+    gateway.books.write(move |db| proofs::want(db, id, &spender(&key), None)).await?;
     Ok(Json(describe(&AnswerView { is_public: true, ..view })))
 }
 
-/// An answer that the request's API key has bought, and its user. Keys of other names may share that user,
+/// An answer that the request's API key has bought, and that key. Keys of other names may share its user,
 /// and the judge cannot tell them apart. The answer is about to be read, so from now on it goes to no other call.
 async fn answer_of_key(
     gateway: &Gateway,
     headers: &HeaderMap,
     id: &str,
-) -> Result<(Identity, AnswerView), ApiError> {
+) -> Result<(Arc<ApiKey>, AnswerView), ApiError> {
     let key = auth::api_key(&gateway.api_keys, headers)?;
     let view = own_answer(gateway, key.user.key(), id).await?;
     // Ids are public, so an answer with no known owner is nobody's.
@@ -109,10 +119,10 @@ async fn answer_of_key(
     }
     let id = view.receipt.id;
     gateway.books.write(move |db| keyless::note_fetch(db, id.0)).await?;
-    Ok((key.user.clone(), view))
+    Ok((key, view))
 }
 
-fn unknown() -> ApiError {
+pub fn unknown() -> ApiError {
     let message = "this API key has bought no such answer; use the `id` of a completion";
     ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
 }
@@ -139,6 +149,11 @@ async fn ask<T>(
     query: impl Future<Output = T>,
 ) -> Result<T, ApiError> {
     let _place = gateway.admit(user)?;
+    in_time(query).await
+}
+
+/// The judge's reply to `query`, or a 503.
+pub async fn in_time<T>(query: impl Future<Output = T>) -> Result<T, ApiError> {
     let away = |_| ApiError::unavailable("no_judge", "the judge cannot be reached; try again");
     tokio::time::timeout(JUDGE_TIMEOUT, query).await.map_err(away)
 }

@@ -22,6 +22,7 @@ mod logprobs;
 mod models;
 mod other_prompts;
 mod payer;
+mod proofs;
 mod purchasing;
 mod records;
 mod reply;
@@ -44,7 +45,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tollgate_cancel::Waiter;
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Usage};
@@ -60,6 +61,7 @@ pub use self::idempotency::{earlier_keyed_nonce, keyed_nonce};
 pub use self::models::ModelConfig;
 use self::models::Models;
 use self::payer::Payer;
+pub use self::proofs::proof_texts;
 use self::purchasing::Purchasing;
 use self::reply::{Reply, Section};
 use self::request::Endpoint;
@@ -114,6 +116,8 @@ pub struct Gateway {
     places: ConcurrencyLimit,
     /// For parsing and tokenising, which can take a core for a second.
     reading: FairSemaphore,
+    /// For the requests that need no API key.
+    strangers: Semaphore,
     is_stopping: AtomicBool,
     /// Each request that has a purchase is subscribed.
     dispatches: watch::Sender<()>,
@@ -130,7 +134,7 @@ impl Gateway {
         let models = Models::open(&client, &buyer, models, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let idempotency = Idempotency::new(books.clone());
-        Arc::new(Self {
+        let gateway = Arc::new(Self {
             places: ConcurrencyLimit::new(),
             api_keys: users,
             idempotency,
@@ -139,6 +143,7 @@ impl Gateway {
             budgets: Arc::default(),
             steering: SteeringCache::new(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
+            strangers: Semaphore::new(proofs::STRANGERS),
             is_stopping: AtomicBool::new(false),
             dispatches: watch::Sender::new(()),
             client,
@@ -146,7 +151,9 @@ impl Gateway {
             models,
             audit_timeout,
             on_purchase,
-        })
+        });
+        tokio::spawn(proofs::collect(Arc::downgrade(&gateway)));
+        gateway
     }
 
     /// Takes up what earlier releases have left in these `folders`. It must be called before anything is bought.
@@ -188,6 +195,11 @@ impl Gateway {
         self.purchase_log.notify(webhook);
     }
 
+    /// From now on, keeps the proof of each answer for so long after its order.
+    pub fn keep_proofs(&self, duration: Duration) {
+        self.purchase_log.keep_proofs(duration);
+    }
+
     /// How many of its answers it has seen overturned since it started.
     pub fn overturned(&self) -> u64 {
         self.purchase_log.overturned()
@@ -218,6 +230,7 @@ impl Gateway {
             .route("/v1/models/{*name}", get(model))
             .route("/v1/answers/{id}", get(account::answer))
             .route("/v1/answers/{id}/content", get(account::content))
+            .route("/v1/answers/{id}/proof", get(proofs::serve))
             .route("/v1/answers/{id}/publish", post(account::publish))
             .route("/v1/answers", get(usage::answers))
             .route("/v1/usage", get(usage::totals))

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use tollgate_client::Client;
 use tollgate_party::account;
 use tollgate_service::Probes;
 
 use crate::api_keys::ApiKeys;
+use crate::books::proofs;
 use crate::buyer::Failure;
 use crate::openai::{Gateway, Observer};
 
@@ -35,6 +38,13 @@ pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, clien
         "Answers bought here that have been overturned",
         move || counted.overturned(),
     );
+    let unkept = Gauge::<i64>::default();
+    probes.register("unkept_proofs", "Proofs that the books are yet to keep", unkept.clone());
+    let books = gateway.books().clone();
+    probes.before_scrape(move || {
+        let unkept = unkept.clone();
+        books.read(proofs::unkept).map(move |count| _ = count.map(|it| unkept.set(it.into())))
+    });
     let gateway = gateway.clone();
     probes.ready_when(move || {
         gateway.books().health()?;

@@ -72,6 +72,12 @@ pub struct Args {
     /// How long a request with "audit": true waits for its audit
     #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = some_time)]
     audit_timeout: Duration,
+    // Lets a buyer fetch a proof after the judge has dropped the tokens. It is off by default, since it puts
+    // prompts in the books, at about 9 bytes a token, and reads the judge seven times for each answer. Turn it on
+    // if answers may be questioned later. See journal/lasting-proofs.md.
+    /// Keep each answer's proof, with its prompt, in the books for so long, such as 90d [default: only those that are published]
+    #[arg(long, value_name = "DURATION", value_parser = some_time)]
+    keep_proofs: Option<Duration>,
     /// Where to serve the API, under /v1
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
     listen: SocketAddr,
@@ -155,6 +161,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             on_purchase: metrics::count_purchases(probes),
         };
         let gateway = Gateway::open(client.clone(), config).await;
+        args.keep_proofs.inspect(|&duration| gateway.keep_proofs(duration));
         gateway.read_balances_ahead();
         gateway.take_over(&folders).await;
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));

@@ -1,4 +1,4 @@
-//! `tollgate verify FILE`: check a saved receipt or step proof, with no judge and no model.
+//! `tollgate verify FILE`: check a saved response, an answer's proof or a step proof, with no judge.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -13,12 +13,15 @@ use serde::de::IgnoredAny;
 use tollgate_evidence::{
     Ruling, SavedReceipt, SavedResponse, SavedStep, Vouched, earlier_receipts,
 };
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, Credits, LogTime, Receipt};
 use tollgate_wire::{Cluster, Founding, decode_text};
 
+use super::proof::{self, Replayed};
 use super::{Place, look_up};
 use crate::output::harmless;
 use crate::patience::patiently;
+use crate::up::Plan;
 
 /// Room for about half a million tokens, each with the most log-probabilities.
 const MAX_FILE_BYTES: u64 = 1 << 30;
@@ -34,6 +37,7 @@ pub enum Finding {
         choices: Vec<Proven>,
         unchecked: BTreeSet<String>,
     },
+    Proof(Replayed),
     StepProof {
         id: AnswerId,
         place: String,
@@ -55,19 +59,32 @@ pub struct Proven {
     window_closes_at_ms: LogTime,
 }
 
-pub fn check(path: &Path, place: &Place) -> anyhow::Result<Finding> {
+pub fn check(path: &Path, place: &Place, model: Option<ModelName>) -> anyhow::Result<Finding> {
     let file = File::open(path).with_context(|| {
         format!("{} is neither an answer's id nor a file that can be read", path.display())
     })?;
-    let invalid = || format!("{} is no valid receipt or step proof", path.display());
+    let invalid = || format!("{} is no valid receipt or proof", path.display());
     let saved = read(file).with_context(invalid)?;
-    if is_step_proof(&saved).with_context(invalid)? {
+    let kind = Kind::of(&saved).with_context(invalid)?;
+    if kind == Kind::StepProof {
         return step(&saved).with_context(invalid);
     }
+    let read_cluster = || {
+        Cluster::read(&Founding::cluster_path(&place.dir))
+            .context("the replicas' keys are in the cluster file; name the --dir that holds it")
+    };
+    if kind == Kind::Proof {
+        let model = model.or_else(|| Some(Plan::read(&place.dir).ok()??.model));
+        let replayed = proof::check(&saved, &read_cluster()?.genesis, model);
+        return replayed.map(Finding::Proof).with_context(invalid);
+    }
     let response = SavedResponse::read(&saved).with_context(invalid)?;
-    let cluster = Cluster::read(&Founding::cluster_path(&place.dir))
-        .context("the replicas' keys are in the cluster file; name the --dir that holds it")?;
-    receipts(response, &cluster, place).with_context(invalid)
+    let finding = receipts(&response, &read_cluster()?, place).with_context(invalid)?;
+    if let Some(model) = model {
+        let tokenizer = Catalog::from_env().tokenizer(&model)?;
+        response.check_texts(|tokens| tokenizer.decode(tokens).ok()).with_context(invalid)?;
+    }
+    Ok(finding)
 }
 
 fn read(file: File) -> anyhow::Result<String> {
@@ -81,13 +98,27 @@ fn read(file: File) -> anyhow::Result<String> {
     Ok(decode_text(bytes)?)
 }
 
-fn is_step_proof(saved: &str) -> anyhow::Result<bool> {
-    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_str(saved)?;
-    ensure!(
-        fields.contains_key("proof") || fields.contains_key("receipt"),
-        "save one with `ask --save-receipt` or `answer --save-proof`"
-    );
-    Ok(fields.contains_key("proof"))
+#[derive(PartialEq)]
+enum Kind {
+    Response,
+    Proof,
+    StepProof,
+}
+
+impl Kind {
+    fn of(saved: &str) -> anyhow::Result<Self> {
+        let fields: BTreeMap<String, IgnoredAny> = serde_json::from_str(saved)?;
+        let has = |name: &str| fields.contains_key(name);
+        // A proof that has lost fields must not pass as a response, of which less is checked.
+        if has("order") || has("receipt") && (has("format") || has("prompt")) {
+            return Ok(Self::Proof);
+        }
+        ensure!(
+            has("proof") || has("receipt"),
+            "save one from /v1/answers/ID/proof, or with `ask --save-receipt` or `answer --save-proof`"
+        );
+        Ok(if has("proof") { Self::StepProof } else { Self::Response })
+    }
 }
 
 /// Only its owner can read a new file, since a receipt has the answer's tokens and salt.
@@ -134,13 +165,13 @@ fn step(saved: &str) -> anyhow::Result<Finding> {
     Ok(Finding::StepProof { id: saved.answer, place: saved.place, ruling, unchecked })
 }
 
-fn receipts(response: SavedResponse, cluster: &Cluster, place: &Place) -> anyhow::Result<Finding> {
+fn receipts(response: &SavedResponse, cluster: &Cluster, place: &Place) -> anyhow::Result<Finding> {
     let of_choice =
         |(no, saved)| receipt(saved, cluster, place).with_context(|| format!("choice {no}"));
     Ok(Finding::Receipt {
         receipt: receipt(&response.receipt, cluster, place)?,
         choices: response.choices.iter().enumerate().map(of_choice).collect::<Result<_, _>>()?,
-        unchecked: response.unchecked,
+        unchecked: response.unchecked.clone(),
     })
 }
 
@@ -206,7 +237,7 @@ impl fmt::Display for Finding {
                     "Answer   {id}\nClaimed  {root}\n\n\
                      The judge signed this receipt, for {output_tokens} tokens at {price} credits. \
                      That makes the claim\ndurable. Whether it is right, and has the text in the file, \
-                     takes `verify` and `answer` with its id."
+                     takes `verify` with its id, or with its proof."
                 )?;
                 if !choices.is_empty() {
                     writeln!(
@@ -219,6 +250,7 @@ impl fmt::Display for Finding {
                 }
                 write_unchecked(f, &Vec::from_iter(unchecked.iter().map(String::as_str)))
             }
+            Self::Proof(replayed) => replayed.fmt(f),
             Self::StepProof { id, place, ruling, unchecked } => {
                 let Ruling {
                     model, instruction, agreed, claimed, claimed_by, result, winner, ..

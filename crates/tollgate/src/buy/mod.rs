@@ -6,6 +6,7 @@ pub mod balance;
 mod challenge;
 mod deviation;
 mod evidence;
+mod proof;
 pub mod publish;
 pub mod stake;
 pub mod verify;

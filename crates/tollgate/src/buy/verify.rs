@@ -24,11 +24,11 @@ use crate::patience::patiently;
 pub struct Args {
     #[command(flatten)]
     place: Place,
-    /// An answer's id, which is the `id` of its completion, a saved receipt or step proof, or a
+    /// An answer's id, which is the `id` of its completion, a saved proof, response or step proof, or a
     /// mirror's evidence against the judge
     #[arg(value_name = "ID|FILE")]
     subject: PathBuf,
-    /// Where this machine has the model [default: found by the name that the judge gives it]
+    /// Where this machine has the model [default: found by the name that the judge gives it, or the local market's]
     #[arg(long)]
     model: Option<ModelName>,
     // Overturns a wrong answer with no question asked; there is no gain to measure. It is off by
@@ -62,7 +62,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         if deviation::is_evidence(&args.subject) {
             return output.print(&deviation::check(&args.subject, &args.place)?);
         }
-        return output.print(&evidence::check(&args.subject, &args.place)?);
+        return output.print(&evidence::check(&args.subject, &args.place, args.model)?);
     };
     let challenger = args.place.reader(args.key.clone())?;
     let has_agreed = Cell::new(args.challenge);

@@ -21,7 +21,7 @@ pub fn verify(dir: &Path, file: &Path) -> Result<Value, String> {
 }
 
 /// The same, for a copy of `file` with the value at `pointer` changed.
-fn tampered(
+pub fn tampered(
     dir: &Path,
     file: &Path,
     pointer: &str,
@@ -35,14 +35,14 @@ fn tampered(
     verify(dir, &copy)
 }
 
-fn last_digit_changed(hex: &Value) -> Value {
+pub fn last_digit_changed(hex: &Value) -> Value {
     let mut hex = hex.as_str().unwrap().to_owned();
     let digit = if hex.pop() == Some('0') { "1" } else { "0" };
     (hex + digit).into()
 }
 
 /// The pointer to each number and string in `value`, with its path as `verify` names fields.
-fn fields(value: &Value, pointer: &str, path: &str) -> Vec<(String, String)> {
+pub fn fields(value: &Value, pointer: &str, path: &str) -> Vec<(String, String)> {
     match value {
         Value::Object(object) => Vec::from_iter(object.iter().flat_map(|(name, field)| {
             fields(field, &format!("{pointer}/{name}"), &format!("{path}.{name}"))

@@ -61,6 +61,10 @@ fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_
     let saved = |name| verify(dir.path(), &dir.path().join(name)).unwrap();
     let (receipt, proof) = (saved("receipt.json"), saved("proof.json"));
     assert_eq!((&receipt["id"], &proof["winner"]), (&proof["id"], &"challenger".into()));
+    for name in ["buyers-proof.json", "strangers-proof.json"] {
+        let complaint = verify(dir.path(), &dir.path().join(name)).unwrap_err();
+        assert!(complaint.contains("wrong, or its `order`"), "{complaint}");
+    }
 }
 
 /// Has a browser check one scene of `disputes.cjs`. Says whether there is a browser.

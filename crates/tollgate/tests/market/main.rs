@@ -29,6 +29,7 @@ mod people;
 #[path = "../../../model-import/tests/support/pip.rs"]
 mod pip;
 mod privacy;
+mod proofs;
 mod protocol;
 mod refunds;
 mod repricing;

@@ -104,6 +104,10 @@ async function aStrangerSeesTheTextOnlyOnceItIsPublished(context, url) {
   await see(buyer, "form", "Its text is private");
   assert.equal(await buyer.locator(".quote").count(), 0);
   await inspect(buyer, "private");
+  await buyer.getByText("Save the answer's proof").click();
+  await see(buyer, "form", "Its proof is private");
+  await buyer.reload();
+  await see(buyer, "form", "Its text is private");
   const signIn = async (key) => {
     await buyer.getByLabel("API key").fill(key);
     await buyer.getByRole("button", { name: "Sign in" }).click();
@@ -113,6 +117,7 @@ async function aStrangerSeesTheTextOnlyOnceItIsPublished(context, url) {
   await signIn(api_key);
   await see(buyer, ".quote", MARKUP);
   await inspect(buyer, "signed-in");
+  await save(buyer, "Save the answer's proof", "buyers-proof.json");
   await buyer.close();
 
   const publish = `${gateway}/answers/${url.split("/").at(-1)}/publish`;
@@ -124,6 +129,7 @@ async function aStrangerSeesTheTextOnlyOnceItIsPublished(context, url) {
   await stranger.goto(url);
   await see(stranger, ".quote", MARKUP);
   await see(stranger, ".card:has-text('The right output') .note", RERUN);
+  await save(stranger, "Save the answer's proof", "strangers-proof.json");
   await stranger.close();
 }
 

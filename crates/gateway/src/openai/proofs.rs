@@ -1,0 +1,162 @@
+//! `GET /v1/answers/ID/proof`, and fetching the proofs that the books are to keep.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+use tollgate_evidence::{SavedProof, Texts};
+use tollgate_model_import::Tokenizer;
+use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, Token};
+
+use super::account::{self, in_time};
+use super::error::ApiError;
+use super::payer::spender;
+use super::{Gateway, auth};
+use crate::api_keys::ApiKey;
+use crate::books::keyless;
+use crate::books::proofs::{self, KeptProof};
+
+/// How many requests for published proofs are served at once. They need no API key, and each may read the judge.
+pub const STRANGERS: usize = 8;
+const TAKEN_AT_ONCE: u32 = 256;
+const FETCHED_AT_ONCE: usize = 32;
+const POLL: Duration = Duration::from_secs(1);
+
+/// The texts of a proof whose model has this `tokenizer`.
+pub fn proof_texts(tokenizer: &Tokenizer, prompt: &[Token], output: &[Token]) -> Texts {
+    Texts {
+        prompt: tokenizer.spell_out(prompt).ok(),
+        output: tokenizer.decode(tokenizer.without_end(output)).ok(),
+    }
+}
+
+pub async fn serve(
+    State(gateway): State<Arc<Gateway>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let key = auth::api_key(&gateway.api_keys, &headers);
+    let private = || key.as_ref().err().cloned().unwrap_or_else(account::unknown);
+    let id = id.parse().map_err(|_| private())?;
+    let own = match &key {
+        Ok(key) => for_buyer(&gateway, key, id).await?,
+        Err(_) => None,
+    };
+    let file = match own {
+        Some(file) => file,
+        None => for_anyone(&gateway, id).await?.ok_or_else(private)?,
+    };
+    let disposition = format!("attachment; filename=\"proof-{:.16}.json\"", id.to_string());
+    Ok(([(CONTENT_TYPE, "application/json")], [(CONTENT_DISPOSITION, disposition)], file)
+        .into_response())
+}
+
+/// None unless `key` has bought the answer.
+async fn for_buyer(
+    gateway: &Gateway,
+    key: &ApiKey,
+    id: AnswerId,
+) -> Result<Option<String>, ApiError> {
+    let _place = gateway.admit(key.user.key())?;
+    let kept = gateway.books.read(move |db| proofs::find(db, id)).await?;
+    let file = match kept {
+        Some(KeptProof { buyer, file: Some(file), .. }) if buyer == spender(key) => file,
+        _ if gateway.purchase_log.buyer(id).await?.as_ref() != Some(&key.name) => return Ok(None),
+        _ => {
+            let view = look_up(gateway, id).await?.filter(|it| it.user == key.user.key());
+            let Some(view) = view else { return Ok(None) };
+            fetch(gateway, view, Some(&key.user)).await?.ok_or_else(dropped)?
+        }
+    };
+    // The proof shows the answer, which from now on goes to no other call.
+    gateway.books.write(move |db| keyless::note_fetch(db, id.0)).await?;
+    Ok(Some(file))
+}
+
+/// None unless the answer has been published.
+async fn for_anyone(gateway: &Gateway, id: AnswerId) -> Result<Option<String>, ApiError> {
+    let crowded = |_| ApiError::unavailable("overloaded", "too many want proofs; try again");
+    let _place = gateway.strangers.try_acquire().map_err(crowded)?;
+    let kept = gateway.books.read(move |db| proofs::find(db, id)).await?;
+    if let Some(KeptProof { is_public: true, file: Some(file), .. }) = kept {
+        return Ok(Some(file));
+    }
+    let Some(view) = look_up(gateway, id).await?.filter(|it| it.is_public) else { return Ok(None) };
+    match kept.and_then(|it| it.file) {
+        Some(file) => Ok(Some(file)),
+        None => fetch(gateway, view, None).await?.ok_or_else(dropped).map(Some),
+    }
+}
+
+fn dropped() -> ApiError {
+    let message = "the judge no longer keeps this answer's tokens, and this gateway has no proof of it; \
+        save proofs sooner, or start the gateway with --keep-proofs";
+    ApiError::new(StatusCode::GONE, "answer_pruned", message)
+}
+
+async fn look_up(gateway: &Gateway, id: AnswerId) -> Result<Option<AnswerView>, ApiError> {
+    in_time(gateway.client.agreed_answer(AnswerRef::Id(id))).await
+}
+
+/// Makes an answer's proof of what the judge has. None if that has dropped the tokens.
+async fn fetch(
+    gateway: &Gateway,
+    view: AnswerView,
+    reader: Option<&Identity>,
+) -> Result<Option<String>, ApiError> {
+    let client = &gateway.client;
+    let transcript = client.agreed_transcript(view.receipt.answer, reader);
+    let signed = client.certify(&view.receipt, view.server);
+    let (transcript, signed) = in_time(async { tokio::join!(transcript, signed) }).await?;
+    let Ok(Some(transcript)) = transcript else { return Ok(None) };
+    let unsigned = || ApiError::unavailable("no_judge", "the judge has not signed; try again");
+    // A restore may have given the answer's number to another meanwhile.
+    let signed = signed.filter(|it| it.body.id == transcript.id).ok_or_else(unsigned)?;
+    let model = account::model_of(gateway, view.model).await?.cloned().ok_or_else(|| {
+        let message = "this gateway does not offer the answer's model; ask one that does";
+        ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message)
+    })?;
+    let write = move || {
+        let prompt = transcript.task.prompt_in(&transcript.prompt);
+        let texts = proof_texts(&model.tokenizer, prompt, &transcript.output);
+        serde_json::to_string(&SavedProof::new(transcript, signed, texts)).ok()
+    };
+    tokio::task::spawn_blocking(write).await.map_err(|_| ApiError::stopping())
+}
+
+/// Fetches each proof that the books want, for as long as the gateway lives.
+pub async fn collect(gateway: Weak<Gateway>) {
+    while let Some(gateway) = gateway.upgrade() {
+        let taking = gateway.books.write_unflushed(|db| proofs::take_due(db, TAKEN_AT_ONCE));
+        let due = taking.await.unwrap_or_default();
+        let has_more = due.len() == TAKEN_AT_ONCE as usize;
+        if !due.is_empty() {
+            let users = gateway.api_keys.users().into_iter().map(|user| (user.key(), user));
+            let users = BTreeMap::from_iter(users);
+            // One that fails is due again when its lease ends.
+            let keep = async |(id, user)| _ = keep(&gateway, id, users.get(&user)).await;
+            stream::iter(due).for_each_concurrent(FETCHED_AT_ONCE, keep).await;
+        }
+        drop(gateway);
+        if !has_more {
+            sleep(POLL).await;
+        }
+    }
+}
+
+async fn keep(gateway: &Gateway, id: AnswerId, user: Option<&Identity>) -> Result<(), ApiError> {
+    // Without its user's key, it is left to a gateway that has that.
+    let Some(user) = user else { return Ok(()) };
+    let Some(view) = look_up(gateway, id).await? else { return Ok(()) };
+    let file = fetch(gateway, view, Some(user)).await?;
+    if file.is_none() {
+        tracing::warn!(%id, "the judge has dropped an answer's tokens before its proof was kept");
+    }
+    Ok(gateway.books.write(move |db| proofs::save(db, id, file.as_deref())).await?)
+}
