@@ -42,7 +42,8 @@ impl Shown {
     /// None if it is in blocks or between calls, since its tokens then do not spell it in one piece.
     fn plain_text(json: &str) -> Option<String> {
         let shown: Self = serde_json::from_str(json).ok()?;
-        let shown = shown.message.map_or(shown.text, |it| it.content.filter(|_| it.tool_calls.is_none()));
+        let shown =
+            shown.message.map_or(shown.text, |it| it.content.filter(|_| it.tool_calls.is_none()));
         shown?.as_str().map(str::to_owned)
     }
 }

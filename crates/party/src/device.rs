@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use tollgate_cuda::Cuda;
 use tollgate_model::{Engine, Model};
-use tollgate_player_runtime::{Setup, equip};
+use tollgate_player_runtime::{Setup, equip, is_small};
 use tollgate_protocol::Manifest;
 use tollgate_service::Probes;
 
@@ -39,7 +39,7 @@ impl FromStr for Device {
 }
 
 /// The flag `--device`.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct DeviceArg {
     // The GPU is off by default: it needs NVIDIA's driver, and only an H200 has been tried. With
     // older kernels, that replayed a typical 7B answer in 31 ms (journal/benchmarks.md), where a
@@ -60,7 +60,7 @@ impl Device {
 }
 
 /// What a server, a standby or a watcher computes with.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Hardware {
     #[command(flatten)]
     device: DeviceArg,
@@ -70,17 +70,22 @@ pub struct Hardware {
     /// Memory for runs that are in dispute, or may come to be [default: a sixteenth of all]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
-    // Reuse is off by default only for a model as small as `tiny`, where it would hold gigabytes to
+    // Reuse is off by default only for watching a model as small as `tiny`, where it would hold gigabytes to
     // save a millisecond. On smollm2 it cut the first token of a chat's later turn from 2.7 s to
     // 0.14 s, on one thread. Turn it on for `tiny` only to try reuse itself. See
     // journal/prefixes.md.
     /// Memory for the starts of recent runs, which later prompts need not run again; 0 keeps none
-    /// [default: half of --cache-mib, or 0 for a model as small as tiny]
+    /// [default: half of --cache-mib, or for a model as small as tiny 64 at a server and otherwise 0]
     #[arg(long, value_name = "MIB")]
     prefix_mib: Option<u32>,
 }
 
 impl Hardware {
+    /// The same for a seller of `model`. It keeps some prefixes even of a small one, since it bills those at a discount.
+    pub fn for_sales(&self, model: &Model) -> Self {
+        Self { prefix_mib: self.prefix_mib.or(is_small(model).then_some(64)), ..self.clone() }
+    }
+
     /// An engine that has shown that it gets the reference's roots, and a setup for honest play on it.
     ///
     /// A device that is missing, too small or wrong is an error. But a party that

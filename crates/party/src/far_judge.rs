@@ -194,6 +194,7 @@ impl FarJudge {
             is_pruned: false,
             is_public: true,
             signature: None,
+            cached_tokens: 0,
         }
     }
 }

@@ -38,7 +38,7 @@ pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
 pub use crate::move_time::{ReplayRates, slack};
 use crate::scheduler::MOST_KEYS;
-pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip, sales_bytes};
+pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip, is_small, sales_bytes};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
 pub use crate::spare::{Audit, Check, SpareWork};

@@ -9,7 +9,7 @@ use sysinfo::System;
 use tokio::runtime::Handle;
 use tollgate_client::{Listener, Party};
 use tollgate_merkle::LEAF_BYTES;
-use tollgate_model::Engine;
+use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, Strategy};
 use tollgate_protocol::{
     AnswerNo, By, Manifest, PartyKey, Refusal, Side, Status, Transaction, Transcript,
@@ -145,9 +145,14 @@ pub fn equip(
 ) -> Engine {
     let bytes = |mib: u32| (mib as usize) << 20;
     let cache_bytes = cache_mib.map_or(memory_bytes(&engine) / 16, bytes);
-    let is_small = engine.model().weights().bytes().len() < SMALL_MODEL_BYTES;
-    let prefix_bytes = prefix_mib.map_or(if is_small { 0 } else { cache_bytes / 2 }, bytes);
+    let prefix_bytes =
+        prefix_mib.map_or(if is_small(engine.model()) { 0 } else { cache_bytes / 2 }, bytes);
     engine.with_shared_cores(cores.get()).with_prefixes(prefix_bytes)
+}
+
+/// Whether `model` reads prompts so quickly that prefixes save it nothing.
+pub fn is_small(model: &Model) -> bool {
+    model.weights().bytes().len() < SMALL_MODEL_BYTES
 }
 
 /// The usual memory for a server's runs on sale. On a device that is what games, the cache and prefixes

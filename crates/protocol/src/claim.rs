@@ -8,10 +8,10 @@ use tollgate_vm::{Depths, Image, tokens_root};
 
 use crate::steps::Steps;
 use crate::{
-    AnswerId, AnswerNo, BadPayload, ClusterId, Credits, EndPermit, Lengths, LogTime, Manifest,
-    Order, OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock, Payload,
-    PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, StopRule,
-    Token,
+    AnswerId, AnswerNo, BadPayload, CachedPrefix, ClusterId, Credits, EndPermit, Lengths, LogTime,
+    Manifest, Order, OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock,
+    Payload, PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed,
+    StopRule, Token,
 };
 
 /// The most tokens that a server streams under one signature.
@@ -39,12 +39,17 @@ pub struct Claim {
     pub pass_lock: PassLock,
     /// Whether the server takes what is left of the user's balance, if that is less than the price.
     pub takes_less: bool,
+    /// What the server takes off the price.
+    pub cached: Option<CachedPrefix>,
 }
 
 /// The bit of the encoded `output_len` that stands for [`Claim::takes_less`]. No output is so long.
 const TAKES_LESS: u32 = 1 << 31;
+/// The bit which says that [`Claim::cached`] follows the other fields.
+const HAS_CACHED: u32 = 1 << 30;
+const OUTPUT_LEN: u32 = HAS_CACHED - 1;
 
-/// The fields in their order, but for the last. A claim that asks its whole price has the encoding that it has always had.
+/// The fields in their order, but for the last two. A claim that asks its whole price has the encoding that it has always had.
 impl BorshSerialize for Claim {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self {
@@ -57,10 +62,14 @@ impl BorshSerialize for Claim {
             root,
             pass_lock,
             takes_less,
+            cached,
         } = self;
-        let flagged = (*output_len).min(!TAKES_LESS) | if *takes_less { TAKES_LESS } else { 0 };
+        let flagged = (*output_len).min(OUTPUT_LEN)
+            | if *takes_less { TAKES_LESS } else { 0 }
+            | if cached.is_some() { HAS_CACHED } else { 0 };
         (order, depths, vocabulary, flagged, output_root, start_root, root, pass_lock)
-            .serialize(writer)
+            .serialize(writer)?;
+        cached.map_or(Ok(()), |cached| cached.serialize(writer))
     }
 }
 
@@ -70,7 +79,9 @@ impl BorshDeserialize for Claim {
         let flagged = u32::deserialize_reader(reader)?;
         let (output_root, start_root, root, pass_lock) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let output_len = flagged & !TAKES_LESS;
+        let output_len = flagged & OUTPUT_LEN;
+        let has_cached = flagged & HAS_CACHED != 0;
+        let cached = has_cached.then(|| CachedPrefix::deserialize_reader(reader)).transpose()?;
         let takes_less = flagged & TAKES_LESS != 0;
         Ok(Self {
             order,
@@ -82,6 +93,7 @@ impl BorshDeserialize for Claim {
             root,
             pass_lock,
             takes_less,
+            cached,
         })
     }
 }
@@ -132,6 +144,11 @@ impl Claim {
     pub(crate) fn check_form(&self, signer: PartyKey) -> Result<(), Refusal> {
         if self.order.body.server != signer {
             return Err(Refusal::malformed("the order is addressed to another server"));
+        }
+        if self.cached.is_some_and(|it| !it.fits(self.order.body.prompt_len)) {
+            return Err(Refusal::malformed(
+                "a cached prefix is a part of the prompt, at a discount of 1 to 100 percent",
+            ));
         }
         Ok(())
     }
@@ -209,6 +226,7 @@ impl Filing {
             root: facts.root,
             pass_lock: PassLock::NONE,
             takes_less: false,
+            cached: None,
         };
         Self { claim, payload }
     }

@@ -108,7 +108,7 @@ pub use steps::STEP_TOKENS;
 pub use stops::{
     Reasoning, ReasoningStart, StopRule, StopScanner, StopSearch, StopString, StopText, TokenKind,
 };
-pub use tariff::Tariff;
+pub use tariff::{CachedPrefix, Tariff};
 pub use tollgate_merkle::Root;
 pub use tollgate_vm::{Image, MAX_TOKENS, NodeIndex, Salt, Sampling, StepIndex, Task, Token};
 pub use transaction::{MAX_TRANSACTION_BYTES, Offer, Total, TrafficClass, Transaction};

@@ -386,6 +386,8 @@ pub struct AnswerView {
     pub model: Root,
     /// Its size.
     pub lengths: Lengths,
+    /// How many tokens of its prompt were billed as cached.
+    pub cached_tokens: u32,
     /// What the server stands to lose.
     pub collateral: Credits,
     /// The challenger who has paid the user the price, and owns the escrow in its place. It is the server

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::{CertifiedReceipt, Credits, Logprob, Order, Refusal, Signed, SignedTokens, Tariff};
+use crate::{
+    CachedPrefix, CertifiedReceipt, Credits, Logprob, Order, Refusal, Signed, SignedTokens, Tariff,
+};
 
 /// A server shares its time among its buyers, so a run may take this many times its work at the floor
 /// speed. An order must not expire sooner.
@@ -19,6 +21,8 @@ pub enum Delivery {
     Excerpt(Signed<SignedTokens>),
     /// For each of the next tokens, its own and then its rivals'.
     Logprobs(Vec<Vec<Logprob>>),
+    /// Comes just before the receipt, if the claim has taken something off the price.
+    Cached(CachedPrefix),
     /// The judge holds the claim.
     Receipt(CertifiedReceipt),
     /// The server says that it will not claim. Only the order's expiry makes sure of that.

@@ -3,6 +3,8 @@
 //! Each transaction names the state that it leads to, never an increment, so doing it twice is the
 //! same as doing it once. Retries and replays are therefore harmless, and nobody keeps a nonce.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -260,7 +262,7 @@ impl Total {
 }
 
 /// A server's listing, by which gateways find it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
     /// What it calls itself. Anyone can take any name; only keys are unique.
     pub name: String,
@@ -270,6 +272,32 @@ pub struct Offer {
     pub model: Root,
     /// What it charges. It accepts no more than that either, since its collateral follows the price.
     pub tariff: Tariff,
+    /// How many percent it takes off the price of the tokens that it has [cached](crate::CachedPrefix).
+    pub cache_discount: u8,
+}
+
+/// The fields in their order, except that the discount is the top byte of the name's length. So an offer with none has
+/// the encoding that it has always had, in the log, the state and a mirror's archive.
+impl BorshSerialize for Offer {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { name, endpoint, model, tariff, cache_discount } = self;
+        let [low, high, highest, 0, ..] = (name.len() as u64).to_le_bytes() else {
+            return Err(io::Error::other("a name is too long"));
+        };
+        [low, high, highest, *cache_discount].serialize(writer)?;
+        writer.write_all(name.as_bytes())?;
+        (endpoint, model, tariff).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Offer {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let [low, high, highest, cache_discount] = <[u8; 4]>::deserialize_reader(reader)?;
+        let length = [low, high, highest, 0];
+        let name = String::deserialize_reader(&mut io::Read::chain(&length[..], &mut *reader))?;
+        let (endpoint, model, tariff) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { name, endpoint, model, tariff, cache_discount })
+    }
 }
 
 /// The judge's queues, most urgent first.
@@ -484,6 +512,9 @@ impl Transaction {
                 if offer.name.len() > 64 || offer.endpoint.len() > 256 =>
             {
                 Err(Refusal::malformed("a name is at most 64 bytes long, and an endpoint 256"))
+            }
+            Self::Offer { offer: Some(offer), .. } if offer.cache_discount > 100 => {
+                Err(Refusal::malformed("a discount is at most 100 percent"))
             }
             Self::NameStandby { standby, .. } if *standby == Some(signer) => {
                 Err(Refusal::malformed("a server cannot be its own standby; name another key"))

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use tollgate_model::fixed::ACTIVATION_BITS;
 use tollgate_model::{Engine, Replay, Run, Score};
-use tollgate_protocol::{FloorSpeed, Lengths, Logprob, Side, WantedLogprobs};
+use tollgate_protocol::{CachedPrefix, FloorSpeed, Lengths, Logprob, Side, WantedLogprobs};
 
 use crate::early_end::Next;
 use crate::pace::{Pace, needed_speed};
@@ -312,6 +312,9 @@ impl Slot<'_> {
         let Self { mut run, job, share, reported, .. } = self;
         drop(share);
         if run.is_finished() {
+            if let tokens @ CachedPrefix::LEAST_TOKENS.. = run.reused_tokens() as u32 {
+                let _ = job.progress.send(Progress::Reused(tokens));
+            }
             let scores = run.take_scores();
             let mut trace = Box::new(Replay::of_run(engine, run));
             let (output, cache_root) = (trace.output().to_vec(), trace.cache_root());

@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
-    AnswerId, CertifiedReceipt, Claim, ClusterId, EarlierOrder, Filing, Manifest, OrderHeader,
-    Origin, PartyKey, PassLock, Payload, PayloadContext, Refusal, Root, Signed, Token, encode,
+    AnswerId, CachedPrefix, CertifiedReceipt, Claim, ClusterId, EarlierOrder, Filing, Manifest,
+    OrderHeader, Origin, PartyKey, PassLock, Payload, PayloadContext, Refusal, Root, Signed, Token,
+    encode,
 };
 
 use crate::claimant::Claimant;
@@ -35,6 +36,13 @@ enum Record {
     },
     /// The rest of the claim follows from the payload.
     Second { order: Signed<OrderHeader>, pass_lock: PassLock, payload: Arc<Payload> },
+    /// The same, with a discount.
+    Third {
+        order: Signed<OrderHeader>,
+        pass_lock: PassLock,
+        payload: Arc<Payload>,
+        cached: CachedPrefix,
+    },
 }
 
 impl Record {
@@ -43,12 +51,13 @@ impl Record {
             Self::First { order: Signed { ref body, signer, signature }, .. } => {
                 Signed { body: body.header(cluster, signer), signer, signature }
             }
-            Self::Second { ref order, .. } => order.clone(),
+            Self::Second { ref order, .. } | Self::Third { ref order, .. } => order.clone(),
         }
     }
 
     fn into_filing(self, cluster: ClusterId, manifest: &Manifest) -> Result<Filing, Refusal> {
         let header = self.order(cluster);
+        let cached = if let Self::Third { cached, .. } = self { Some(cached) } else { None };
         let (payload, pass_lock) = match self {
             Self::First { order, cache_root, prompt, output, .. } => {
                 let Manifest { image, vocabulary, .. } = *manifest;
@@ -57,10 +66,13 @@ impl Record {
                 let context = PayloadContext { image, vocabulary, task: order.body.task(), origin };
                 (Payload { user: order.signer, context, prompt, output }.into(), PassLock::NONE)
             }
-            Self::Second { pass_lock, payload, .. } => (payload, pass_lock),
+            Self::Second { pass_lock, payload, .. } | Self::Third { pass_lock, payload, .. } => {
+                (payload, pass_lock)
+            }
         };
         let mut filing = Filing::reassemble(cluster, header, payload)?;
         filing.claim.pass_lock = pass_lock;
+        filing.claim.cached = cached;
         Ok(filing)
     }
 }
@@ -77,8 +89,12 @@ pub async fn file(
     let result = match timeout(WRITTEN_AFTER, &mut sent).await {
         Ok(result) => result,
         Err(_) => {
-            let Filing { claim: Claim { order, pass_lock, .. }, payload } = filing.clone();
-            let written = outbox.put(id, encode(&Record::Second { order, pass_lock, payload }));
+            let Filing { claim: Claim { order, pass_lock, cached, .. }, payload } = filing.clone();
+            let record = match cached {
+                Some(cached) => Record::Third { order, pass_lock, payload, cached },
+                None => Record::Second { order, pass_lock, payload },
+            };
+            let written = outbox.put(id, encode(&record));
             let (written, outbox) = (tokio::spawn(written), outbox.clone());
             let result = sent.await;
             // A slow disk must not hold up the receipt.

@@ -29,6 +29,8 @@ pub struct Provider {
     pub name: String,
     /// What it charges.
     pub tariff: Tariff,
+    /// How many percent it takes off the price of cached tokens.
+    pub cache_discount: u8,
     /// What to bring its stake up to when it opens, as far as its balance goes.
     pub stake: Credits,
 }
@@ -37,6 +39,7 @@ pub struct Provider {
 pub(crate) struct OpenProvider {
     pub identity: Identity,
     pub tariffs: Arc<Mutex<Tariffs>>,
+    pub cache_discount: u8,
     /// The tariff that its listing is to post.
     pub wanted: watch::Sender<Tariff>,
     pub party: Party,
@@ -75,6 +78,7 @@ impl Provider {
             endpoint: config.endpoint.clone(),
             model: config.manifest.root(),
             tariff: self.tariff,
+            cache_discount: self.cache_discount,
         }
     }
 
@@ -133,6 +137,7 @@ impl Provider {
         Ok(OpenProvider {
             identity: self.identity,
             tariffs,
+            cache_discount: self.cache_discount,
             wanted,
             party,
             stake: stake.into(),

@@ -62,6 +62,8 @@ pub enum Progress {
     Tokens(Vec<Token>),
     /// All the log-probabilities that were wanted.
     Logprobs(Vec<Vec<Logprob>>),
+    /// So many tokens of the prompt were cached, and are to be billed as such.
+    Reused(u32),
     /// The run will finish before its length limit, and is to be claimed under this permit.
     Shortened(Box<Signed<EndPermit>>),
     /// The run is over, and all its tokens have been reported.

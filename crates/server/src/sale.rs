@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, CertifiedReceipt, Decline, Delivery, EndPermit,
-    Filing, Fund, LogTime, Order, Receipt, Refusal, Side, Signed, SignedTokens, StopRule, Token,
-    Transcript, WantedLogprobs,
+    AnswerId, BusyCause, CHUNK_TOKENS, CROWDING, CachedPrefix, CertifiedReceipt, Decline, Delivery,
+    EndPermit, Filing, Fund, LogTime, Order, Receipt, Refusal, Side, Signed, SignedTokens,
+    StopRule, Token, Transcript, WantedLogprobs,
 };
 
 use crate::advance::Sponsor;
@@ -76,6 +76,8 @@ struct Running<'a> {
     /// How many tokens the runner may make.
     covered: Arc<AtomicU32>,
     stall: Option<Stall<'a>>,
+    /// How many tokens of the prompt the runner had cached.
+    reused: u32,
 }
 
 /// A run's last try to grow has failed.
@@ -168,7 +170,17 @@ impl Sale {
         let must_grow = room.covered < self.order.body.task.max_tokens;
         let rank = must_grow.then(|| self.provider().queue.seniority.join());
         let pulse = Arc::new(Pulse((Instant::now(), Duration::ZERO).into()));
-        Ok(Running { started_at, room, rank, pulse, reports, is_paused, covered, stall: None })
+        Ok(Running {
+            started_at,
+            room,
+            rank,
+            pulse,
+            reports,
+            is_paused,
+            covered,
+            stall: None,
+            reused: 0,
+        })
     }
 
     async fn claim(
@@ -190,6 +202,10 @@ impl Sale {
         let mut filing =
             filing.with_stop_rule(self.stop_rule.as_deref()).with_pass_lock(&cache_children);
         filing.claim.takes_less = funding.takes_less();
+        let cached =
+            CachedPrefix { tokens: running.reused, discount: self.provider().cache_discount };
+        let cached = cached.fits(self.order.body.task.prompt_len).then_some(cached);
+        filing.claim.cached = cached;
         let made = output.len() as u32;
         let tokens = self.deal().tokens(made);
 
@@ -198,10 +214,13 @@ impl Sale {
             Ok(CertifiedReceipt { body: receipt, .. })
                 if receipt.claimed_at >= running.started_at =>
             {
-                let price = self.order.body.tariff.price(self.deal().lengths(made));
+                let (tariff, lengths) = (self.order.body.tariff, self.deal().lengths(made));
+                let price = tariff.price_with(lengths, cached);
+                let charge = self.deal().charge(made) - (tariff.price(lengths) - price);
                 let lacking = u128::from(price.0.saturating_sub(receipt.price.0));
                 let unpaid = (u128::from(tokens) * lacking).div_ceil(price.0.max(1).into()) as u64;
-                funding.handle_payment(self.deal().charge(made), tokens - unpaid).await;
+                funding.handle_payment(charge, tokens - unpaid).await;
+                cached.into_iter().for_each(|cached| funding.send(Delivery::Cached(cached)));
                 funding.handle_default(BAD_FAITH * unpaid).await;
                 running.room.claim(receipt, true);
                 config.player_runtime.keep(self.transcript(receipt, &filing, output).into(), trace);
@@ -263,6 +282,7 @@ impl Sale {
                 match report {
                     Progress::Tokens(more) => tokens.extend(more),
                     Progress::Logprobs(more) => logprobs.extend(more),
+                    Progress::Reused(tokens) => running.reused = tokens,
                     Progress::Shortened(under) => permit = Some(under),
                     Progress::Finished(run) => finished = Some(run),
                 }

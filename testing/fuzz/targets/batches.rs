@@ -68,7 +68,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let evidence =
         Equivocation::find(AnswerNo(0), &excerpt, &OUTPUT, task().salt).unwrap().into();
     let (name, endpoint) = ("a".into(), "b".into());
-    let offer = Offer { name, endpoint, model: order.model, tariff: order.tariff };
+    let offer = Offer { name, endpoint, model: order.model, tariff: order.tariff, cache_discount: 0 };
     let others = [
         (USER, Transaction::Contradict(evidence)),
         (USER, Transaction::Stake { total: Credits(5) }),

@@ -65,6 +65,9 @@ fn hear(mut stream: &[u8]) {
             Some(Message::Delivery(Delivery::Logprobs(lists))) => {
                 _ = received.accept_logprobs(plan, &lists);
             }
+            Some(Message::Delivery(Delivery::Cached(prefix))) => {
+                _ = received.accept_cached(plan, prefix);
+            }
             Some(Message::Delivery(Delivery::Declined(decline))) => {
                 _ = (decline.to_string(), decline.retry_after());
             }

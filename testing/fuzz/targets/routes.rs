@@ -99,6 +99,7 @@ fn zeros<T: BorshDeserialize>() -> T {
 
 fn ending(is_complete: bool) -> Ending {
     let bought = buyer::Bought {
+        cached_tokens: 0,
         server: zeros(),
         output: vec![1],
         logprobs: vec![],

@@ -245,7 +245,7 @@ fn log_time_waits_while_parties_cannot_be_heard_and_the_leader_says_why() {
 
 #[test]
 fn steered_orders_keep_every_promise() {
-    let events = ["overturned by a step", "steered purchases"];
+    let events = ["overturned by a step", "steered purchases", "purchases billed as cached"];
     assert_holds_through(&conduct(Kind::Steered, 24, cores()), &events);
 }
 

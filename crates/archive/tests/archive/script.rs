@@ -57,7 +57,8 @@ impl Script {
         let (honest, lie) = (Run::honest(), Run::lying(9, 20));
         let tariff = Tariff { prompt_token: Credits(50), output_token: Credits(50) };
         let model = TOY.manifest.root();
-        let offer = Offer { name: NAME.into(), endpoint: String::new(), model, tariff };
+        let offer =
+            Offer { name: NAME.into(), endpoint: String::new(), model, tariff, cache_discount: 0 };
         script.transact(SERVER, Transaction::Offer { version: 1, offer: Some(offer.into()) });
         [&honest, &lie, &honest].into_iter().for_each(|run| script.sell(run));
         script.transact(WATCHER, Transaction::Challenge { answer: CAUGHT, refunds: true });

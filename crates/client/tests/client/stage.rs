@@ -432,6 +432,7 @@ fn view(claim: Transcript) -> AnswerView {
         is_pruned: false,
         is_public: true,
         signature: None,
+        cached_tokens: 0,
     }
 }
 
@@ -482,6 +483,7 @@ pub fn piece(server: &Party) -> Transaction {
         root,
         pass_lock: PassLock::NONE,
         takes_less: false,
+        cached: None,
     })
 }
 

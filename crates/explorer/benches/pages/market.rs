@@ -187,6 +187,7 @@ impl Market {
             is_pruned: false,
             is_public: true,
             signature: None,
+            cached_tokens: 0,
         }
     }
 
@@ -196,6 +197,7 @@ impl Market {
             endpoint: format!("http://server-{party}.example:8420"),
             model: self.manifest.root(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
+            cache_discount: 0,
         };
         let claimed = self.sales.get(party as usize).copied().unwrap_or(0);
         AccountView {

@@ -181,6 +181,7 @@ fn claim_of(view: &AnswerView) -> Claim {
         number: view.receipt.answer,
         server: view.server,
         prompt_tokens: view.lengths.input_tokens(),
+        cached_tokens: view.cached_tokens,
         completion_tokens: view.lengths.output,
         price: view.receipt.price + audit_price(view.audit),
         cost: answer_cost + audit_cost,

@@ -54,6 +54,8 @@ pub struct Claim {
     pub number: AnswerNo,
     pub server: PartyKey,
     pub prompt_tokens: u32,
+    /// The part of those that was billed as cached.
+    pub cached_tokens: u32,
     pub completion_tokens: u32,
     /// With that of an audit that was ordered.
     pub price: Credits,
@@ -199,7 +201,7 @@ pub fn claim(db: &dyn Sql, id: AnswerId) -> Result<Option<Option<Claim>>> {
 pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
     let update = "UPDATE purchases SET number = ?1, server = ?2, prompt_tokens = ?3, completion_tokens = ?4, price = ?5,
             reserved = greatest(reserved, ?5), cost = ?6, refunded = ?7, overturned = ?8, look_at_s = NULL,
-            is_withdrawn = false,
+            is_withdrawn = false, cached_tokens = ?10,
             serial = coalesce(serial, (SELECT coalesce(max(serial), 0) + 1 FROM purchases))
         WHERE id = ?9 RETURNING user, key_name, request_id, created_s, model, shape";
     let values = params![
@@ -212,6 +214,7 @@ pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
         claim.refunded,
         claim.overturned,
         claim.id.0,
+        claim.cached_tokens,
     ];
     db.row(update, values, read_origin)
 }
@@ -375,6 +378,7 @@ fn read_claim(row: &Row) -> Result<Claim> {
         number: AnswerNo(unsigned(row, "number")?),
         server: PartyKey(row.named("server")?),
         prompt_tokens: row.named("prompt_tokens")?,
+        cached_tokens: row.named("cached_tokens")?,
         completion_tokens: row.named("completion_tokens")?,
         price: Credits(unsigned(row, "price")?),
         cost: Credits(unsigned(row, "cost")?),

@@ -29,6 +29,10 @@ const DROPPED_SINCE_FORMAT_2: &str = "
 pub fn create(db: &Connection) -> Result<()> {
     db.execute_batch(DROPPED_SINCE_FORMAT_2)?;
     TABLES.iter().try_for_each(|tables| db.execute_batch(tables))?;
+    // No statement adds a column only if it does not exist.
+    if !db.column_exists(None, "purchases", "cached_tokens")? {
+        db.execute_batch("ALTER TABLE purchases ADD cached_tokens INTEGER NOT NULL DEFAULT 0")?;
+    }
     Ok(db.pragma_update(None, "user_version", FORMAT)?)
 }
 

@@ -40,7 +40,8 @@ CREATE TABLE IF NOT EXISTS purchases (
     -- Whether only a new history can change the claim.
     is_closed INTEGER NOT NULL DEFAULT 0,
     -- Whether the answer has fallen, and no webhook has accepted that news.
-    webhook_due INTEGER NOT NULL DEFAULT 0
+    webhook_due INTEGER NOT NULL DEFAULT 0,
+    cached_tokens INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX IF NOT EXISTS open_orders ON purchases (user, key_name) WHERE serial IS NULL AND NOT is_closed;
 CREATE INDEX IF NOT EXISTS answers_of_key ON purchases (user, key_name, serial) WHERE serial IS NOT NULL;

@@ -54,6 +54,7 @@ pub fn claim(byte: u8) -> Claim {
         number: AnswerNo(byte.into()),
         server: PartyKey([2; 32]),
         prompt_tokens: 3,
+        cached_tokens: 0,
         completion_tokens: 4,
         price: Credits(10),
         cost: Credits(10),

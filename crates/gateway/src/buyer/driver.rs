@@ -269,7 +269,12 @@ impl<'a, R: Route> Driver<'a, R> {
             evidence = Evidence { id, excerpts: Excerpts::default(), ..evidence };
         }
         let claim = patiently(self.buyer, evidence.examine()).await??;
-        Ok(claim.map(|(view, output)| Claim { receipt: view.receipt, server: view.server, output }))
+        Ok(claim.map(|(view, output)| Claim {
+            receipt: view.receipt,
+            server: view.server,
+            output,
+            cached_tokens: view.cached_tokens,
+        }))
     }
 
     fn place(&mut self, listing: &Listing, placed: PlacedOrder) {

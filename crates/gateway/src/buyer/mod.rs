@@ -104,6 +104,8 @@ pub struct Bought {
     /// For each token that was wanted, its own and then its rivals'. They are only the server's word. It is empty
     /// if the server did not send them all, or the answer was read from the judge.
     pub logprobs: Vec<Vec<Logprob>>,
+    /// How many tokens of its prompt were billed as cached.
+    pub cached_tokens: u32,
     /// The salt of its task.
     pub salt: Salt,
     /// The judge's word for it.

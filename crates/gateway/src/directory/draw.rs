@@ -89,9 +89,12 @@ impl Draw {
     }
 
     pub fn weight(&self, entry: &Entry) -> f64 {
+        self.weight_when_idle(entry) / (1.0 + f64::from(entry.reputation.in_flight) / BATCH)
+    }
+
+    pub fn weight_when_idle(&self, entry: &Entry) -> f64 {
         let price = entry.listing.tariff.price(self.lengths).0 as f64;
         let dearness = price / self.ceiling.price(self.lengths).0.max(1) as f64;
-        let load = 1.0 + f64::from(entry.reputation.in_flight) / BATCH;
-        (entry.staked.0 as f64 + 1.0) * (-PRICE_HALVINGS * dearness).exp2() / load
+        (entry.staked.0 as f64 + 1.0) * (-PRICE_HALVINGS * dearness).exp2()
     }
 }

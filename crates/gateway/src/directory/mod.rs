@@ -1,8 +1,10 @@
 //! Choosing servers, in a market where anyone with a stake can post any offer.
 //!
 //! The judge says what each server offers, what it has staked, and how its answers have fared. A
-//! `reputation` holds what this gateway has found for itself. A `draw` turns both into a choice.
+//! `reputation` holds what this gateway has found for itself. A `draw` turns both into a choice, and
+//! `affinity` makes that the same for all the turns of a conversation.
 
+mod affinity;
 mod draw;
 mod quota;
 mod reputation;
@@ -24,6 +26,8 @@ use tollgate_protocol::{
     AccountView, AnswerId, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff,
 };
 
+pub use self::affinity::Conversation;
+use self::affinity::{Affinities, fixed_draw};
 use self::draw::{Draw, Standing};
 use self::reputation::Reputation;
 use crate::buyer::{Listing, OtherPrompts, Route, Service};
@@ -57,6 +61,7 @@ struct State {
     random: ChaCha8Rng,
     /// The orders in flight, to all servers.
     in_flight: u32,
+    affinities: Affinities,
     /// The seats for the model's audits.
     auditors: u32,
 }
@@ -65,6 +70,8 @@ struct State {
 struct Entry {
     name: String,
     listing: Listing,
+    /// As in its offer.
+    cache_discount: u8,
     is_listed: bool,
     offer_version: u64,
     staked: Credits,
@@ -101,6 +108,8 @@ pub struct Ranking {
     pub order: Arc<[String]>,
     /// Whether the other servers come in the order of their prices.
     pub is_by_price: bool,
+    /// Set if its server may have its prefix from an earlier request, or keep it for a later one.
+    pub conversation: Option<Conversation>,
 }
 
 /// One purchase's [`Route`]. Each server is drawn when it is needed, on what is known by then.
@@ -111,6 +120,7 @@ pub struct Lottery {
     /// The place of each server that its request has [ranked](Ranking).
     ranks: BTreeMap<PartyKey, usize>,
     is_by_price: bool,
+    conversation: Option<Conversation>,
     shunned: Vec<PartyKey>,
     lengths: Lengths,
     /// No server that could ask more is drawn.
@@ -137,6 +147,7 @@ impl Directory {
             newcomer_doubt: 0.0,
             random,
             in_flight: 0,
+            affinities: Affinities::default(),
             auditors: 0,
         };
         Self { model, state: Arc::new(state.into()) }
@@ -153,22 +164,7 @@ impl Directory {
             None if state.candidates(None).next().is_none() => return Err(NoRoute::AllShunned),
             None => None,
         };
-        let (shunned, tolerance) = (vec![], state.random.random());
-        Ok(Lottery {
-            directory: self.clone(),
-            named,
-            ranks: BTreeMap::new(),
-            is_by_price: false,
-            shunned,
-            lengths,
-            budget: None,
-            may_shorten: false,
-            failed: Mutex::default(),
-            tolerance,
-            first_token_after: Arc::default(),
-            earlier_answer: Arc::default(),
-            other_prompts: None,
-        })
+        Ok(Lottery { named, tolerance: state.random.random(), ..self.no_route(lengths) })
     }
 
     /// The route with no server, by which a purchase can only find what has been bought before.
@@ -179,6 +175,7 @@ impl Directory {
             named,
             ranks: BTreeMap::new(),
             is_by_price: false,
+            conversation: None,
             shunned,
             lengths,
             budget: None,
@@ -194,6 +191,14 @@ impl Directory {
     /// The most that any of its servers asks for an answer of these lengths.
     pub fn highest_price(&self, lengths: Lengths) -> Credits {
         self.state.lock().ceiling.price(lengths)
+    }
+
+    /// The least that any of its servers asks for a cached token. That can be a fraction of a credit.
+    pub fn lowest_cached_price(&self) -> Option<f64> {
+        let hundredths = |it: &Entry| {
+            it.listing.tariff.prompt_token.times(100_u64.saturating_sub(it.cache_discount.into()))
+        };
+        self.state.lock().candidates(None).map(hundredths).min().map(|it| it.0 as f64 / 100.0)
     }
 
     /// What `server` calls itself, or else its key.
@@ -241,6 +246,7 @@ impl Directory {
             },
             name: offer.name,
             listing,
+            cache_discount: offer.cache_discount,
             is_listed: true,
             offer_version,
             staked: funds.stake + funds.locked,
@@ -364,8 +370,8 @@ impl State {
         }
     }
 
-    /// The servers among which the next order is drawn, with their weights.
-    fn pool(&self, draw: &Draw, lottery: &Lottery, tried: &[PartyKey]) -> Vec<(PartyKey, f64)> {
+    /// The servers among which the next order is drawn.
+    fn pool(&self, draw: &Draw, lottery: &Lottery, tried: &[PartyKey]) -> Vec<&Entry> {
         let candidates = self.candidates_of(lottery);
         let mut ranked: Vec<_> = candidates.map(|entry| (draw.standing(entry), entry)).collect();
         let is_any_usable = ranked.iter().any(|(standing, _)| *standing < Standing::Unknown);
@@ -384,7 +390,20 @@ impl State {
             let least = ranked.iter().map(|(_, it)| it.reputation.backlog()).min_by(f64::total_cmp);
             ranked.retain(|(_, entry)| Some(entry.reputation.backlog()) == least);
         }
-        ranked.iter().map(|(_, entry)| (entry.listing.server, draw.weight(entry))).collect()
+        ranked.into_iter().map(|(_, entry)| entry).collect()
+    }
+
+    /// The server of the purchase's conversation if that has room, and otherwise one by lot.
+    fn choose(&mut self, draw: &Draw, lottery: &Lottery, tried: &[PartyKey]) -> Option<PartyKey> {
+        let pool = self.pool(draw, lottery, tried);
+        if let Some(conversation) = &lottery.conversation
+            && let Some(server) = self.affinities.server(conversation, &pool, draw)
+        {
+            return Some(server);
+        }
+        let weighted = Vec::from_iter(pool.iter().map(|it| (it.listing.server, draw.weight(it))));
+        let chosen = weighted.choose_weighted(&mut self.random, |(_, weight)| *weight);
+        chosen.ok().map(|&(server, _)| server)
     }
 }
 
@@ -415,7 +434,10 @@ impl Lottery {
         let ranks =
             found.filter_map(|(place, name)| Some((state.find(name).ok()?, place))).collect();
         drop(state);
-        Self { ranks, is_by_price: ranking.is_by_price, ..self }
+        let Ranking { is_by_price, conversation, .. } = *ranking;
+        // With a new tolerance at each turn, a server that is in any doubt would lose its conversations now and then.
+        let tolerance = conversation.map_or(self.tolerance, |it| fixed_draw(&it, b"tolerance"));
+        Self { ranks, is_by_price, conversation, tolerance, ..self }
     }
 
     fn rank(&self, Entry { listing, .. }: &Entry) -> (usize, Option<Credits>) {
@@ -448,9 +470,9 @@ impl Route for Lottery {
             is_first_order: tried.is_empty(),
             now: Instant::now(),
         };
-        let pool = state.pool(&draw, self, tried);
-        let (server, _) = pool.choose_weighted(&mut state.random, |(_, weight)| *weight).ok()?;
-        let entry = state.entries.get_mut(server)?;
+        let server = state.choose(&draw, self, tried)?;
+        self.conversation.inspect(|&it| state.affinities.begin_order(it, server));
+        let entry = state.entries.get_mut(&server)?;
         entry.reputation.in_flight += 1;
         let listing = entry.listing.clone();
         state.in_flight += 1;
@@ -479,8 +501,10 @@ impl Route for Lottery {
     }
 
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {
-        let State { entries, newcomer_doubt, in_flight, .. } = &mut *self.directory.state.lock();
+        let State { entries, newcomer_doubt, in_flight, affinities, .. } =
+            &mut *self.directory.state.lock();
         *in_flight -= 1;
+        self.conversation.inspect(|&it| affinities.end_order(it, server));
         if service == Service::Failed {
             self.failed.lock().insert(server);
         }

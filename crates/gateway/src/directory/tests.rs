@@ -47,7 +47,13 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
         is_bonded: true,
         obligations: vec![],
         offer_version: 1,
-        offer: Some(Offer { name, endpoint, model: Root::from([7; 32]), tariff: tariff(price) }),
+        offer: Some(Offer {
+            name,
+            endpoint,
+            model: Root::from([7; 32]),
+            tariff: tariff(price),
+            cache_discount: 0,
+        }),
         offer_expires_at: LogTime(0),
         recent: RecentSales::default(),
     }
@@ -105,7 +111,11 @@ async fn a_ranked_route_takes_the_named_servers_first_and_then_the_cheapest() {
     let directory =
         market([9, 3, 2, 1].into_iter().enumerate().map(|(no, price)| server(no, price, STAKE)));
     share_from(&directory, 0);
-    let ranking = Ranking { order: ["absent", "1"].map(String::from).into(), is_by_price: true };
+    let ranking = Ranking {
+        order: ["absent", "1"].map(String::from).into(),
+        is_by_price: true,
+        conversation: None,
+    };
     for _ in 0..20 {
         let route = directory.route(None, LENGTHS).unwrap().ranked(&ranking);
         let mut tried = vec![];
@@ -116,6 +126,59 @@ async fn a_ranked_route_takes_the_named_servers_first_and_then_the_cheapest() {
             tried.push(listing.server);
         }
     }
+}
+
+fn route_of(directory: &Directory, conversation: usize) -> Lottery {
+    let ranking = Ranking { conversation: Some(key(conversation).0), ..Ranking::default() };
+    directory.route(None, LENGTHS).unwrap().ranked(&ranking)
+}
+
+/// The server that sells one turn of a conversation.
+fn server_of(directory: &Directory, conversation: usize) -> usize {
+    let route = route_of(directory, conversation);
+    let listing = route.next(&[]).unwrap();
+    route.ended(listing.server, Service::Sold, Duration::ZERO);
+    number(&listing)
+}
+
+#[tokio::test(start_paused = true)]
+async fn conversations_spread_by_stake_and_each_keeps_its_server_at_any_gateway_until_that_goes() {
+    let servers =
+        |count| (0..count).map(|no| server(no, 2, if no == 0 { 3 * STAKE } else { STAKE }));
+    let all_at =
+        |directory: &Directory| Vec::from_iter((0..PURCHASES).map(|it| server_of(directory, it)));
+    let directory = market(servers(4));
+    let first_turns = all_at(&directory);
+    assert_about(first_turns.iter().filter(|&&it| it == 0).count() as f64 / PURCHASES as f64, 0.5);
+    assert_eq!(all_at(&directory), first_turns);
+
+    let elsewhere = all_at(&market(servers(3)));
+    assert!(first_turns.iter().zip(elsewhere).all(|(&first, later)| first == later || first == 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_conversation_spreads_out_and_one_whose_server_is_full_goes_to_its_next() {
+    let directory = market((0..4).map(|number| server(number, 2, STAKE)));
+    share_from(&directory, 0);
+    let home = server_of(&directory, 1);
+    let routes = Vec::from_iter((0..200).map(|_| route_of(&directory, 1)));
+    let orders = Vec::from_iter(routes.iter().map(|route| number(&route.next(&[]).unwrap())));
+    assert_eq!(orders[..4], [home; 4]);
+    assert!(orders[4] != home && orders[4..8] == [orders[4]; 4], "{orders:?}");
+    for server in 0..4 {
+        assert!(
+            (35..65).contains(&orders.iter().filter(|&&it| it == server).count()),
+            "{orders:?}"
+        );
+    }
+    for (route, &server) in routes.iter().zip(&orders) {
+        route.ended(key(server), Service::Sold, Duration::ZERO);
+    }
+    assert_eq!(server_of(&directory, 1), home);
+
+    let named = [home.to_string()];
+    (0..16).for_each(|_| _ = directory.route(Some(&named), LENGTHS).unwrap().next(&[]));
+    assert_eq!(server_of(&directory, 1), orders[4]);
 }
 
 #[tokio::test(start_paused = true)]

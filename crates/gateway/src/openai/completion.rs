@@ -100,6 +100,7 @@ impl Completion {
     ) -> Result<Self, ApiError> {
         let model = gateway.models.named(&request.model)?.clone();
         request.refusal = request.refusal.or(input.overflow.take());
+        request.ranking.conversation = request.ranking.conversation.map(|it| payer.conceal(it));
         let first_section = Section::first(&request);
         let requested = model.stop_rules.of(&request.stop, first_section.reasoning()).await;
         let lengths = input.lengths;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollgate_constraints::{REASONING_TAGS, Revision};
 use tollgate_model_import::{ChatPrompt, Conversation, TextError, Tokenizer};
-use tollgate_protocol::{Lengths, MAX_TOKENS, Token};
+use tollgate_protocol::{CachedPrefix, Lengths, MAX_TOKENS, Token, encode};
 
 use super::error::ApiError;
 use super::request::{Endpoint, Prompt, Request, with_turns_joined};
@@ -15,6 +15,8 @@ use super::stop::OTHER_REASONING_TAGS;
 const DEFAULT_TEXT_TOKENS: u32 = 16;
 /// So many hold any tag with which a chat template opens the reasoning.
 const PROMPT_END_TOKENS: usize = 16;
+/// A longer prompt keeps to one server, which may bill so much of it as cached.
+const LEAST_CACHED: usize = CachedPrefix::LEAST_TOKENS as usize;
 /// No way to write a date takes more tokens.
 pub const DATE_TOKENS: usize = 64;
 
@@ -78,6 +80,9 @@ impl Prepared {
             // Only a text is needed again, for its echo.
             let prompt = match prompt {
                 Prompt::Messages(chat) => {
+                    if tokens.len() > LEAST_CACHED {
+                        request.ranking.conversation.get_or_insert_with(|| opening_of(&chat));
+                    }
                     note_other_prompts(&chat, &tokens, &mut request, tokenizer)?;
                     Prompt::Messages(Conversation::new(Vec::new()))
                 }
@@ -124,14 +129,29 @@ impl Prepared {
         let (prompt, tokens, _) = prompts[choice / request.n].clone();
         let seed = request.seed.map(|seed| seed.wrapping_add((choice % request.n) as u64));
         let lengths = self.lengths(choice);
+        let mut ranking = request.ranking.clone();
+        if tokens.len() > LEAST_CACHED {
+            let opening = || blake3::hash(&encode(&&tokens[..LEAST_CACHED])).into();
+            ranking.conversation.get_or_insert_with(opening);
+        }
         let input = Input {
             prompt: tokens,
             steering: steering.clone(),
             lengths,
             overflow: overflow.clone(),
         };
-        (Request { prompt, seed, choice, ..request.clone() }, input)
+        (Request { prompt, seed, choice, ranking, ..request.clone() }, input)
     }
+}
+
+/// A hash of what every later turn of `chat` begins with: its messages up to the user's first.
+fn opening_of(chat: &Conversation) -> [u8; 32] {
+    let first = chat.messages.iter().position(|it| it.role == "user").unwrap_or(0);
+    let mut hasher = blake3::Hasher::new();
+    for message in chat.messages.iter().take(first + 1) {
+        hasher.update(blake3::hash(message.content.as_bytes()).as_bytes());
+    }
+    hasher.finalize().into()
 }
 
 /// It also tells `request` how the model writes calls, and whether its output begins as reasoning.

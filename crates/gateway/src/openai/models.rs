@@ -93,6 +93,7 @@ impl Model {
             let servers = self.directory.route(None, Lengths::plain(prompt, output)).ok()?;
             Some(servers.lowest_price()?.0.to_string())
         };
+        let cached_price = self.directory.lowest_cached_price().map(|it| it.to_string());
         json!({
             "id": name,
             "object": "model",
@@ -106,7 +107,7 @@ impl Model {
             "context_length": context,
             "max_model_len": context,
             "architecture": {"modality": "text->text", "input_modalities": ["text"], "output_modalities": ["text"]},
-            "pricing": {"prompt": price(1, 0), "completion": price(0, 1), "request": "0", "unit": "credits"},
+            "pricing": {"prompt": price(1, 0), "completion": price(0, 1), "input_cache_read": cached_price, "request": "0", "unit": "credits"},
             "top_provider": {"context_length": context, "max_completion_tokens": context - 1, "is_moderated": false},
             "supported_parameters": Vec::from_iter(SUPPORTED_PARAMETERS.split(' ')),
             "servers": self.directory.answering(),

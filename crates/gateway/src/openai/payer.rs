@@ -26,6 +26,7 @@ use crate::books::{
     Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, unix_s,
 };
 use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded, audit_price};
+use crate::directory::Conversation;
 
 /// How long a purchase waits for its row to be brought up to date. That goes on without it.
 const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
@@ -97,6 +98,12 @@ impl Payer {
     fn cache_salt(&self, asked: Option<[u8; 32]>) -> [u8; 32] {
         let material = encode(&(self.user().secret(), &self.key.name, asked));
         blake3::derive_key("tollgate 1 cache salt", &material)
+    }
+
+    /// The name by which the directory knows this key's `conversation`. No server can work it out.
+    pub fn conceal(&self, conversation: Conversation) -> Conversation {
+        let material = encode(&(self.user().secret(), &self.key.name, conversation));
+        blake3::derive_key("tollgate 1 conversation", &material)
     }
 
     /// Fails if the purchase with this `nonce` is for a request that differs in what no id covers.
@@ -172,8 +179,9 @@ impl LoggedPurchase {
         let is_ordered = *self.ordered.lock() == Some(id);
         let id = match &*result {
             Ok(bought) if is_ordered => {
-                return log
-                    .note_receipt(claim(bought, prompt_tokens), self.has_stopped(&bought.output));
+                // A server that claims it again after a restore may no longer have the prefix.
+                let has_one_price = bought.cached_tokens == 0 && self.has_stopped(&bought.output);
+                return log.note_receipt(claim(bought, prompt_tokens), has_one_price);
             }
             Ok(_) | Err(Failure::Contradicted | Failure::Overturned | Failure::Diverged) => id,
             Err(
@@ -251,6 +259,7 @@ fn claim(bought: &Bought, prompt_tokens: u32) -> Claim {
         number: receipt.answer,
         server: *server,
         prompt_tokens,
+        cached_tokens: bought.cached_tokens,
         completion_tokens: receipt.output_len,
         price: cost(bought),
         cost: cost(bought),

@@ -22,7 +22,7 @@ use crate::books::{Answer, Claim, Origin};
 
 const DEFAULT_PAGE: u32 = 20;
 const LONGEST_PAGE: u32 = 1000;
-const COLUMNS: &str = "id,created,key_name,request_id,server,prompt_tokens,completion_tokens,price,refunded,overturned,model\r\n";
+const COLUMNS: &str = "id,created,key_name,request_id,server,prompt_tokens,completion_tokens,price,refunded,overturned,model,cached_tokens\r\n";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -103,7 +103,8 @@ fn add_row(mut text: String, Answer { claim, origin }: &Answer) -> String {
     let [key_name, request_id, model] =
         [&spender.key_name, request_id, model].map(|text| cell(text));
     _ = write!(text, "{id},{created},{key_name},{request_id},{server},{prompt_tokens},");
-    _ = write!(text, "{completion_tokens},{},{refunded},{overturned},{model}\r\n", price.0);
+    _ = write!(text, "{completion_tokens},{},{refunded},{overturned},{model},", price.0);
+    _ = write!(text, "{}\r\n", claim.cached_tokens);
     text
 }
 

@@ -171,6 +171,7 @@ async fn a_request_that_waits_through_a_rise_in_price_is_served_if_its_keys_limi
             name: "server".into(),
             model: ordered.model,
             tariff,
+            cache_discount: 0,
         };
         _ = deal.party.offer(Some(offer)).await;
         vec![Delivery::Declined(CROWDED)]

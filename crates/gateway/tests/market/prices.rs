@@ -30,7 +30,8 @@ impl Seller for Dead {
 async fn list_at(deal: &Deal, name: &str, output_token: Credits) {
     let tariff = Tariff { output_token, ..TARIFF };
     let model = deal.order.body.model;
-    let offer = Offer { endpoint: name.into(), name: name.into(), model, tariff };
+    let offer =
+        Offer { endpoint: name.into(), name: name.into(), model, tariff, cache_discount: 0 };
     deal.party.offer(Some(offer)).await.unwrap();
 }
 
@@ -71,6 +72,7 @@ async fn dead_server(square: &Square, output_token: Credits) -> Listing {
         name: "dead".into(),
         model: square.manifest.root(),
         tariff,
+        cache_discount: 0,
     };
     party.offer(Some(offer)).await.unwrap();
     Listing { tariff, ..square.list("dead", &identity, Dead) }
@@ -143,6 +145,7 @@ async fn requests_that_wait_for_their_keys_limit_through_a_rise_in_price_take_tu
             name: "server".into(),
             model: square.manifest.root(),
             tariff,
+            cache_discount: 0,
         };
         server.offer(Some(offer)).await.unwrap();
         eventually("the new price", async || pricing().await != before).await;

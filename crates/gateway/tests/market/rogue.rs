@@ -52,7 +52,13 @@ impl Square {
         let party = self.client.party(identity.clone());
         party.stake(PLENTY).await.unwrap();
         let (name, model) = (name.to_owned(), self.manifest.root());
-        let offer = Offer { endpoint: name.clone(), name: name.clone(), model, tariff: TARIFF };
+        let offer = Offer {
+            endpoint: name.clone(),
+            name: name.clone(),
+            model,
+            tariff: TARIFF,
+            cache_discount: 0,
+        };
         party.offer(Some(offer)).await.unwrap();
         self.list(
             &name,

@@ -100,7 +100,13 @@ impl Square {
         let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
         let (name, endpoint) = ("free".to_owned(), endpoint.to_owned());
         party
-            .offer(Some(Offer { name, endpoint, model: self.manifest.root(), tariff }))
+            .offer(Some(Offer {
+                name,
+                endpoint,
+                model: self.manifest.root(),
+                tariff,
+                cache_discount: 0,
+            }))
             .await
             .unwrap();
         party.identity().clone()

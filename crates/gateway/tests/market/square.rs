@@ -127,6 +127,7 @@ impl Square {
             name: name.to_owned(),
             tariff: TARIFF,
             stake: PLENTY,
+            cache_discount: 0,
         }
     }
 

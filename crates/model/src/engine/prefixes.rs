@@ -82,6 +82,13 @@ impl Store {
     }
 }
 
+impl Run {
+    /// How many tokens of its prompt it has not had to read, since an earlier run had.
+    pub fn reused_tokens(&self) -> usize {
+        self.reused
+    }
+}
+
 impl Engine {
     /// The memory that is held for reuse. Some of it may be counted by replays too.
     pub fn prefix_bytes(&self) -> usize {
@@ -127,6 +134,9 @@ impl Engine {
             // One that was left on the processor would keep every later run off the device.
             let is_at_home = |it: &Entry| it.cache.device.is_some() == self.is_on_device();
             if let Some(entry) = entry.filter(is_at_home) {
+                if run.position() == 0 {
+                    run.reused = rows;
+                }
                 run.adopt(entry.cache.first(rows));
                 return store.insert(key, entry);
             }

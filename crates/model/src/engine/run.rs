@@ -83,6 +83,8 @@ pub struct Run {
     pub(super) cache: Option<Placed>,
     /// How many of its positions have gone through a batch, each as often as it has.
     pub(super) positions_run: u64,
+    /// How many of its first positions it took over from another run.
+    pub(super) reused: usize,
     /// The rows that came from outside, and so may not follow from the tokens.
     given: BTreeMap<usize, Vec<i16>>,
 }
@@ -133,6 +135,7 @@ impl Run {
             finished,
             position,
             positions_run,
+            reused: 0,
             claimed,
             cache,
             given,

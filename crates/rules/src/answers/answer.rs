@@ -44,7 +44,7 @@ pub(crate) struct Answer {
     pub flags: Flags,
 }
 
-/// The end of an answer's row: a byte with a bit for each field, and then `sealed` and `stops` if they are there. A new
+/// The end of an answer's row: a byte with a bit for each field, and then the optional ones that are there. A new
 /// field thus needs no row to be rewritten.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Flags {
@@ -59,6 +59,8 @@ pub(crate) struct Flags {
     pub sealed: Option<Sealed>,
     /// As in its claim. The id of its payload depends on them.
     pub stops: Option<StopFacts>,
+    /// How many tokens of its prompt were billed as cached.
+    pub cached_tokens: Option<u32>,
 }
 
 /// What a row keeps of a claim's header because the rules never see the task.
@@ -74,22 +76,28 @@ impl BorshSerialize for Flags {
             [self.is_late, self.is_cut_short, self.is_refundable, self.sealed.is_some()]
                 .map(u8::from);
         let stops = u8::from(self.stops.is_some());
-        (late | cut_short << 1 | refundable << 2 | sealed << 3 | stops << 4).serialize(writer)?;
+        let cached = u8::from(self.cached_tokens.is_some());
+        (late | cut_short << 1 | refundable << 2 | sealed << 3 | stops << 4 | cached << 5)
+            .serialize(writer)?;
         self.sealed.map_or(Ok(()), |sealed| sealed.serialize(writer))?;
-        self.stops.map_or(Ok(()), |stops| stops.serialize(writer))
+        self.stops.map_or(Ok(()), |stops| stops.serialize(writer))?;
+        self.cached_tokens.map_or(Ok(()), |tokens| tokens.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Flags {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
-            bits @ 0..32 => Ok(Self {
+            bits @ 0..64 => Ok(Self {
                 is_late: bits & 1 != 0,
                 is_cut_short: bits & 2 != 0,
                 is_refundable: bits & 4 != 0,
                 sealed: (bits & 8 != 0).then(|| Sealed::deserialize_reader(reader)).transpose()?,
                 stops: (bits & 16 != 0)
                     .then(|| StopFacts::deserialize_reader(reader))
+                    .transpose()?,
+                cached_tokens: (bits & 32 != 0)
+                    .then(|| u32::deserialize_reader(reader))
                     .transpose()?,
             }),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an answer has unknown flags")),

@@ -42,7 +42,7 @@ impl State {
         check_against(manifest, claim)?;
 
         let (settings, lengths) = (&self.genesis.settings, claim.lengths());
-        let price = order.tariff.price(lengths);
+        let price = order.tariff.price_with(lengths, claim.cached);
         let commission = (order.audit || self.head.terms.audit_share_ppm > 0).then(|| Commission {
             unused: [0; 32],
             price: audit_price(self.head.terms, manifest, lengths),
@@ -57,7 +57,7 @@ impl State {
         let least_move = self.ledger[server].least_move.of_next(manifest);
         let collateral =
             Quote::with_least_move(settings, self.head.terms, manifest, lengths, speed, least_move)
-                .collateral_for(price, order.audit);
+                .collateral_for(order.tariff.price(lengths), order.audit);
         self.ledger.covering(Some(server), Fund::Stake, collateral)?;
 
         let answer = Answer {
@@ -86,6 +86,7 @@ impl State {
                 is_refundable: true,
                 sealed: Some(Sealed { max_tokens: order.max_tokens, pass_lock: claim.pass_lock }),
                 stops: order.form.stop_facts(),
+                cached_tokens: claim.cached.map(|it| it.tokens),
             },
         };
         self.check_cap(server, Side::Server, &answer)?;

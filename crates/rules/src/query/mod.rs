@@ -143,6 +143,7 @@ impl<S: Store> Rules<S> {
             server: state.ledger[answer.server].key,
             model: state.manifest(answer.model).root(),
             lengths: answer.lengths,
+            cached_tokens: answer.flags.cached_tokens.unwrap_or(0),
             collateral: answer.collateral,
             refunded_by: refunded_by.or(answer.refunded_by).map(|payer| state.ledger[payer].key),
             audit: state.audit_view(&answer),

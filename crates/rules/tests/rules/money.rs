@@ -210,6 +210,37 @@ fn a_claim_that_takes_less_gets_what_is_left_and_locks_the_whole_collateral() {
 }
 
 #[test]
+fn a_cached_prefix_lowers_only_the_price() {
+    use tollgate_protocol::{AnswerNo, CachedPrefix, encode};
+
+    let mut room = Harness::new();
+    let prompt = task().prompt_len;
+    let stating = |room: &mut Harness, cached| {
+        let mut order = room.order(task());
+        order.tariff.prompt_token = Credits(10);
+        let mut transaction = claim(order, &OUTPUT, &Run::honest());
+        let Transaction::Claim(claim) = &mut transaction else { unreachable!() };
+        claim.cached = cached;
+        borsh::from_slice::<Transaction>(&encode(&transaction)).unwrap()
+    };
+    for (tokens, discount) in [(0, 90), (prompt + 1, 90), (prompt, 0), (prompt, 101)] {
+        let unsound = stating(&mut room, Some(CachedPrefix { tokens, discount }));
+        assert!(unsound.check_form(SERVER.key()).is_err(), "{tokens} at {discount}");
+    }
+    for cached in [None, Some(CachedPrefix { tokens: prompt - 1, discount: 90 })] {
+        let transaction = stating(&mut room, cached);
+        room.must(SERVER, transaction);
+    }
+    let [whole, cached] = [0, 1].map(|number| room.answer(AnswerNo(number)));
+    assert_eq!(whole.receipt.price - cached.receipt.price, Credits(9).times((prompt - 1).into()));
+    assert_eq!([whole.cached_tokens, cached.cached_tokens], [0, prompt - 1]);
+    assert_eq!(whole.collateral, cached.collateral);
+    room.wait(SETTINGS.challenge_window_ms);
+    room.assert_at_rest();
+    assert_eq!(room.gain(SERVER), (whole.receipt.price + cached.receipt.price).0 as i64);
+}
+
+#[test]
 fn only_stake_that_is_not_at_risk_can_be_withdrawn() {
     let mut room = Harness::new();
     room.sell(&Run::honest());

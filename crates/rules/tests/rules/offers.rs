@@ -13,6 +13,7 @@ fn offer(version: u64) -> Transaction {
         endpoint: "http://acme.example".into(),
         model: TOY.manifest.root(),
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
+        cache_discount: 0,
     };
     Transaction::Offer { version, offer: Some(offer.into()) }
 }

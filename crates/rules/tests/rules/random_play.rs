@@ -757,6 +757,7 @@ impl RandomPlay {
                     endpoint: String::new(),
                     model: self.models[number as usize % 2].root(),
                     tariff: Tariff { prompt_token: Credits(number), output_token: Credits(number) },
+                    cache_discount: 0,
                 };
                 let version = self.mostly(account.offer_version.saturating_add(1));
                 Transaction::Offer {

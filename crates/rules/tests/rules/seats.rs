@@ -13,7 +13,8 @@ use crate::toy::{OUTPUT, Run, TOY, task};
 fn offer(room: &Harness, version: u64) -> Transaction {
     let model = TOY.manifest.root();
     let tariff = tollgate_rules::default_tariff(room.overview().terms, &TOY.manifest);
-    let offer = Offer { name: String::new(), endpoint: String::new(), model, tariff };
+    let offer =
+        Offer { name: String::new(), endpoint: String::new(), model, tariff, cache_discount: 0 };
     Transaction::Offer { version, offer: Some(offer.into()) }
 }
 

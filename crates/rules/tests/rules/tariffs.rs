@@ -15,7 +15,7 @@ fn tariff(prompt_token: u64, output_token: u64) -> Tariff {
 
 fn offer(tariff: Tariff) -> Transaction {
     let (name, endpoint) = (String::new(), String::new());
-    let offer = Offer { name, endpoint, model: TOY.manifest.root(), tariff };
+    let offer = Offer { name, endpoint, model: TOY.manifest.root(), tariff, cache_discount: 0 };
     Transaction::Offer { version: 1, offer: Some(Box::new(offer)) }
 }
 

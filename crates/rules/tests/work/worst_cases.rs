@@ -167,7 +167,13 @@ impl WorstCases<'_> {
             self.transact("stake", party, Transaction::Stake { total: STAKE.times(500) });
         }
         let (model, tariff) = (TOY.manifest.root(), self.room.order(task()).tariff);
-        let offer = Offer { name: "n".repeat(64), endpoint: "e".repeat(256), model, tariff };
+        let offer = Offer {
+            name: "n".repeat(64),
+            endpoint: "e".repeat(256),
+            model,
+            tariff,
+            cache_discount: 0,
+        };
         self.precheck_and_transact(
             "offer",
             SERVER,

@@ -26,7 +26,8 @@ use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::{RETRY, load, wait};
 use tollgate_player_runtime::{Notice, PlayerRuntime, Setup, sales_bytes};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Refusal, Root, Side, Status,
+    AnswerNo, AnswerRef, By, Credits, Identity, LogTime, PartyKey, Refusal, Root, Side, Status,
+    Tariff,
 };
 use tollgate_service::Probes;
 use tollgate_wire::read_key;
@@ -83,6 +84,9 @@ pub struct Args {
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would show it as the command's description")]
     pub prices: Prices,
+    /// How many percent to take off the price of the prompt's tokens that are cached from an earlier order
+    #[arg(long, value_name = "PERCENT", default_value_t = 90, value_parser = clap::value_parser!(u8).range(..=100))]
+    cache_discount: u8,
     /// A TOML file whose prompt_price and output_price go before the flags. SIGHUP reads it again
     #[arg(long, value_name = "FILE")]
     price_file: Option<PathBuf>,
@@ -125,8 +129,11 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         obligations.check(&manifest, args.retire).await?;
 
         let has_pending_moves = async || obligations.open().await.is_some();
-        let (engine, setup) =
-            args.hardware.open(model.clone(), &manifest, has_pending_moves, probes).await?;
+        let (engine, setup) = args
+            .hardware
+            .for_sales(&model)
+            .open(model.clone(), &manifest, has_pending_moves, probes)
+            .await?;
 
         // Deadlines on earlier answers are running, so defence starts before anything can fail or hang.
         let Conduct { runner, mut setup, speeds, cheats } =
@@ -169,8 +176,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         if let Some(file) = price_file {
             tokio::spawn(file.follow(client.clone(), manifest.clone(), ask));
         }
-        let provider =
-            Provider { identity, name: args.name.clone(), tariff, stake: Credits(args.stake) };
+        let provider = args.provider(identity, tariff);
         let sales = (!args.retire).then(|| Sales {
             meters: Meters::publish(probes, account.clone(), engine.clone()),
             player_runtime: player_runtime.clone(),
@@ -258,6 +264,17 @@ async fn retire(party: &Party, obligations: &Obligations, probes: &Probes) {
 }
 
 impl Args {
+    fn provider(&self, identity: Identity, tariff: Tariff) -> Provider {
+        let Self { cache_discount, stake, .. } = *self;
+        Provider {
+            identity,
+            name: self.name.clone(),
+            tariff,
+            cache_discount,
+            stake: Credits(stake),
+        }
+    }
+
     fn outbox(&self) -> PathBuf {
         self.data.join("outbox")
     }

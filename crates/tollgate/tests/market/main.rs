@@ -28,6 +28,7 @@ mod obligations;
 mod people;
 #[path = "../../../model-import/tests/support/pip.rs"]
 mod pip;
+mod prefixes;
 mod privacy;
 mod proofs;
 mod protocol;

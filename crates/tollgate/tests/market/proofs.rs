@@ -102,7 +102,10 @@ fn a_proof_is_only_its_buyers_until_it_is_published_and_a_kept_one_outlasts_the_
     fs::write(&keys_file, keys.to_string()).unwrap();
 
     let [unkept, published] = [(); 2].map(|()| local.buy("server-0"));
-    assert_eq!([&key, "sk-neighbour", ""].map(|it| proof(&local, it, &published).0), [200, 404, 401]);
+    assert_eq!(
+        [&key, "sk-neighbour", ""].map(|it| proof(&local, it, &published).0),
+        [200, 404, 401]
+    );
     local.api(&format!("answers/{published}/publish"), Some(json!({})));
     assert_eq!(["sk-neighbour", ""].map(|it| proof(&local, it, &published).0), [200, 200]);
 

@@ -63,12 +63,12 @@ messages! {
     Record => Record {
         claimed, paid, overturned, challenges_won, challenges_lost, audits_passed, seats_lost
     }
-    Offer => Offer { name, endpoint, model, tariff }
+    Offer => Offer { name, endpoint, model, tariff, cache_discount }
     Tariff => Tariff { prompt_token, output_token }
 
     AnswerView => AnswerView {
         receipt, status, user, server, model, lengths, collateral, refunded_by, audit, now, games,
-        is_pruned, is_public, signature
+        is_pruned, is_public, signature, cached_tokens
     }
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at

@@ -30,6 +30,7 @@ impl Convert<proto::Delivery> for Delivery {
             Self::Excerpt(excerpt) => delivery::Kind::Excerpt(encode(excerpt).into()),
             Self::Receipt(receipt) => delivery::Kind::Receipt(encode(receipt).into()),
             Self::Logprobs(lists) => delivery::Kind::Logprobs(encode(lists).into()),
+            Self::Cached(prefix) => delivery::Kind::Cached(encode(prefix).into()),
             Self::Declined(decline) => delivery::Kind::Declined(decline.to_proto()),
         };
         proto::Delivery { kind: Some(kind) }
@@ -42,6 +43,8 @@ impl Convert<proto::Delivery> for Delivery {
             delivery::Kind::Receipt(bytes) => signed(&bytes).map(Self::Receipt),
             delivery::Kind::Logprobs(bytes) => (borsh::from_slice(&bytes).map(Self::Logprobs))
                 .map_err(|_| BadMessage("log-probabilities are not in Borsh")),
+            delivery::Kind::Cached(bytes) => (borsh::from_slice(&bytes).map(Self::Cached))
+                .map_err(|_| BadMessage("a cached prefix is not in Borsh")),
             delivery::Kind::Declined(decline) => get(decline).map(Self::Declined),
         }
     }

@@ -283,7 +283,16 @@ pub fn server_parts(
         manifest,
     };
     let identity = test_market.server.identity().clone();
-    (config, Provider { identity, name: "me".to_owned(), tariff, stake: Credits::ZERO })
+    (
+        config,
+        Provider {
+            identity,
+            name: "me".to_owned(),
+            tariff,
+            stake: Credits::ZERO,
+            cache_discount: 0,
+        },
+    )
 }
 
 /// For one token after the first of `input`, with the rest as its steering.

@@ -208,6 +208,7 @@ impl Gateway {
         };
         anyhow::ensure!(receipt.id == id, "it has the receipt of another answer");
         Ok(Bought {
+            cached_tokens: 0,
             server,
             output: tokens,
             salt: borsh::from_slice(&hex::decode(salt)?)?,

@@ -49,7 +49,7 @@ fn describe(delivery: Option<&Delivery>) -> String {
     match delivery {
         Some(Delivery::Declined(decline)) => decline.to_string(),
         Some(Delivery::Joined(_)) => "it has joined a sale under way".into(),
-        Some(Delivery::Excerpt(_) | Delivery::Logprobs(_)) => {
+        Some(Delivery::Excerpt(_) | Delivery::Logprobs(_) | Delivery::Cached(_)) => {
             "it has tokens, and no receipt".into()
         }
         Some(Delivery::Receipt(_)) => "it has a receipt".into(),

@@ -61,6 +61,7 @@ pub async fn start(
         tariff: tollgate_rules::default_tariff(stage.client.genesis().terms, &stage.manifest),
         // The driver has staked for it, since the backlog needs collateral too.
         stake: Credits::ZERO,
+        cache_discount: 0,
     };
     let server =
         Server::open(config, stage.members.iter().enumerate().map(provider).collect()).await?;

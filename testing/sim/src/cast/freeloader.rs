@@ -78,7 +78,10 @@ impl Actor {
                         let framing = Transaction::Contradict(evidence);
                         return drop(client.party(user.clone()).transact(framing).await);
                     }
-                    Delivery::Joined(_) | Delivery::Logprobs(_) | Delivery::Declined(_) => {}
+                    Delivery::Joined(_)
+                    | Delivery::Cached(_)
+                    | Delivery::Logprobs(_)
+                    | Delivery::Declined(_) => {}
                 }
             }
             sleep_ms(1000).await;

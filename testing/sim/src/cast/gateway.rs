@@ -8,7 +8,7 @@ use tokio::task::JoinHandle;
 use tollgate_client::Client;
 use tollgate_gateway::buyer::Failure::{Challenged, Contradicted, Overturned};
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Purchase};
-use tollgate_protocol::{AuditStatus, Token};
+use tollgate_protocol::{AuditStatus, CachedPrefix, Lengths, Token};
 
 use super::thief::WithThief;
 use super::{Actor, sleep_ms};
@@ -76,6 +76,23 @@ impl Actor {
                     "purchases with nothing left to pay",
                     (bought.receipt.price.0 == 0).into(),
                 );
+                if let tokens @ 1.. = bought.cached_tokens {
+                    history.story.count("purchases billed as cached");
+                    let lengths = Lengths {
+                        prompt: errand.purchase.prompt.len() as u32,
+                        steering: errand.purchase.steering.len() as u32,
+                        output: bought.receipt.output_len,
+                    };
+                    let cached = CachedPrefix { tokens, discount: super::server::CACHE_DISCOUNT };
+                    let price = world.scenario.tariff().price_with(lengths, Some(cached));
+                    let is_discounted = bought.receipt.price == price;
+                    require!(
+                        history.story,
+                        Delivery,
+                        is_discounted,
+                        "{bought:?} is not at {price}"
+                    );
+                }
                 let is_steered = !errand.purchase.steering.is_empty();
                 history.story.count_many("steered purchases", is_steered.into());
                 let text = text_of(&errand.purchase, &bought.output);

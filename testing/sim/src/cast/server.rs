@@ -55,6 +55,7 @@ impl Actor {
             name: node.to_string(),
             tariff: world.scenario.tariff(),
             stake: shortages.map_or(STAKE, |it| it.stake),
+            cache_discount: if shortages.is_some() { 0 } else { CACHE_DISCOUNT },
         };
         let providers = world.scenario.identities(*node).into_iter().map(provider).collect();
         match Server::open(config, providers).await {
@@ -65,6 +66,9 @@ impl Actor {
         }
     }
 }
+
+/// What a server takes off the price of the prompts that it says were cached, in percent.
+pub const CACHE_DISCOUNT: u8 = 50;
 
 /// Reports an honest run a token at a time, slowly enough for a fault to strike in mid-stream.
 struct Dripper(Arc<World>);
@@ -98,6 +102,9 @@ impl Runner for Dripper {
                         let _ = progress.send(Progress::Shortened(permit));
                     }
                 }
+            }
+            if order.nonce[0].is_multiple_of(4) {
+                let _ = progress.send(Progress::Reused(order.task.prompt_len));
             }
             let Forgery { output, cache_root, trace, .. } = run;
             let mut trace = Box::new(trace);

@@ -49,11 +49,13 @@ impl Buying<'_> {
         signed: CertifiedReceipt,
         output: Vec<Token>,
         logprobs: Vec<Vec<Logprob>>,
+        cached_tokens: u32,
     ) -> State {
         let bought = Bought {
             server: visit.listing.server,
             output,
             logprobs,
+            cached_tokens,
             salt: self.plan.task.salt,
             receipt: signed.body.clone(),
             signed: Some(signed),
@@ -69,10 +71,18 @@ impl Buying<'_> {
             (None, Event::Claim(Some(claim)))
                 if OutputKey::of(salt).root(&claim.output) == claim.receipt.output_root =>
             {
-                let Claim { receipt, server, output } = *claim;
+                let Claim { receipt, server, output, cached_tokens } = *claim;
                 let logprobs = Vec::new();
-                let bought =
-                    Bought { server, output, logprobs, salt, receipt, signed: None, audit: None };
+                let bought = Bought {
+                    server,
+                    output,
+                    logprobs,
+                    cached_tokens,
+                    salt,
+                    receipt,
+                    signed: None,
+                    audit: None,
+                };
                 self.deliver(occasion, bought)
             }
             (None, Event::Claim(_)) => match occasion {

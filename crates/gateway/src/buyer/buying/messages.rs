@@ -169,4 +169,5 @@ pub struct Claim {
     pub receipt: Receipt,
     pub server: PartyKey,
     pub output: Vec<Token>,
+    pub cached_tokens: u32,
 }

@@ -1,8 +1,8 @@
 //! Checking what one server sends for one order.
 
 use tollgate_protocol::{
-    CertifiedReceipt, Logprob, Order, OutputKey, PartyKey, Signed, SignedTokens, Token,
-    WantedLogprobs,
+    CachedPrefix, CertifiedReceipt, Lengths, Logprob, Order, OutputKey, PartyKey, Signed,
+    SignedTokens, Token, WantedLogprobs,
 };
 
 use super::Plan;
@@ -12,6 +12,7 @@ pub struct Received {
     server: PartyKey,
     pub output: Vec<Token>,
     logprobs: Vec<Vec<Logprob>>,
+    cached: Option<CachedPrefix>,
     /// A sale that began with an earlier order sends the log-probabilities which that one asked for.
     pub has_joined: bool,
     /// The most tokens that it takes.
@@ -21,7 +22,14 @@ pub struct Received {
 impl Received {
     pub fn new(order: &Order) -> Self {
         let Order { server, ref task, .. } = *order;
-        Self { server, output: vec![], logprobs: vec![], has_joined: false, limit: task.max_tokens }
+        Self {
+            server,
+            output: vec![],
+            logprobs: vec![],
+            cached: None,
+            has_joined: false,
+            limit: task.max_tokens,
+        }
     }
 
     /// Takes the tokens if they come next and the judge would hold them against this server. A
@@ -71,6 +79,18 @@ impl Received {
         }
         lists.iter_mut().for_each(|list| list.truncate(1 + wanted.rivals as usize));
         lists
+    }
+
+    /// Takes the server's word of what it had cached, if that is possible and has not come before.
+    pub fn accept_cached(&mut self, plan: &Plan, prefix: CachedPrefix) -> bool {
+        prefix.fits(plan.task.prompt_len) && self.cached.replace(prefix).is_none()
+    }
+
+    /// How many tokens were billed as cached. The server's word counts only if the price that was `signed` bears it out.
+    pub fn cached_tokens(&self, order: &Order, signed: &CertifiedReceipt) -> u32 {
+        let lengths = Lengths::of(&order.task, signed.body.output_len);
+        let is_billed = signed.body.price <= order.tariff.price_with(lengths, self.cached);
+        self.cached.filter(|_| is_billed).map_or(0, |it| it.tokens)
     }
 
     /// Whether the judge has signed this receipt, for this server's claim of exactly the tokens heard.

@@ -144,9 +144,11 @@ impl Buying<'_> {
                 return self.ask(Request::SaveEvidence, selling(visit, sale, SaleStep::Saving));
             }
             Delivery::Logprobs(_) if self.accept(&mut visit, &mut sale, &delivery) => {}
+            Delivery::Cached(prefix) if sale.received.accept_cached(&self.plan, prefix) => {}
             Delivery::Receipt(receipt) if sale.received.is_confirmed_by(&self.plan, &receipt) => {
                 let logprobs = sale.received.take_logprobs(&self.plan);
-                return self.check_receipt(visit, receipt, sale.received.output, logprobs);
+                let cached = sale.received.cached_tokens(&sale.order, &receipt);
+                return self.check_receipt(visit, receipt, sale.received.output, logprobs, cached);
             }
             Delivery::Declined(decline) => {
                 self.rounds.furthest = self.rounds.furthest.max(sale.received.output.len());

@@ -103,7 +103,7 @@ fn receipt(server: char, output: &[Token]) -> Event {
 
 fn claim(output: &[Token]) -> Event {
     let CertifiedReceipt { body: receipt, server, .. } = certified('a', output);
-    Event::Claim(Some(Claim { receipt, server, output: output.to_vec() }.into()))
+    Event::Claim(Some(Claim { cached_tokens: 0, receipt, server, output: output.to_vec() }.into()))
 }
 
 fn describe(action: Action) -> Option<String> {

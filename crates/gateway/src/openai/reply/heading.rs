@@ -68,23 +68,27 @@ impl Heading {
         let input = self.lengths.input_tokens() as usize;
         let output = ending.bought.output.len();
         let reasoning = ending.reasoning_tokens;
+        let cached = (ending.bought.cached_tokens as usize).min(input);
         let mut usage = match self.endpoint {
             Endpoint::Chat | Endpoint::Text => json!({
                 "prompt_tokens": input,
-                "prompt_tokens_details": {"cached_tokens": 0},
+                "prompt_tokens_details": {"cached_tokens": cached},
                 "completion_tokens": output,
                 "completion_tokens_details": {"reasoning_tokens": reasoning},
                 "total_tokens": input + output,
             }),
             Endpoint::Responses => json!({
                 "input_tokens": input,
-                "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
+                "input_tokens_details": {"cached_tokens": cached, "cache_write_tokens": 0},
                 "output_tokens": output,
                 "output_tokens_details": {"reasoning_tokens": reasoning},
                 "total_tokens": input + output,
             }),
+            // Anthropic's three counts of the input add up.
             Endpoint::Messages => json!({
-                "input_tokens": input,
+                "input_tokens": input - cached,
+                "cache_read_input_tokens": cached,
+                "cache_creation_input_tokens": 0,
                 "output_tokens": output,
                 "output_tokens_details": {"thinking_tokens": reasoning},
             }),

@@ -274,6 +274,7 @@ fn zeros<T: borsh::BorshDeserialize>() -> T {
 
 fn ending(is_complete: bool) -> Ending {
     let bought = crate::buyer::Bought {
+        cached_tokens: 0,
         server: zeros(),
         output: vec![],
         logprobs: vec![],

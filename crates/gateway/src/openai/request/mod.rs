@@ -203,7 +203,8 @@ impl Request {
         let max_tokens = max_tokens(&mut fields)?;
         let cache_salt = fields.take::<Value>("cache_salt", "a string")?;
         let (seed, written_seed) = seed(&mut fields)?;
-        let (only, ranking) = servers(&mut fields)?;
+        let (only, mut ranking) = servers(&mut fields)?;
+        ranking.conversation = named_conversation(&mut fields)?;
         let request = Self {
             endpoint,
             model,
@@ -351,8 +352,19 @@ fn servers(fields: &mut Fields) -> Result<(Option<Vec<String>>, Ranking), ApiErr
         }
         (only, order) => only.or(order),
     };
-    let ranking = Ranking { order: order.unwrap_or_default().into(), is_by_price: sort.is_some() };
+    let ranking = Ranking {
+        order: order.unwrap_or_default().into(),
+        is_by_price: sort.is_some(),
+        conversation: None,
+    };
     provider.finish().map(|()| (only, ranking))
+}
+
+/// OpenAI's name for the requests that begin alike, or else OpenRouter's.
+fn named_conversation(fields: &mut Fields) -> Result<Option<[u8; 32]>, ApiError> {
+    let cache_key = fields.take_filled::<Value>("prompt_cache_key", "a string")?;
+    let name = cache_key.or(fields.take_filled("session_id", "a string")?);
+    Ok(name.map(|name| blake3::hash(name.to_string().as_bytes()).into()))
 }
 
 /// There is at least one.

@@ -74,6 +74,7 @@ fn answer(run: &Run, is_wrong: bool, status: Status) -> (Ticket, AnswerView) {
         is_pruned: false,
         is_public: true,
         signature: None,
+        cached_tokens: 0,
     };
     (ticket, view)
 }

@@ -49,6 +49,7 @@ impl Reader {
             is_pruned: false,
             is_public: false,
             signature: None,
+            cached_tokens: 0,
         };
         Self { history: History::new(&scenario), scenario, unchallenged }
     }
