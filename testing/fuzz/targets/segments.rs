@@ -56,7 +56,8 @@ fn seeds() -> [Vec<u8>; 2] {
 }
 
 fn open(files: &Arc<MemoryFiles>) -> Store {
-    Store::open(files.clone(), Config { segment_bytes: 500, ..Config::default() }, 9).unwrap()
+    let sizes = Config { segment_bytes: 500, least_shared_bytes: 0, ..Config::default() };
+    Store::open(files.clone(), sizes, 9).unwrap()
 }
 
 fn payload(answer: u64) -> (u64, Id, Packed) {

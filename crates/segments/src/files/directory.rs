@@ -12,6 +12,7 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::tail::Tail;
 use super::{Files, UNLIMITED_BYTES};
 
 const MAX_OPEN_FILES: usize = 32;
@@ -27,6 +28,7 @@ pub struct Directory {
     /// How many of those have durable names.
     named: AtomicU64,
     failed_reads: AtomicU64,
+    tail: Tail,
 }
 
 impl Directory {
@@ -44,6 +46,7 @@ impl Directory {
             created: 1.into(),
             named: 0.into(),
             failed_reads: 0.into(),
+            tail: Tail::new()?,
         })
     }
 
@@ -51,11 +54,16 @@ impl Directory {
         if let Some(file) = self.open.lock().get(name) {
             return Ok(file.clone());
         }
+        let file = Arc::new(self.new_handle(name, create)?);
+        self.open.lock().insert(name.to_owned(), file.clone());
+        Ok(file)
+    }
+
+    fn new_handle(&self, name: &str, create: bool) -> io::Result<File> {
         let mut options = File::options();
         options.read(true).write(true).create(create).mode(0o600);
-        let file = Arc::new(options.open(self.path.join(name))?);
+        let file = options.open(self.path.join(name))?;
         self.created.fetch_add(create.into(), SeqCst);
-        self.open.lock().insert(name.to_owned(), file.clone());
         Ok(file)
     }
 }
@@ -76,6 +84,9 @@ impl Files for Directory {
     }
 
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.tail.read(name, offset, buffer) {
+            return Ok(());
+        }
         let file = if_found(self.file(name, false))?;
         let mut filled = 0;
         let mut retries = 0;
@@ -104,6 +115,13 @@ impl Files for Directory {
         self.file(name, true)?.write_all_at(bytes, offset)
     }
 
+    fn append(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if offset == 0 {
+            self.tail.begin(name, self.new_handle(name, true)?);
+        }
+        self.tail.append(name, offset, bytes)
+    }
+
     fn sync(&self, name: &str) -> io::Result<()> {
         self.file(name, false)?.sync_data()?;
         let created = self.created.load(SeqCst);
@@ -120,6 +138,7 @@ impl Files for Directory {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.tail.forget(name);
         self.open.lock().remove(name);
         if_found(fs::remove_file(self.path.join(name))).map(drop)
     }

@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod memory;
+mod tail;
 
 use std::io;
 
@@ -23,6 +24,12 @@ pub trait Files: Send + Sync + 'static {
 
     /// Writes `bytes`, and creates or extends the file if need be.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Writes `bytes` where the last call ended, or else at the start of a new file. It may add zeros after them.
+    /// One thread at a time calls it, and [`write`](Self::write) is not used on the same file.
+    fn append(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write(name, offset, bytes)
+    }
 
     /// Makes the file's name and content survive a power cut.
     fn sync(&self, name: &str) -> io::Result<()>;

@@ -32,6 +32,8 @@ pub struct Config {
     pub segment_bytes: u32,
     /// A segment is also closed at this age, so that a quiet market's tokens are deleted too.
     pub segment_age: Duration,
+    /// Only a payload of this many bytes or more is searched for chunks that the segment has already.
+    pub least_shared_bytes: usize,
     /// A payload that is not held can be found by its id until this many more have been appended,
     pub recent_payloads: usize,
     /// or this many more bytes,
@@ -46,6 +48,7 @@ impl Default for Config {
             salt: 0,
             segment_bytes: 256 << 20,
             segment_age: Duration::from_secs(3600),
+            least_shared_bytes: 32 << 10,
             recent_payloads: 100_000,
             recent_bytes: 128 << 20,
             recent_age: Duration::from_secs(60),
@@ -217,7 +220,7 @@ impl Store {
             let mut writer = open.take().map_or_else(|| self.new_segment(kind), Ok)?;
             if writer.is_full() {
                 let full = std::mem::replace(&mut writer, self.new_segment(kind)?);
-                writer.reuse_tables_of(full);
+                writer.reuse_memory_of(full);
             }
             let locations = writer.append(&*self.files, payloads[done..].iter().copied())?;
             let mut state = self.state.lock();
@@ -238,7 +241,7 @@ impl Store {
             number.checked_add(1).ok_or_else(|| io::Error::other("no segment number is left"))?;
         let salt = xxh3_64_with_seed(&number.to_le_bytes(), self.config.salt);
         let max_len = self.config.segment_bytes.min(u32::MAX / 2) as usize;
-        Ok(Writer::new(SegmentName { number, salt, kind }, max_len))
+        Ok(Writer::new(SegmentName { number, salt, kind }, max_len, self.config.least_shared_bytes))
     }
 
     /// Makes all appended payloads durable. Appends go on meanwhile, and callers that wait share the next flush.

@@ -165,3 +165,21 @@ fn readers_of_real_files_find_late_answers_while_those_are_copied_forward() {
     assert_eq!(store.get(&id(1), Some(1)).unwrap(), Lookup::Absent);
     assert_whole(&open(&files, 100), &live_at(100));
 }
+
+/// Real files end in the zeros that fill their last block, and nothing is bound before the restart.
+#[test]
+fn a_start_finds_every_flushed_payload_in_real_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || open(&Arc::new(Directory::open(folder.path()).unwrap()), 1);
+    let store = start();
+    for number in 0..20 {
+        store.append(&[payload(number)]).unwrap();
+        store.flush().unwrap();
+        store.hold(&id(number), 1);
+    }
+    drop(store);
+    let store = start();
+    for (id, packed) in (0..20).map(payload) {
+        assert_eq!(store.get(&id, None).unwrap(), Lookup::Found(packed));
+    }
+}

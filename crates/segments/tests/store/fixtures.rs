@@ -8,7 +8,11 @@ use rand::{RngExt, SeedableRng};
 use tollgate_segments::{Config, Files, Id, Live, Lookup, Packed, Presence, Store};
 
 pub fn small() -> Config {
-    Config { segment_bytes: 6000, recent_payloads: 4, recent_bytes: 4000, ..Config::default() }
+    Config { segment_bytes: 6000, recent_payloads: 4, recent_bytes: 4000, ..sharing_all() }
+}
+
+pub fn sharing_all() -> Config {
+    Config { least_shared_bytes: 0, ..Config::default() }
 }
 
 pub fn open(files: &Arc<impl Files>, last_log_index: u64) -> Store {

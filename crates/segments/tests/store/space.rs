@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tollgate_segments::{Config, Files, Live, Lookup, MemoryFiles, Packed, Presence, Store};
 
-use crate::fixtures::{assert_whole, claim, id, live, open, payload, tokens};
+use crate::fixtures::{assert_whole, claim, id, live, open, payload, sharing_all, tokens};
 
 fn stored_bytes(files: &MemoryFiles) -> u64 {
     let listing = files.list().unwrap();
@@ -32,7 +32,7 @@ fn a_repeated_prefix_is_stored_once_for_its_owner_and_again_for_another() {
 
 #[test]
 fn chunks_that_repeat_within_one_append_come_back_in_their_order() {
-    let store = Store::open(Arc::new(MemoryFiles::default()), Config::default(), 0).unwrap();
+    let store = Store::open(Arc::new(MemoryFiles::default()), sharing_all(), 0).unwrap();
     let payloads = Vec::from_iter((0..50).map(|number| {
         let prompt =
             Vec::from_iter(tokens(number, 9).iter().flat_map(|it| tokens(u64::from(it % 5), 256)));
@@ -109,4 +109,12 @@ fn a_store_that_is_opened_again_every_few_seconds_deletes_what_is_dead_and_keeps
         assert_whole(&store, &live);
     }
     assert!(stored_bytes(&files) < 8000, "it has {} bytes", stored_bytes(&files));
+}
+
+#[test]
+fn a_short_payload_is_not_searched_for_chunks_that_the_segment_has() {
+    let store = Store::open(Arc::new(MemoryFiles::default()), Config::default(), 0).unwrap();
+    let packed = Packed::new(&[1; 32], &[], &[&tokens(0, 10_000)]);
+    store.append(&[(id(0), packed.clone()), (id(1), packed.clone())]).unwrap();
+    assert!(store.disk_bytes() > 2 * packed.bytes().len() as u64);
 }
