@@ -30,10 +30,7 @@ use crate::consensus::receipts::Receipts;
 use crate::consensus::term_limit::TermLimit;
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
-use crate::leadership::{
-    LeaderTransfer, Monitor, void_lost_answers, watch_for_dead_end, watch_for_hung_flush,
-    watch_for_slow_flush,
-};
+use crate::leadership::{LeaderTransfer, Monitor, void_lost_answers, watch_for_dead_end};
 use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
 use crate::recovery::fencing::{Fenced, Roster};
@@ -270,18 +267,16 @@ impl Replica {
         halt.spawn(path_probe.clone().run(peers));
         let monitor = self.monitor.clone();
         halt.spawn(monitor.clone().ping(self.leader_transfer.clone(), self.clock.ping_observer()));
-        let quorum_called_at = move || path_probe.quorum_probed_at();
-        halt.spawn(monitor.clone().run(self.leader_transfer.clone(), quorum_called_at));
+        let clock = self.clock.clone();
+        let from_clock = move || (path_probe.quorum_probed_at(), clock.heirs());
+        halt.spawn(monitor.clone().run(
+            self.leader_transfer.clone(),
+            self.payloads.clone(),
+            from_clock,
+        ));
         let watching =
             watch_for_dead_end(monitor.clone(), raft.clone(), host.clone(), self.payloads.clone());
         halt.spawn(watching.map(drop));
-        halt.spawn(watch_for_hung_flush(self.leader_transfer.clone(), self.payloads.clone()));
-        halt.spawn(watch_for_slow_flush(
-            self.leader_transfer.clone(),
-            self.payloads.clone(),
-            monitor.clone(),
-        ));
-        halt.spawn(clock_driver::give_way(self.clock.clone(), self.leader_transfer.clone()));
         let lag = move || monitor.lag();
         halt.spawn(self.append_validation.clone().keep_time(
             raft.clone(),

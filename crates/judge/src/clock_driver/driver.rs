@@ -10,6 +10,7 @@ use prometheus_client::metrics::family::Family;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_service::Probes;
+use tollgate_wire::REPLICAS;
 
 use super::path_probe::{Briefing, PathProbe};
 use crate::ReplicaId;
@@ -24,7 +25,7 @@ use crate::state::Machine;
 /// A reason is logged once it has paused the clock for over half of such a period.
 const REPORT_PERIOD: Duration = Duration::from_secs(2);
 /// A leader that has been blocked for so long has its followers try their ports.
-pub(super) const SEEK_HEIR_AFTER: Duration = Duration::from_secs(1);
+const SEEK_HEIR_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct ClockDriver {
     pub path_probe: Arc<PathProbe>,
@@ -127,6 +128,14 @@ impl ClockDriver {
             let briefing = self.briefing();
             *self.path_probe.briefing.lock() = Some(briefing);
         }
+    }
+
+    /// For each peer, whether it should lead instead: only this replica's own port or queue holds log time back,
+    /// and the peer has shown that its own are free. So an overload that all five share moves no lead.
+    pub fn heirs(&self) -> [bool; REPLICAS] {
+        let is_blocked = self.governor().blocked_for() >= 2 * SEEK_HEIR_AFTER;
+        let heirs = if is_blocked { self.path_probe.heirs() } else { vec![] };
+        std::array::from_fn(|peer| heirs.contains(&(peer as ReplicaId)))
     }
 
     fn briefing(&self) -> Briefing {

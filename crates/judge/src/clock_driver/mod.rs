@@ -9,12 +9,10 @@
 //! | `padder` | large packets for each party to echo |
 //! | `follower_lag` | how far a follower is behind with its parties' moves |
 //! | `port` | probes of the parties' port |
-//! | `giving_way` | hands the lead over if only this replica's port or queue holds the clock |
-//! | `port_trial` | whether a follower's port is fit for that |
+//! | `port_trial` | whether a follower's port is fit to take over from a leader whose own holds the clock |
 
 mod driver;
 mod follower_lag;
-mod giving_way;
 mod padder;
 mod path_probe;
 mod port;
@@ -24,7 +22,6 @@ mod presence;
 pub(crate) use self::driver::ClockDriver;
 pub use self::follower_lag::Reader;
 pub(crate) use self::follower_lag::WaitingBatch;
-pub(crate) use self::giving_way::give_way;
 pub use self::padder::Padder;
 pub use self::port::PortProbes;
 pub(crate) use self::port::watch_port;

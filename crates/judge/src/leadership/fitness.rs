@@ -7,6 +7,8 @@
 //! | Nothing commits for 2 s, and a payload is damaged | No peer has a copy | Fall silent |
 //! | The leader applies entries slowly | A peer has applied them | Transfer the lead |
 //! | Only two followers answer the leader | Both reach everyone | Transfer the lead |
+//! | A flush of payloads hangs for 2 s, or most take over 100 ms | A peer's longest takes half as long | Transfer the lead |
+//! | Its own port or queue has held log time for 2 s | A peer's are free | Transfer the lead |
 //! | The leader answers no ping and sends nothing | A quorum agrees | The longest log campaigns |
 //! | A vote was slow to flush | The disk is still slow | Put off the next election |
 //!
@@ -15,7 +17,7 @@
 //! election, so a wrong guess costs only time.
 
 use std::cmp::Reverse;
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::time::{Duration, Instant};
 
 use tollgate_wire::{Backoff, REPLICAS};
@@ -23,6 +25,7 @@ use tollgate_wire::{Backoff, REPLICAS};
 use super::links::{Answer, LinkTable, Probe, Question, ReplicaSet};
 use crate::ReplicaId;
 use crate::consensus::peer::others;
+use crate::payloads::Flushes;
 use crate::proto::Vote;
 
 /// How often to decide, and how often while a ping of the leader is unanswered. A longer gap counts
@@ -45,7 +48,16 @@ const SLOW_APPLY: Duration = Duration::from_millis(250);
 const MAX_SLOW_APPLIES: u32 = 6;
 /// How often a leader counts the followers that answer it.
 const COUNT_PERIOD: Duration = Duration::from_secs(1);
-const MAX_TRANSFER_BACKOFF: Duration = Duration::from_secs(300);
+/// A fault may follow the lead, so the rest after each offer of it doubles between these.
+const FIRST_REST: Duration = Duration::from_secs(4);
+const LONGEST_REST: Duration = Duration::from_secs(300);
+/// A disk whose flushes of payloads are quicker than this is not worth an election.
+const SLOW_FLUSH: Duration = Duration::from_millis(100);
+/// The leader's flushes must take this many times as long as its heir's longest. So disks that are alike never
+/// pass the lead around, however their times vary.
+const SLOWER_BY: u32 = 2;
+/// Stands in for a flush or a stall that has been timed too seldom. Such a peer relieves only a leader that hangs.
+const UNTIMED: Duration = Duration::from_millis(500);
 /// A ping is overdue after this long, plus twice the slowest recent round trip.
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(125);
 /// A leader that has sent anything within this time is not gone. It is over two heartbeats.
@@ -75,6 +87,9 @@ pub struct Facts {
     pub is_snapshot_hung: bool,
     /// Whether an entry that it must commit has a payload that no replica can read.
     pub is_at_dead_end: bool,
+    pub flushes: Flushes,
+    /// While only its own port or queue holds log time back: the peers whose own are free.
+    pub unblocked_peers: [bool; REPLICAS],
     /// Whether an earlier [`Action`] is still being carried out.
     pub is_acting: bool,
 }
@@ -95,10 +110,18 @@ pub struct Decision {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    TransferToFaster(ReplicaId),
-    TransferToBetterConnected(ReplicaId),
+    Transfer(ReplicaId, Weakness),
     /// Against the leader that this vote elected.
     Campaign(Vote),
+}
+
+/// What a leader has, and its heir has not.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Weakness {
+    SlowRules,
+    BareQuorum,
+    SlowFlushes,
+    BlockedPort,
 }
 
 /// All that the decision remembers.
@@ -109,6 +132,8 @@ pub struct Fitness {
     connectivity: Connectivity,
     speed: Speed,
     coverage: Coverage,
+    flushing: Flushing,
+    offers: Offers,
     failover: Failover,
     election_delay: ElectionDelay,
 }
@@ -138,12 +163,12 @@ impl Fitness {
                 slow_applies: 0,
                 search: None,
             },
-            coverage: Coverage {
-                due_at: now,
-                followers: ReplicaSet::new(),
-                asked_at: None,
-                transfers: 0,
-                backoff: Backoff::new(COUNT_PERIOD, MAX_TRANSFER_BACKOFF),
+            coverage: Coverage { due_at: now, followers: ReplicaSet::new(), asked_at: None },
+            flushing: Flushing::default(),
+            offers: Offers {
+                made_at: [None; REPLICAS],
+                rested_at: now,
+                rests: Backoff::new(FIRST_REST, LONGEST_REST),
             },
             failover: Failover::default(),
             election_delay: ElectionDelay::default(),
@@ -157,9 +182,10 @@ impl Fitness {
         let is_cut_off = self.connectivity.check(&mut cx);
         self.election_delay.check(&mut cx);
         self.failover.time_ping(&cx);
+        self.flushing.time_hang(&cx);
         if !facts.is_acting {
             cx.decision.action = (self.speed.check(&mut cx))
-                .or_else(|| self.coverage.check(&mut cx))
+                .or_else(|| self.offer_lead(&mut cx))
                 .or_else(|| self.failover.check(&mut cx));
         }
         Decision {
@@ -169,6 +195,25 @@ impl Fitness {
             again_after: if links.awaited_ping().is_some() { QUICK_PERIOD } else { PERIOD },
             ..cx.decision
         }
+    }
+
+    fn offer_lead(&mut self, cx: &mut Context) -> Option<Action> {
+        if cx.now < self.offers.rested_at {
+            return None;
+        }
+        let unblocked = others(cx.id).filter(|&peer| cx.facts.unblocked_peers[peer as usize]);
+        let heirs = [
+            (Weakness::BlockedPort, ReplicaSet::from_iter(unblocked)),
+            (Weakness::SlowFlushes, self.flushing.faster_peers(cx).unwrap_or_default()),
+            (Weakness::BareQuorum, self.coverage.better_peers(cx).unwrap_or_default()),
+        ];
+        let (weakness, heirs) = heirs.into_iter().find(|(_, heirs)| !heirs.is_empty())?;
+        Some(Action::Transfer(self.offers.choose(cx.now, heirs)?, weakness))
+    }
+
+    /// The longest that a claim might wait for this replica's disk.
+    pub fn flush_wait(&self) -> Duration {
+        self.flushing.longest
     }
 
     /// The vote that elected this replica's leader, if that leader seems to be gone.
@@ -300,7 +345,7 @@ impl Speed {
                 match cx.ask(peer, Question::Applied, *asked_at) {
                     Some((_, &Answer::Applied(index))) if index >= self.committed => {
                         if offered.insert(peer) {
-                            return Some(Action::TransferToFaster(peer));
+                            return Some(Action::Transfer(peer, Weakness::SlowRules));
                         }
                     }
                     reply => is_waiting |= reply.is_none(),
@@ -320,6 +365,71 @@ impl Speed {
     }
 }
 
+/// Whom the lead has been offered to. An heir may be unfit in some way that it does not show.
+struct Offers {
+    made_at: [Option<Instant>; REPLICAS],
+    /// No offer is made before this.
+    rested_at: Instant,
+    rests: Backoff,
+}
+
+impl Offers {
+    /// The one of `heirs` that has gone longest without an offer.
+    fn choose(&mut self, now: Instant, heirs: ReplicaSet) -> Option<ReplicaId> {
+        let heir = heirs.into_iter().min_by_key(|&peer| self.made_at[peer as usize])?;
+        if now > self.rested_at + LONGEST_REST {
+            self.rests.reset();
+        }
+        self.made_at[heir as usize] = Some(now);
+        self.rested_at = now + self.rests.next_wait();
+        Some(heir)
+    }
+}
+
+/// Finds a leader whose flushes of payloads hang or are slow. A quorum hides its disk from ticks and moves, but
+/// every claim waits for it. It does not fall silent, so that games have a leader even if every disk is like that.
+#[derive(Default)]
+struct Flushing {
+    hang: Stall<Option<u64>>,
+    commits: Stall<u64>,
+    longest: Duration,
+    ask_at: Option<Instant>,
+}
+
+impl Flushing {
+    fn time_hang(&mut self, cx: &Context) {
+        let Flushes { awaited, usual, longest } = cx.facts.flushes;
+        self.hang.check(cx, awaited, awaited.is_some());
+        self.commits.check(cx, cx.facts.committed, cx.facts.is_replicating);
+        self.longest = longest.max(self.hang.lasted).max(usual.unwrap_or(UNTIMED));
+    }
+
+    fn faster_peers(&mut self, cx: &mut Context) -> Option<ReplicaSet> {
+        // If nothing commits either, the followers' disks are no better.
+        let hangs = self.hang.lasted >= STALL_TIMEOUT && self.commits.lasted < STALL_TIMEOUT / 2;
+        let own = cx.facts.flushes.usual.max(hangs.then_some(self.hang.lasted));
+        let Some(own) = own.filter(|&own| cx.facts.leads && own >= SLOW_FLUSH) else {
+            self.ask_at = None;
+            return None;
+        };
+        let asked_at = *self.ask_at.get_or_insert(cx.now);
+        let peers = others(cx.id);
+        let ask = |peer| (peer, cx.ask(peer, Question::FlushWait, asked_at));
+        let replies = Vec::from_iter(peers.map(ask));
+        // A peer that is down is not waited for.
+        if replies.iter().any(|(_, reply)| reply.is_none()) && cx.now < asked_at + UNTIMED {
+            return None;
+        }
+        self.ask_at = Some(cx.now + COUNT_PERIOD);
+        let faster = replies.into_iter().filter_map(|(peer, reply)| {
+            let (_, &Answer::FlushWait(wait)) = reply? else { return None };
+            let stall = cx.links.longest_stall(peer).unwrap_or(UNTIMED);
+            (wait + stall <= own / SLOWER_BY).then_some(peer)
+        });
+        Some(faster.collect())
+    }
+}
+
 /// Finds a leader that reaches a bare quorum, while both of those followers reach everyone. Raft would
 /// keep it, and the other two replicas would serve nobody. That happens to a replacement whose name
 /// still resolves to its predecessor on two hosts. No single replica can fake it.
@@ -328,13 +438,10 @@ struct Coverage {
     /// Those that answered at the last count.
     followers: ReplicaSet,
     asked_at: Option<Instant>,
-    transfers: usize,
-    /// A slow successor gives the lead back, so each transfer waits twice as long as the last.
-    backoff: Backoff,
 }
 
 impl Coverage {
-    fn check(&mut self, cx: &mut Context) -> Option<Action> {
+    fn better_peers(&mut self, cx: &mut Context) -> Option<ReplicaSet> {
         if cx.now < self.due_at {
             return None;
         }
@@ -342,16 +449,9 @@ impl Coverage {
         let is_bare = followers.len() == QUORUM_PEERS && followers == self.followers;
         let is_worse = is_bare && self.is_worse_than_followers(cx)?;
         self.asked_at = None;
-        if !is_worse {
-            self.followers = followers;
-            self.due_at = cx.now + COUNT_PERIOD;
-            return None;
-        }
-        self.followers.clear();
-        self.due_at = cx.now + self.backoff.next_wait();
-        let successor = followers.into_iter().nth(self.transfers % QUORUM_PEERS);
-        self.transfers += 1;
-        successor.map(Action::TransferToBetterConnected)
+        self.due_at = cx.now + COUNT_PERIOD;
+        self.followers = followers;
+        is_worse.then(|| take(&mut self.followers))
     }
 
     /// None until the probes have been answered.

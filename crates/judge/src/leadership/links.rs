@@ -39,6 +39,8 @@ pub enum Question {
     Candidacy(Vote),
     /// How long does your disk take to flush a vote?
     FlushTime,
+    /// How long might a claim wait for your disk?
+    FlushWait,
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +52,7 @@ pub enum Answer {
         agrees: bool,
     },
     FlushTime(Duration),
+    FlushWait(Duration),
     /// The call failed or timed out.
     Failed,
 }

@@ -8,8 +8,6 @@
 //! | `probe` | asks the other replicas questions |
 //! | `links` | the table of their answers (pure) |
 //! | `dead_end` | finds an entry that can never be committed |
-//! | `hung_flush` | hands over if payloads are not flushed, though the log is |
-//! | `slow_flush` | hands over to a peer that flushes payloads much faster |
 //! | `fitness` | the decision, as a function of the time and that table (pure) |
 //! | `monitor` | runs the decision, and carries it out |
 //! | `transfer` | passes the lead to another replica |
@@ -18,20 +16,16 @@
 
 mod dead_end;
 mod fitness;
-mod hung_flush;
 mod links;
 mod monitor;
 mod probe;
-mod slow_flush;
 #[cfg(test)]
 mod tests;
 mod transfer;
 mod voiding;
 
 pub(crate) use self::dead_end::watch_for_dead_end;
-pub(crate) use self::hung_flush::watch_for_hung_flush;
 pub(crate) use self::monitor::Monitor;
 pub(crate) use self::probe::survey;
-pub(crate) use self::slow_flush::watch_for_slow_flush;
 pub(crate) use self::transfer::LeaderTransfer;
 pub(crate) use self::voiding::void_lost_answers;

@@ -14,14 +14,16 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tollgate_wire::REPLICAS;
 
-use super::fitness::{Action, Decision, Facts, Fitness};
+use super::fitness::{Action, Decision, Facts, Fitness, Weakness};
 use super::links::{Answer, LinkTable, Probe};
 use super::probe::{ask, keep_pinging};
 use super::transfer::LeaderTransfer;
 use crate::ReplicaId;
 use crate::consensus::peer::others;
 use crate::consensus::raft::{self, LeaderLease, Supervisor, VoteStore, Wire};
+use crate::payloads::Payloads;
 use crate::proto::{Candidacy, Succession, Vote};
 use crate::state::Machine;
 
@@ -115,18 +117,27 @@ impl Monitor {
         }
     }
 
-    /// Decides and acts for as long as the replica runs.
+    /// This replica's answer to a leader that is slow to flush payloads.
+    pub fn flush_wait_us(&self) -> u64 {
+        self.fitness.lock().flush_wait().as_micros() as u64
+    }
+
+    /// Decides and acts for as long as the replica runs. `from_clock` gives the facts that only the clock knows.
     pub async fn run(
         self: Arc<Self>,
         own: LeaderTransfer,
-        quorum_called_at: impl Fn() -> Option<Instant>,
+        payloads: Arc<Payloads>,
+        from_clock: impl Fn() -> (Option<Instant>, [bool; REPLICAS]),
     ) {
         let mut asking = vec![];
         let mut acting = Fuse::<BoxFuture<()>>::terminated();
         let mut decision = Decision::default();
         loop {
+            let (quorum_called_at, unblocked_peers) = from_clock();
             let facts = Facts {
-                quorum_called_at: quorum_called_at(),
+                quorum_called_at,
+                unblocked_peers,
+                flushes: payloads.flushes(),
                 is_acting: !acting.is_terminated(),
                 ..self.observe(&own)
             };
@@ -211,16 +222,18 @@ impl Monitor {
 /// A failure needs no handling: if the symptom lasts, the decision will be made again.
 async fn act(action: Action, own: &LeaderTransfer) {
     match action {
-        Action::TransferToFaster(peer) => {
-            tracing::warn!("slower than replica {peer} to apply entries; check the disk");
-            let _ = own.hand_over(Some(peer)).await;
-        }
-        Action::TransferToBetterConnected(peer) => {
-            tracing::warn!(
-                "two replicas that the others reach are out of this one's reach, so it hands \
-                 over; check its firewall, and what its name leads to on their hosts"
-            );
-            let _ = own.hand_over(Some(peer)).await;
+        Action::Transfer(heir, weakness) => {
+            let why = match weakness {
+                Weakness::SlowRules => "it is slower to apply entries; check the disk",
+                Weakness::SlowFlushes => "it is slower to flush payloads; check the disk",
+                Weakness::BlockedPort => "log time waits for its port or queue",
+                Weakness::BareQuorum => {
+                    "two replicas that the others reach are out of its reach; check its firewall, \
+                     and what its name leads to on their hosts"
+                }
+            };
+            tracing::warn!("this replica hands over to replica {heir}, since {why}");
+            let _ = own.hand_over(Some(heir)).await;
         }
         Action::Campaign(leader) => {
             tracing::info!("replica {} is silent to a quorum; campaigning", leader.replica);

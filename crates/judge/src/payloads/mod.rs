@@ -39,7 +39,7 @@ mod verified;
 
 pub(crate) use self::carrier::{Appended, Payloads};
 pub(crate) use self::commit_check::CommitMark;
-pub(crate) use self::disk::Held;
+pub(crate) use self::disk::{Flushes, Held};
 pub(crate) use self::dropped_entries::DroppedEntries;
 pub(crate) use self::prefixes::expanded_len;
 pub(crate) use self::push::PUSHES_AT_ONCE;
