@@ -88,6 +88,7 @@ pub use order::{Order, OrderForm, OrderHeader, PlacedOrder, StopTerms};
 pub use outcome::{Effect, Outcome};
 pub use output::{OutputKey, OutputLeaf};
 pub use pass::{PassLock, PassProof};
+pub use payload::packing::{pack_tokens, unpack_tokens};
 pub use payload::{MAX_PAYLOAD_BYTES, Origin, Payload, PayloadContext, PayloadFacts, StopFacts};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,

@@ -4,7 +4,7 @@
 //! same id. So whatever carries or stores payloads needs to know nothing of the rules.
 
 mod facts;
-mod packing;
+pub(crate) mod packing;
 
 use std::sync::Arc;
 

@@ -16,6 +16,19 @@ fn width_of(chunk: &[Token]) -> u8 {
     chunk.iter().fold(1, |bits, token| bits | token).ilog2() as u8 / 8 + 1
 }
 
+/// A prompt and its output, as they end a [`Payload`](crate::Payload)'s encoding.
+pub fn pack_tokens(prompt: &[Token], output: &[Token]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(size_of_val(prompt) + size_of_val(output));
+    let written = write(prompt, &mut bytes).and_then(|()| write(output, &mut bytes));
+    written.expect("a vector takes any write");
+    bytes
+}
+
+/// Undoes [`pack_tokens`].
+pub fn unpack_tokens(mut bytes: &[u8]) -> Option<[Vec<Token>; 2]> {
+    Some([read(&mut bytes).ok()?, read(&mut bytes).ok()?]).filter(|_| bytes.is_empty())
+}
+
 pub fn write(tokens: &[Token], writer: &mut impl io::Write) -> io::Result<()> {
     (tokens.len() as u32).serialize(writer)?;
     let mut bytes = [0; CHUNK];

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tollgate_protocol::{
     AnswerNo, AssertionView, ClaimNote, ClaimSummary, Event, LogTime, Prefix, Sampling, Task,
-    Topics, Transcript,
+    Topics,
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
@@ -14,9 +14,6 @@ use crate::{Heartbeat, History, Position, proto};
 
 messages! {
     Topics => Topics { claims, claim_notes, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, late_servers, resting }
-    Transcript => Transcript {
-        answer, id, user, server, model, task, prompt, output, root, pass_lock, window_closes_at
-    }
     ClaimSummary => ClaimSummary {
         answer, id, server, model, lengths, start_root, output_root, root, pass_lock, window_closes_at
     }

@@ -155,3 +155,36 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn transcripts_come_back_from_lists_and_from_packed_tokens_and_a_cut_packing_is_refused() {
+    let task = Task {
+        prompt_len: 300,
+        steering_len: 0,
+        prompt_root: Root::from([1; 32]),
+        sampling: Sampling::GREEDY,
+        stop: vec![2],
+        max_tokens: 3,
+        salt: Salt([4; 16]),
+    };
+    let transcript = Transcript {
+        answer: AnswerNo(5),
+        id: AnswerId([6; 32]),
+        user: KEY,
+        server: PartyKey([8; 32]),
+        model: Root::from([9; 32]),
+        task,
+        prompt: (0..300).map(|place| place * 433).collect(),
+        output: vec![0, u32::MAX],
+        root: Root::from([10; 32]),
+        pass_lock: PassLock([11; 16]),
+        window_closes_at: LogTime(12),
+    };
+    let reply = Reply::Transcripts(Page { items: vec![transcript; 2], next: Some(7) });
+    survives::<proto::Reply, _>(reply.clone());
+    let mut packed = super::to_packed_proto(&reply);
+    assert_eq!(Reply::from_proto(packed.clone()), Ok(reply));
+    let Some(proto::reply::Kind::Transcripts(page)) = &mut packed.kind else { panic!() };
+    page.items[1].packed_tokens.as_mut().unwrap().truncate(500);
+    assert!(Reply::from_proto(packed).is_err());
+}
