@@ -88,6 +88,7 @@ and [rejoining](rejoining.md).
 | [signed-log](signed-log.md) | A key for each replica, what a head must cover, and what a public log would let strangers replay |
 | [mirrors](mirrors.md) | Checking the judge, what evidence needs, and one hash that lets a watcher use a mirror that it does not trust |
 | [segments](segments.md) | Where a replica keeps payloads, and how they get into backups |
+| [direct-writes](direct-writes.md) | Payloads go past the system's cache, and why no file is prewritten or reused |
 | [restart-time](restart-time.md) | A restart that does not read every row, the store's cost for a claim, and 140 million answers on paper |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [histories](histories.md) | One signed order for founding, restore and salvage, in place of five mechanisms |

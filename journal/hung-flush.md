@@ -1,5 +1,7 @@
 # A leader whose flush of payloads hangs
 
+Its rule is now part of [the one decision](one-decision-on-leadership.md#three-more-reasons-folded-in), and asks the heir about its flushes.
+
 ## The problem
 
 The outside check hung only the flushes of the leader's segments, and left its log alone. The leader went on committing ticks, so nothing found it unfit.

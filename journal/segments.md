@@ -1,7 +1,7 @@
 # Where a replica keeps payloads
 
 **Payloads are appended to segment files, and found through an array indexed by answer number.** A fresh token of the workload `agents` takes 2.4 bytes, where the goal was 6.
-A start reads only the last few seconds' payloads. The code is `crates/segments`.
+A start reads only the last few seconds' payloads. The code is `crates/segments`. Since [direct-writes](direct-writes.md), only long payloads share chunks.
 
 ## The problem
 
