@@ -76,4 +76,4 @@ The guess that `dev` was slow to rebuild was wrong for so small an edit. `quick`
 - **Downloads do not run on idle time,** since a starved one could time out.
 - **Two cores need over three hours,** by the sum above. Their stages take turns. That path was tried only on a toy workspace.
 
-A run on an idle machine at `b51e46ff` took 894 s. It too failed one test by chance, which is [an open bug](bug-T13-a-pick-out-of-order.md).
+A run on an idle machine at `b51e46ff` took 894 s. It too failed one test by chance, which was [a bug of the tracker](bug-T13-a-pick-out-of-order.md).

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tollgate_client::{Feed, News};
-use tollgate_player::{GameTracker, Line, PartyNo};
+use tollgate_player::{GameTracker, PartyNo};
 use tollgate_protocol::{
     AnswerNo, Event, LateServer, LogTime, Outcome, PendingMove, Scope, Status, Transaction,
 };
+
+use crate::solver::Solved;
 
 /// Shards that are this far behind hold up the feed, which in the end tells them of a gap.
 const MOST_UNREAD_NEWS: usize = 256;
@@ -17,7 +19,7 @@ pub(crate) enum Message {
     /// From the player runtime's owner.
     Call(Box<dyn FnOnce(&mut GameTracker) + Send>),
     News(News, OwnedSemaphorePermit),
-    Move(Line, Transaction),
+    Move(Solved),
     /// Transcripts that were asked for have come.
     Fetched,
     OtherModel(AnswerNo),

@@ -40,7 +40,7 @@ pub use crate::move_time::{ReplayRates, slack};
 use crate::scheduler::MOST_KEYS;
 pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip, is_small, sales_bytes};
 use crate::shard::{Shard, Shared};
-use crate::solver::Solver;
+use crate::solver::{Solved, Solver};
 pub use crate::spare::{Audit, Check, SpareWork};
 pub use crate::speeds::Speeds;
 
@@ -201,9 +201,7 @@ impl<D> PlayerRuntime<D> {
         let feed = client.feed_with_urgency(tracker().topics(), is_feed_urgent.subscribe());
         tasks.spawn(inboxes.clone().forward_feed(feed));
         let to_shards = inboxes.clone();
-        let deliver = move |answer, line, transaction| {
-            to_shards.send(answer, Message::Move(line, transaction));
-        };
+        let deliver = move |solved: Solved| to_shards.send(solved.answer, Message::Move(solved));
         let shared = Arc::new(Shared {
             client: client.clone(),
             keys: keys.iter().copied().collect(),

@@ -20,7 +20,7 @@ use tollgate_protocol::{
 use crate::inboxes::{Inbox, Inboxes, Message};
 use crate::inheritance::Inheritance;
 use crate::scheduler::Scheduler;
-use crate::solver::Solver;
+use crate::solver::{Solved, Solver};
 use crate::unchallenged::Unchallenged;
 use crate::{Notice, Setup};
 
@@ -208,9 +208,12 @@ impl Shard {
         match message {
             Message::Call(call) => call(&mut self.tracker),
             Message::News(news, _unread) => self.handle_news(news),
-            Message::Move(line, transaction) => {
+            Message::Move(Solved { line, transaction, proof, .. }) => {
                 self.may_have_room = true;
-                self.tracker.handle_move(line, transaction);
+                match proof {
+                    Some(proof) => self.tracker.handle_last_pick(line, transaction, proof),
+                    None => self.tracker.handle_move(line, transaction),
+                }
             }
             Message::OtherModel(answer) => self.tracker.handle_other_model(answer),
             Message::Fetched => self.may_have_room = true,

@@ -11,7 +11,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 use tollgate_player::{Line, Preparation, Strategy, Trace};
-use tollgate_protocol::{AnswerNo, Bisection, GameParams, Manifest, Transaction, Transcript, Turn};
+use tollgate_protocol::{
+    AnswerNo, Bisection, GameParams, Manifest, StepProof, Transaction, Transcript, Turn,
+};
 
 use crate::scheduler::{Job, RunningJobs, Scheduler, is_audit};
 use crate::spare::{Audit, Check, SpareQueue, SpareWork, Stretch};
@@ -20,10 +22,19 @@ use crate::{Notice, Setup, Stats, Workers};
 /// The most short moves that a worker makes before it hands them over.
 const HANDED_OVER_TOGETHER: usize = 8;
 
-type Deliver = Box<dyn Fn(AnswerNo, Line, Transaction) + Send + Sync>;
+type Deliver = Box<dyn Fn(Solved) + Send + Sync>;
 
 /// Moves that a worker has made, and has yet to hand over.
-type Made = Vec<(AnswerNo, Line, Transaction)>;
+type Made = Vec<Solved>;
+
+/// A move that has been worked out.
+pub(crate) struct Solved {
+    pub answer: AnswerNo,
+    pub line: Line,
+    pub transaction: Transaction,
+    /// See [`Strategy::early_proof`].
+    pub proof: Option<Box<StepProof>>,
+}
 
 pub(crate) struct Solver {
     manifest: Arc<Manifest>,
@@ -236,9 +247,7 @@ impl Solver {
     }
 
     fn hand_over(&self, made: &mut Made) {
-        for (answer, line, transaction) in made.drain(..) {
-            (self.deliver)(answer, line, transaction);
-        }
+        made.drain(..).for_each(&self.deliver);
     }
 
     /// Unlocks, and calls in a worker if one is free and there is a job for it.
@@ -274,6 +283,7 @@ impl Solver {
             }
         }
         let Job { line, ref transcript, ref pending_move, .. } = job;
+        let answer = pending_move.answer;
         if pending_move.turn == Turn::Audit {
             if let Some(transaction) = self.strategy.audit(transcript, trace.as_mut()) {
                 let is_right = matches!(transaction, Transaction::Pass { .. });
@@ -282,12 +292,16 @@ impl Solver {
                 } else {
                     Notice::OrphanReplayed { answer: transcript.answer, is_right }
                 });
-                made.push((pending_move.answer, line, transaction));
+                made.push(Solved { answer, line, transaction, proof: None });
             }
         } else if let Some(transaction) =
             self.strategy.respond(line, transcript, bisection, trace.as_mut(), pending_move)
         {
-            made.push((pending_move.answer, line, transaction));
+            // No deadline allows for the proof yet, so it takes the time that was allowed for a replay.
+            let prove =
+                || self.strategy.early_proof(bisection, trace.as_mut(), pending_move, &transaction);
+            let proof = job.is_whole.then(prove).flatten();
+            made.push(Solved { answer, line, transaction, proof });
         }
         if !job.is_short {
             self.hand_over(made);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_protocol::{
-    AnswerNo, Bisection, Dissection, Interval, Move, PartyKey, PendingMove, Step, StepProof,
+    AnswerNo, Bisection, Dissection, Interval, Move, PartyKey, PendingMove, Side, Step, StepProof,
     Transaction, Transcript, Turn,
 };
 
@@ -25,10 +25,7 @@ pub fn respond(
     let (segment, picked) = match &pending_move.turn {
         Turn::Wait | Turn::Audit => return None,
         Turn::Prove => {
-            let (node, index) = interval.lone_step()?;
-            let step =
-                Step::new(trace.image(), bisection.graph(), trace.start_root(), (node, index));
-            let proof = StepProof::new(step, trace.prove(node, index).into()).into();
+            let proof = prove(bisection, trace, interval)?;
             return Some(Transaction::Prove { answer, assertion, proof });
         }
         Turn::Reply(stated) if stated.is_empty() => (0, interval),
@@ -45,6 +42,17 @@ pub fn respond(
     let fingerprints = if is_step { vec![] } else { trace.fingerprints(picked, &cuts(picked)) };
     let dissection = Dissection::Stated(fingerprints.into());
     Some(Transaction::Move(Move { answer, reply_to: assertion, segment, dissection }))
+}
+
+/// The proof of an interval that is a single step.
+fn prove(
+    bisection: Bisection<'_>,
+    trace: &mut dyn Trace,
+    interval: Interval,
+) -> Option<Box<StepProof>> {
+    let (node, index) = interval.lone_step()?;
+    let step = Step::new(trace.image(), bisection.graph(), trace.start_root(), (node, index));
+    Some(StepProof::new(step, trace.prove(node, index).into()).into())
 }
 
 /// The re-execution that one move needs, a stretch at a time.
@@ -130,6 +138,22 @@ pub trait Strategy: Send + Sync {
         respond(bisection, trace, pending_move)
     }
 
+    /// The proof that a challenger will owe once it has `made` its move for `pending_move`, for
+    /// [`GameTracker::handle_last_pick`](crate::GameTracker::handle_last_pick). There is none unless that move
+    /// picks a single step, and the proof needs no more re-execution.
+    fn early_proof(
+        &self,
+        bisection: Bisection<'_>,
+        trace: &mut dyn Trace,
+        pending_move: &PendingMove,
+        made: &Transaction,
+    ) -> Option<Box<StepProof>> {
+        let Transaction::Move(Move { segment, .. }) = *made else { return None };
+        let picked = bisection.segment(pending_move.interval, segment)?;
+        let is_owed_next = pending_move.side == Side::Challenger && picked.lone_step().is_some();
+        (is_owed_next && !trace.advance(picked)).then(|| prove(bisection, trace, picked))?
+    }
+
     /// An auditor's move: a pass if the claim is right, and otherwise a challenge.
     fn audit(&self, transcript: &Transcript, trace: &mut dyn Trace) -> Option<Transaction> {
         let answer = transcript.answer;
@@ -190,9 +214,7 @@ impl Strategy for Honest {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{
-        AssertionNo, Cut, Fingerprint, Lengths, NodeIndex, Root, Side, StepIndex,
-    };
+    use tollgate_protocol::{AssertionNo, Cut, Fingerprint, Lengths, NodeIndex, Root, StepIndex};
 
     use super::*;
 

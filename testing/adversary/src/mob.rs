@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex};
 use tollgate_player::{Line, Strategy, Trace, respond};
 use tollgate_player_runtime::Setup;
 use tollgate_protocol::{
-    AnswerNo, Bisection, Fingerprint, PartyKey, PendingMove, Transaction, Transcript, Turn,
+    AnswerNo, Bisection, Fingerprint, PartyKey, PendingMove, StepProof, Transaction, Transcript,
+    Turn,
 };
 
 use crate::cheat::{lock, remember};
@@ -157,6 +158,16 @@ impl Strategy for Mob {
         let mut rng = draws(b"state", if let Aim::Vary(own) = aim { own } else { Aim::COMMON });
         stated.resize_with(cuts.len(), || Fingerprint(rng.bytes()));
         Some(stating(pending_move, segment, stated.into()))
+    }
+
+    fn early_proof(
+        &self,
+        _: Bisection<'_>,
+        _: &mut dyn Trace,
+        _: &PendingMove,
+        _: &Transaction,
+    ) -> Option<Box<StepProof>> {
+        None
     }
 
     fn stagger_ms(&self, _: u32, _: u64) -> u64 {

@@ -108,6 +108,8 @@ pub(crate) struct Job {
     pub pending_move: PendingMove,
     pub transcript: Arc<Transcript>,
     pub trace: Option<Box<dyn Trace>>,
+    /// Its trace is whole, so it needs none of the replay that its deadline allows for.
+    pub is_whole: bool,
     /// Its trace is whole, and even a replay would take only a sliver of the response window.
     pub is_short: bool,
     hand: JobNo,
@@ -421,8 +423,9 @@ impl Scheduler {
         let transcript = entry.transcript.clone()?;
         let is_abandoned = Arc::<AtomicBool>::default();
         let (trace, form) = self.cache.take(answer).unzip();
-        self.stats.replays += u64::from(form != Some(Form::Whole));
-        let is_short = form == Some(Form::Whole) && self.pace.is_short(lengths);
+        let is_whole = form == Some(Form::Whole);
+        self.stats.replays += u64::from(!is_whole);
+        let is_short = is_whole && self.pace.is_short(lengths);
         let now = self.lag.begin(self.pace.work(&pending_move, lengths));
         let owed_since = urgency.is_owed().then_some(entry.waits_since.take().unwrap_or(now));
         let hand = RunningJob { urgency: place, lengths, is_out_of_order, is_short, owed_since };
@@ -444,6 +447,7 @@ impl Scheduler {
             pending_move,
             transcript,
             trace,
+            is_whole,
             is_short,
             hand,
             is_out_of_order,

@@ -178,7 +178,10 @@ async fn more_transcripts_are_fetched_as_soon_as_a_move_has_made_room() {
 
     let Shared { solver, inboxes, .. } = &*rig.0.0.shared;
     solver.plan(|scheduler| scheduler.take().map(|job| scheduler.finish(job))).unwrap();
-    inboxes.send(AnswerNo(0), Message::Move(Line::default(), stray_move(AnswerNo(0))));
+    let answer = AnswerNo(0);
+    let solved =
+        Solved { answer, line: Line::default(), transaction: stray_move(answer), proof: None };
+    inboxes.send(answer, Message::Move(solved));
     assert_eq!(rig.asked().await, 8);
 }
 

@@ -8,7 +8,7 @@ use tollgate_protocol::{
     Transaction, Turn,
 };
 
-use super::dispute::Stage;
+use super::games::Stage;
 use super::request::{PartyNo, Request, Subject};
 use super::shuffle::Waiting;
 use super::state::{Audit, AuditStage, GameTracker};
@@ -115,7 +115,7 @@ impl GameTracker {
         audit.stage = AuditStage::Challenging;
         let waiting = Waiting::of_audit(answer, sequence);
         // A check may have found the lie first. That challenge needed stake, and may be far back.
-        let game = self.disputes.get(&answer).and_then(|dispute| dispute.games.get(&party));
+        let game = self.disputes.get(&answer).and_then(|dispute| dispute.games.get(party));
         if game.is_some_and(|game| matches!(game.stage, Stage::Challenging(_))) {
             self.challenges.push(party, self.now, waiting);
         }

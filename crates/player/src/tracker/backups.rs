@@ -1,16 +1,19 @@
 //! When a challenger that lets others go first starts by itself.
 //!
-//! That is a backup, or a player that waits with a move which another has made. It works out each move
-//! as it hears of a defender's, and stays still while those ahead make the same ones. If they make another,
-//! or none, it starts a moment later, each of the first few a little after the one before. If it waited
-//! to be called, the server could sit out its allowance on the lead's branch, and again on the backup's.
+//! That is a backup, or a player that waits with a move which another has made. It stays still while those
+//! ahead make its moves. If they make another, or none, it starts a moment later, each of the first few a
+//! little after the one before. If it waited to be called, the server could sit out its allowance on the
+//! lead's branch, and again on the backup's.
+//!
+//! A backup spends that moment before it works a move out, and not after. It steps in no later for that,
+//! and does no work at all in a game that never stands still.
 
 use tollgate_protocol::{AnswerNo, AssertionNo, LogTime, Transaction};
 
-use super::dispute::{Game, Progress, Task};
+use super::dispute::{Backups, Progress, Task};
+use super::games::Game;
 use super::request::PartyNo;
 use super::state::GameTracker;
-use crate::Line;
 
 /// A move of ours that nobody ahead has made.
 struct Unmade {
@@ -21,46 +24,100 @@ struct Unmade {
 }
 
 impl GameTracker {
+    /// Makes `party` a backup in the contest that has this `challenge`.
+    pub(super) fn add_backup(&mut self, party: PartyNo, answer: AnswerNo, challenge: AssertionNo) {
+        let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+        let Some(game) = dispute.games.get_mut(party) else { return };
+        game.is_backup = true;
+        let ahead = game.ahead;
+        match &mut dispute.backups {
+            Some(backups) if backups.challenge == challenge => {
+                if backups.alarm_at.is_some() && backups.least_ahead <= ahead {
+                    return;
+                }
+                backups.least_ahead = backups.least_ahead.min(ahead);
+            }
+            other => {
+                let newest = |&parent: &AssertionNo| {
+                    self.heard.replies_to(answer, parent).next().map(|reply| reply.no)
+                };
+                *other = Some(Backups {
+                    challenge,
+                    least_ahead: other.map_or(ahead, |earlier| earlier.least_ahead.min(ahead)),
+                    tip: std::iter::successors(Some(challenge), newest).last().unwrap_or(challenge),
+                    moved_at: self.now,
+                    alarm_at: None,
+                });
+            }
+        }
+        self.steer_backups(answer);
+    }
+
+    /// The feed has brought assertion `no`, which replies to `parent`.
+    pub(super) fn note_reply(&mut self, answer: AnswerNo, no: AssertionNo, parent: AssertionNo) {
+        let backups = self.disputes.get_mut(&answer).and_then(|it| it.backups.as_mut());
+        if let Some(backups) = backups.filter(|it| it.tip == parent) {
+            backups.tip = no;
+            backups.moved_at = self.now;
+        }
+    }
+
     /// Starts each waiting challenger on an answer whose time has come.
     pub(super) fn steer_all(&mut self, answer: AnswerNo) {
         let Some(dispute) = self.disputes.get(&answer).filter(|_| self.is_watching()) else {
             return;
         };
         self.steer(answer, &Vec::from_iter(dispute.trailing.iter().copied()));
-        let mut from = Some(Line(0));
-        while let Some((line, _)) = from.and_then(|from| self.first_backup_from(answer, from)) {
-            self.steer_backups(answer, line);
-            from = line.0.checked_add(1).map(Line);
+        self.steer_backups(answer);
+    }
+
+    fn steer_backups(&mut self, answer: AnswerNo) {
+        let Some(dispute) = self.disputes.get(&answer) else { return };
+        let Some(Backups { challenge, least_ahead, moved_at, .. }) = dispute.backups else {
+            return;
+        };
+        let wakes_at = |ahead| moved_at.after(self.stagger_behind(ahead));
+        if wakes_at(least_ahead) > self.now {
+            return self.wake_backups_at(answer, wakes_at(least_ahead));
+        }
+        // While there are backups only the server defends, so the challenge has one reply.
+        let Some(top) = self.heard.replies_to(answer, challenge).next().map(|it| it.no) else {
+            return;
+        };
+        let backups = dispute.games.iter().filter(|game| game.is_backup);
+        let (mut awake, asleep): (Vec<&Game>, Vec<&Game>) =
+            backups.partition(|game| wakes_at(game.ahead) <= self.now);
+        awake.sort_unstable_by_key(|game| (game.line, game.ahead, game.party));
+        let awake = Vec::from_iter(awake.into_iter().map(|game| (top, game.party)));
+        if let Some(least_ahead) = asleep.iter().map(|game| game.ahead).min() {
+            self.wake_backups_at(answer, wakes_at(least_ahead));
+        }
+        self.steer(answer, &awake);
+    }
+
+    /// Sets an alarm, unless an earlier one is to come.
+    fn wake_backups_at(&mut self, answer: AnswerNo, at: LogTime) {
+        let backups = self.disputes.get_mut(&answer).and_then(|it| it.backups.as_mut());
+        let Some(Backups { alarm_at, .. }) = backups else { return };
+        if alarm_at.is_none_or(|set| set > at) {
+            *alarm_at = Some(at);
+            self.alarms.insert((at, answer, None));
         }
     }
 
-    /// Backups step in in order, so none need be looked at behind one that still waits.
-    pub(super) fn steer_backups(&mut self, answer: AnswerNo, line: Line) {
-        let Some(top) = self.first_dissection(answer) else { return };
-        let mut last = None;
-        while let Some((its_line, party)) = self.first_backup_from(answer, line)
-            && its_line == line
-            && last.replace(party) != Some(party)
-        {
-            self.steer(answer, &[(top, party)]);
+    /// An alarm for the waiting challengers on an answer has gone off.
+    pub(super) fn handle_alarm(&mut self, answer: AnswerNo) {
+        if let Some(backups) = self.disputes.get_mut(&answer).and_then(|it| it.backups.as_mut()) {
+            backups.alarm_at.take_if(|at| *at <= self.now);
         }
-    }
-
-    fn first_backup_from(&self, answer: AnswerNo, line: Line) -> Option<(Line, PartyNo)> {
-        self.disputes.get(&answer)?.first_backup_from(line)
-    }
-
-    /// While there are backups only the server defends, so the challenge has one reply.
-    fn first_dissection(&self, answer: AnswerNo) -> Option<AssertionNo> {
-        let challenge = self.disputes.get(&answer)?.challenge?;
-        self.heard.replies_to(answer, challenge).next().map(|reply| reply.no)
+        self.steer_all(answer);
     }
 
     /// Looks down the tree from where each party is `waiting`.
     pub(super) fn steer(&mut self, answer: AnswerNo, waiting: &[(AssertionNo, PartyNo)]) {
         let mut last = None;
         for &(from, party) in waiting {
-            let Some(&game) = self.disputes.get(&answer).and_then(|it| it.games.get(&party)) else {
+            let Some(&game) = self.disputes.get(&answer).and_then(|it| it.games.get(party)) else {
                 continue;
             };
             let (_, unmade) = match last.take_if(|(key, _)| *key == (from, game.line)) {
@@ -68,7 +125,11 @@ impl GameTracker {
                 None => last.insert(((from, game.line), self.follow(answer, from, game))),
             };
             let Some(Unmade { path, due_at }) = unmade else { continue };
-            match due_at.after(self.stagger_ms(game)) {
+            if self.lets_own_move_first(answer, path[path.len() - 1], game) {
+                continue;
+            }
+            // A backup has waited already.
+            match due_at.after(if game.is_backup { 0 } else { self.stagger_ms(game) }) {
                 until if until > self.now => _ = self.alarms.insert((until, answer, None)),
                 _ => self.start(party, answer, path),
             }
@@ -82,7 +143,7 @@ impl GameTracker {
             self.solve(answer, at, game, None);
             return None;
         };
-        let next = match self.same_reply(answer, ours) {
+        let next = match self.heard.same_reply(answer, ours) {
             Some(same) if same.interval.lone_step().is_some() => vec![same.no],
             Some(same) => self.heard.replies_to(answer, same.no).map(|reply| reply.no).collect(),
             None => {
@@ -104,7 +165,7 @@ impl GameTracker {
 
     fn start(&mut self, party: PartyNo, answer: AnswerNo, path: &[AssertionNo]) {
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-        dispute.remove_backup(party);
+        dispute.end_backup(party);
         for &at in path {
             let task = Task { clock: None, may_wait_until: None, progress: Progress::Waiting };
             dispute.task_or(at, party, task).may_wait_until = None;

@@ -7,7 +7,7 @@ use tollgate_protocol::{
     Transaction, Transcript,
 };
 
-use super::dispute::{Game, Stage};
+use super::games::{Game, Stage};
 use super::request::{PartyNo, Request};
 use super::shuffle::Waiting;
 use super::state::GameTracker;
@@ -17,16 +17,22 @@ impl GameTracker {
     /// offers the user a refund out of its balance.
     pub fn challenge(&mut self, transcript: &Transcript, parties: &[PartyNo]) {
         if !self.has_stopped_challenging && !parties.is_empty() {
-            self.disputes.entry(transcript.answer).or_default().games.reserve(parties.len());
             let waiting = self.shuffle.place(transcript, self.now);
-            parties.iter().for_each(|&party| self.enter(party, waiting));
+            let dispute = self.disputes.entry(transcript.answer).or_default();
+            dispute.games.reserve(parties.len());
+            for &party in parties {
+                let line = self.strategy.line(self.keys[party.index()], transcript.answer);
+                if dispute.admit(party, line) {
+                    self.challenges.push(party, self.now, waiting);
+                }
+            }
         }
     }
 
     /// The first answer from `from` on that a party means to challenge, and has no game on yet.
     pub fn first_unanswered_challenge(&self, from: AnswerNo) -> Option<AnswerNo> {
         let is_unanswered = |game: &Game| matches!(game.stage, Stage::Challenging(_));
-        let waiting = self.disputes.iter().filter(|(_, it)| it.games.values().any(is_unanswered));
+        let waiting = self.disputes.iter().filter(|(_, it)| it.games.iter().any(is_unanswered));
         let answers = waiting.map(|(answer, _)| answer).chain(self.unfinished.keys());
         answers.copied().filter(|&answer| answer >= from).min()
     }
@@ -34,7 +40,7 @@ impl GameTracker {
     /// The answers that a party's open challenge keeps pending.
     pub fn open_challenges(&self) -> Vec<AnswerNo> {
         let is_open = |game: &Game| game.side == Side::Challenger && game.stage == Stage::Playing;
-        let disputes = self.disputes.iter().filter(|(_, it)| it.games.values().any(is_open));
+        let disputes = self.disputes.iter().filter(|(_, it)| it.games.iter().any(is_open));
         disputes.map(|(&answer, _)| answer).collect()
     }
 
@@ -60,16 +66,9 @@ impl GameTracker {
         parties.into_iter().flatten().for_each(|party| self.enter_or_park(party, answer));
     }
 
-    /// Gives a party a game that has yet to be acknowledged, unless it has one. Says whether it is new.
     fn admit(&mut self, party: PartyNo, answer: AnswerNo) -> bool {
         let line = self.strategy.line(self.keys[party.index()], answer);
-        let dispute = self.disputes.entry(answer).or_default();
-        let is_new = !dispute.games.contains_key(&party);
-        if is_new {
-            dispute.games.insert(party, Game::new(Side::Challenger, line, Stage::Challenging(0)));
-            dispute.unanswered_challenges += 1;
-        }
-        is_new
+        self.disputes.entry(answer).or_default().admit(party, line)
     }
 
     pub(super) fn enter(&mut self, party: PartyNo, waiting: Waiting) {
@@ -103,7 +102,7 @@ impl GameTracker {
 
     pub(super) fn poll_challenges(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
         let (party, answers) = self.challenges.poll(|party, Waiting { answer, .. }, answers| {
-            let game = self.disputes.get(&answer).and_then(|it| it.games.get(&party));
+            let game = self.disputes.get(&answer).and_then(|it| it.games.get(party));
             if let Some(Game { stage: Stage::Challenging(serial), .. }) = game {
                 answers.push((answer, *serial));
             }
@@ -144,17 +143,18 @@ impl GameTracker {
             self.challenges.push(party, from, of_audit.unwrap_or(Waiting::urgent(answer)));
         };
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-        let Some(game) = dispute.games.get_mut(&party) else { return };
+        let Some(game) = dispute.games.get_mut(party) else { return };
         // A demand may have overtaken the acknowledgement.
         let is_waiting = matches!(game.stage, Stage::Challenging(_));
+        // A listing that is on its way may be older than this challenge, so only a later one can end the game.
+        if is_waiting && outcome.is_ok() && mem::take(&mut game.is_in_doubt) {
+            self.doubts.entry(party).or_default().insert(answer);
+        }
         match outcome {
             Err(Refusal::Settled(status)) => return self.close(answer, Some(status)),
             Ok(Effect::Following { challenge, ahead }) if is_waiting => {
                 (game.stage, game.ahead) = (Stage::Playing, ahead);
-                let line = game.line;
-                if dispute.add_backup(party, challenge) {
-                    self.steer_backups(answer, line);
-                }
+                self.add_backup(party, answer, challenge);
             }
             Ok(Effect::Backed { ahead, .. }) => (game.stage, game.ahead) = (Stage::Playing, ahead),
             _ if !is_waiting => {}
@@ -195,13 +195,13 @@ impl GameTracker {
             if let Some((&(newest, _), _)) = dispute.tasks.last_key_value() {
                 self.advance_all(answer, newest);
             }
-            self.alarms.insert((self.now, answer, None));
+            self.steer_all(answer);
         }
     }
 
     /// The party's game is over, and may have timed out. A challenger plays again if the answer stands.
     pub(super) fn end_game(&mut self, party: PartyNo, answer: AnswerNo) {
-        let Some(&game) = self.disputes.get(&answer).and_then(|it| it.games.get(&party)) else {
+        let Some(&game) = self.disputes.get(&answer).and_then(|it| it.games.get(party)) else {
             return;
         };
         let has_hope = game.side == Side::Challenger && !game.is_hopeless;
@@ -220,6 +220,9 @@ impl GameTracker {
         dispute.remove(party);
         if dispute.games.is_empty() {
             self.close(answer, None);
+        } else {
+            // Our other parties may have been waiting for a move of this one's.
+            self.alarms.insert((self.now, answer, None));
         }
         self.audit_outlives_game(party, answer);
     }

@@ -2,54 +2,45 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
-use tollgate_protocol::{AssertionNo, LogTime, SequenceNo, Side, Transaction};
+use tollgate_protocol::{AssertionNo, LogTime, SequenceNo, Side, StepProof, Transaction};
 
+use super::games::{Game, Games, Stage};
 use super::request::PartyNo;
 use crate::Line;
 
 #[derive(Default)]
 pub(super) struct Dispute {
-    /// A party has one game here at a time.
-    pub games: FxHashMap<PartyNo, Game>,
+    pub games: Games,
+    /// How many of our challenges have yet to be accepted, or refused for good.
+    pub unanswered_challenges: u32,
+    /// None if none of the games has been a backup since the backups were last called.
+    pub backups: Option<Backups>,
     /// The moves that are owed, or that a backup has chosen to make. Those that are made stay, so that
     /// late news of them is ignored.
     pub tasks: BTreeMap<(AssertionNo, PartyNo), Task>,
     /// The keys of those by party, so that one can leave a crowd's dispute in little time.
     owners: BTreeSet<(PartyNo, AssertionNo)>,
-    /// The tasks that wait, since somebody else has made the same move.
+    /// The tasks that wait, since somebody else has made the same move or is about to.
     pub trailing: BTreeSet<(AssertionNo, PartyNo)>,
-    /// The challengers that owe nothing until they move or are called, in the order in which those on
-    /// each line step in.
-    backups: BTreeSet<(Line, u32, PartyNo)>,
     /// Each move is worked out once, for all the parties on its line.
     pub solutions: BTreeMap<(AssertionNo, Line), Solution>,
-    /// The challenge of the contest in which some of our games are backups.
-    pub challenge: Option<AssertionNo>,
-    /// How many of our challenges have yet to be accepted, or refused for good.
-    pub unanswered_challenges: u32,
+    /// The proof of the step that the solution with this key picks.
+    pub early_proof: Option<((AssertionNo, Line), Box<StepProof>)>,
 }
 
+/// What the games that are backups have in common.
 #[derive(Clone, Copy)]
-pub(super) struct Game {
-    pub side: Side,
-    pub line: Line,
-    pub stage: Stage,
-    /// How many others came first to the last assertion that it has backed.
-    pub ahead: u32,
-    /// If it is a backup, how many were ahead when it became one.
-    pub backup_rank: Option<u32>,
-    /// Nothing has been heard of it since a gap in the feed, in which it may have ended.
-    pub is_in_doubt: bool,
-    /// The judge has refused its proof, so another game would not help it.
-    pub is_hopeless: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stage {
-    /// Its challenge with this serial has not been acknowledged.
-    Challenging(u32),
-    Playing,
+pub(super) struct Backups {
+    /// The challenge of their contest.
+    pub challenge: AssertionNo,
+    /// None of them has fewer challengers ahead of it.
+    pub least_ahead: u32,
+    /// The end of the branch that has been growing from that challenge, and when it last grew. Only one
+    /// branch counts, so opponents cannot keep a dispute moving for more than a game's rounds.
+    pub tip: AssertionNo,
+    pub moved_at: LogTime,
+    /// When an alarm will next have them looked at.
+    pub alarm_at: Option<LogTime>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,34 +57,45 @@ pub(super) enum Progress {
     Waiting,
     Queued,
     Sent,
-    Done,
+    /// The judge has taken the move.
+    Made,
+    /// The judge has refused it for good.
+    Refused,
 }
 
 pub(super) enum Solution {
     /// It is being worked out, under this sequence number if it is owed.
     Asked(Option<SequenceNo>),
-    /// It was worked out at this time.
-    Found(Transaction, LogTime),
-}
-
-impl Game {
-    pub fn new(side: Side, line: Line, stage: Stage) -> Self {
-        Self {
-            side,
-            line,
-            stage,
-            ahead: 0,
-            backup_rank: None,
-            is_in_doubt: false,
-            is_hopeless: false,
-        }
-    }
+    Found {
+        made: Transaction,
+        found_at: LogTime,
+        /// The last of our parties to have queued it.
+        sender: Option<PartyNo>,
+    },
 }
 
 impl Dispute {
+    /// Gives a challenger a game that has yet to be acknowledged, unless it has one. Says whether it is new.
+    pub fn admit(&mut self, party: PartyNo, line: Line) -> bool {
+        let new = Game::new(party, Side::Challenger, line, Stage::Challenging(0));
+        let (_, is_new) = self.games.get_or_insert(new);
+        self.unanswered_challenges += u32::from(is_new);
+        is_new
+    }
+
     /// The parties that have a task at an assertion.
     pub fn parties_at(&self, at: AssertionNo) -> impl Iterator<Item = PartyNo> {
         self.tasks.range((at, PartyNo(0))..=(at, PartyNo(u32::MAX))).map(|(&(_, party), _)| party)
+    }
+
+    /// Whether one of our parties has made the move of `line` at an assertion, or has it on its way.
+    pub fn is_under_way(&self, at: AssertionNo, line: Line) -> bool {
+        let Some(&Solution::Found { sender: Some(sender), .. }) = self.solutions.get(&(at, line))
+        else {
+            return false;
+        };
+        let progress = self.tasks.get(&(at, sender)).map(|task| task.progress);
+        matches!(progress, Some(Progress::Queued | Progress::Sent | Progress::Made))
     }
 
     /// The party's task at an assertion, which is `new` if it had none.
@@ -102,44 +104,21 @@ impl Dispute {
         self.tasks.entry((at, party)).or_insert(new)
     }
 
-    /// Makes `party` a backup in the contest that has this `challenge`. Says whether that can change when
-    /// the first backup on its line steps in.
-    pub fn add_backup(&mut self, party: PartyNo, challenge: AssertionNo) -> bool {
-        self.remove_backup(party);
-        let Some(game) = self.games.get_mut(&party) else { return false };
-        game.backup_rank = Some(game.ahead);
-        let line = game.line;
-        self.backups.insert((line, game.ahead, party));
-        self.challenge.replace(challenge) != Some(challenge)
-            || self.first_backup_from(line) == Some((line, party))
-    }
-
-    pub fn remove_backup(&mut self, party: PartyNo) {
-        if let Some(game) = self.games.get_mut(&party)
-            && let Some(rank) = game.backup_rank.take()
-        {
-            self.backups.remove(&(game.line, rank, party));
-        }
+    pub fn end_backup(&mut self, party: PartyNo) {
+        self.games.get_mut(party).into_iter().for_each(|game| game.is_backup = false);
     }
 
     /// The lead is slow or out, so each backup is now in play, with one fewer to wait for.
     pub fn call_backups(&mut self) {
-        for (_, _, party) in std::mem::take(&mut self.backups) {
-            if let Some(game) = self.games.get_mut(&party) {
-                game.ahead = game.ahead.saturating_sub(1);
-                game.backup_rank = None;
-            }
+        self.backups = None;
+        for game in self.games.iter_mut().filter(|game| game.is_backup) {
+            game.ahead = game.ahead.saturating_sub(1);
+            game.is_backup = false;
         }
     }
 
-    /// The first backup on `line`, or else on the next line that has one.
-    pub fn first_backup_from(&self, line: Line) -> Option<(Line, PartyNo)> {
-        self.backups.range((line, 0, PartyNo(0))..).next().map(|&(line, _, party)| (line, party))
-    }
-
     pub fn remove(&mut self, party: PartyNo) {
-        self.remove_backup(party);
-        self.games.remove(&party);
+        self.games.remove(party);
         let own = (party, AssertionNo(0))..=(party, AssertionNo(u32::MAX));
         for (_, at) in self.owners.extract_if(own, |_| true) {
             self.tasks.remove(&(at, party));
@@ -149,7 +128,7 @@ impl Dispute {
 
     pub fn found(&self, at: AssertionNo, line: Line) -> Option<(&Transaction, LogTime)> {
         match self.solutions.get(&(at, line))? {
-            Solution::Found(transaction, found_at) => Some((transaction, *found_at)),
+            Solution::Found { made, found_at, .. } => Some((made, *found_at)),
             Solution::Asked(_) => None,
         }
     }

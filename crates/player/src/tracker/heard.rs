@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_protocol::{AnswerNo, AssertionNo, AssertionView};
+use tollgate_protocol::{AnswerNo, AssertionNo, AssertionView, Dissection, Move, Transaction};
 
 /// About 40 MB, with dissections of 32 segments. One that is forgotten costs a query if it turns out to be needed.
 const CAPACITY: usize = 1 << 16;
@@ -39,6 +39,23 @@ impl Heard {
     ) -> impl Iterator<Item = &AssertionView> {
         let replies = self.by_parent.range((answer, parent, FIRST)..=(answer, parent, LAST));
         replies.map(|&(answer, _, no)| &self.assertions[&(answer, no)])
+    }
+
+    /// Whether no later assertion on the answer has been heard of.
+    pub fn is_newest(&self, answer: AnswerNo, no: AssertionNo) -> bool {
+        self.assertions.range((answer, no)..=(answer, LAST)).nth(1).is_none()
+    }
+
+    /// The assertion that somebody else has made with the same move.
+    pub fn same_reply(&self, answer: AnswerNo, ours: &Transaction) -> Option<&AssertionView> {
+        let Transaction::Move(Move {
+            reply_to, segment, dissection: Dissection::Stated(ours), ..
+        }) = ours
+        else {
+            return None;
+        };
+        let is_same = |it: &&AssertionView| it.segment == *segment && it.dissection == *ours;
+        self.replies_to(answer, *reply_to).filter(is_same).last()
     }
 
     pub fn forget(&mut self, answer: AnswerNo) {

@@ -5,10 +5,11 @@ use std::mem;
 
 use tollgate_protocol::{
     AnswerNo, AssertionNo, AssertionView, By, Event, FIRST_CHALLENGERS, LateServer, LogTime, Move,
-    Outcome, PendingMove, Scope, Side, Topics, Transaction, Turn,
+    Outcome, PendingMove, Scope, Side, StepProof, Topics, Transaction, Turn,
 };
 
-use super::dispute::{Dispute, Game, Stage};
+use super::dispute::Dispute;
+use super::games::{Game, Stage};
 use super::moves::Demand;
 use super::request::{Arrival, PartyNo, Request};
 use super::state::{GameTracker, Role};
@@ -59,7 +60,7 @@ impl GameTracker {
     }
 
     fn doubt_all_games(&mut self) {
-        let games = self.disputes.values_mut().flat_map(|dispute| dispute.games.values_mut());
+        let games = self.disputes.values_mut().flat_map(|dispute| dispute.games.iter_mut());
         games.for_each(|game| game.is_in_doubt = true);
     }
 
@@ -89,7 +90,7 @@ impl GameTracker {
             self.alarms.pop_first();
             match at {
                 Some(at) => self.advance_all(answer, at),
-                None => self.steer_all(answer),
+                None => self.handle_alarm(answer),
             }
         }
         // The demands of a feed that lags come too late, and so does its news of games that end.
@@ -165,7 +166,7 @@ impl GameTracker {
 
     /// The party's game has ended, unless the judge or a later event says that it has one.
     fn doubt_game(&mut self, party: PartyNo, answer: AnswerNo) {
-        if let Some(game) = self.disputes.get_mut(&answer).and_then(|it| it.games.get_mut(&party)) {
+        if let Some(game) = self.disputes.get_mut(&answer).and_then(|it| it.games.get_mut(party)) {
             game.is_in_doubt = true;
             self.doubt(party, answer);
         }
@@ -187,6 +188,7 @@ impl GameTracker {
     fn hear(&mut self, answer: AnswerNo, assertion: AssertionView) {
         let (no, parent) = (assertion.no, assertion.parent);
         self.heard.insert(answer, assertion);
+        self.note_reply(answer, no, parent);
         self.advance_all(answer, no);
         self.advance_all(answer, parent);
         self.steer_all(answer);
@@ -196,9 +198,8 @@ impl GameTracker {
     fn clear(&mut self, answer: AnswerNo) {
         self.heard.forget(answer);
         let was_orphan = self.orphans.remove(&answer).is_some();
-        let games = self.disputes.get(&answer).into_iter().flat_map(|dispute| &dispute.games);
-        let defenders =
-            games.filter(|(_, game)| game.side == Side::Server).map(|(&party, _)| party);
+        let games = self.disputes.get(&answer).into_iter().flat_map(|it| it.games.iter());
+        let defenders = games.filter(|game| game.side == Side::Server).map(|game| game.party);
         let defenders = BTreeSet::from_iter(defenders);
         if was_orphan && defenders.is_empty() {
             self.forget_replay(answer);
@@ -220,7 +221,7 @@ impl GameTracker {
         // defender would drop a demand that is newer than the reply.
         let was_asked = matches!(scope, Scope::Only(_));
         let has_ended = |answer: &AnswerNo| {
-            let game = self.disputes.get(answer).and_then(|dispute| dispute.games.get(&party));
+            let game = self.disputes.get(answer).and_then(|dispute| dispute.games.get(party));
             let is_unlisted = |game: &&Game| {
                 !open.contains(answer) && !matches!(game.stage, Stage::Challenging(_))
             };
@@ -247,11 +248,11 @@ impl GameTracker {
             Turn::Prove => Some([].into()),
             Turn::Wait => None,
         };
-        let is_known = self.disputes.get(&answer).and_then(|it| it.games.get(&party));
+        let is_known = self.disputes.get(&answer).and_then(|it| it.games.get(party));
         let is_new = is_known.is_none_or(|game| matches!(game.stage, Stage::Challenging(_)));
         let is_backup = pending_move.following.is_some() && side == Side::Challenger;
         let game = self.open_game(party, answer, side);
-        let Game { line, backup_rank, .. } = *game;
+        let was_backup = game.is_backup;
         if is_new {
             // The judge does not say who was first, so our own games line up in order.
             game.stage = Stage::Playing;
@@ -272,9 +273,8 @@ impl GameTracker {
         }
         if let Some(clock) = deadline.zip(sequence) {
             self.owe(party, Demand { answer, side, at: no, clock, is_fresh: false });
-        } else if is_backup && (is_new || backup_rank.is_some()) {
-            self.disputes.entry(answer).and_modify(|it| _ = it.add_backup(party, parent));
-            self.steer_backups(answer, line);
+        } else if is_backup && (is_new || was_backup) {
+            self.add_backup(party, answer, parent);
         }
     }
 
@@ -292,6 +292,17 @@ impl GameTracker {
         }
     }
 
+    /// The same for a challenger's pick of a single step, with the `proof` of that step. The two are sent
+    /// together where they can be, which saves the game a round trip.
+    pub fn handle_last_pick(&mut self, line: Line, pick: Transaction, proof: Box<StepProof>) {
+        if let Transaction::Move(Move { answer, reply_to, .. }) = pick
+            && let Some(dispute) = self.disputes.get_mut(&answer)
+        {
+            dispute.early_proof = Some(((reply_to, line), proof));
+        }
+        self.handle_move(line, pick);
+    }
+
     /// What became of a transaction from [`poll_transactions`](Self::poll_transactions). Each must
     /// come back exactly once; [`Refusal::Busy`](tollgate_protocol::Refusal::Busy) has it sent again.
     pub fn handle_outcome(&mut self, party: PartyNo, transaction: Transaction, outcome: Outcome) {
@@ -300,9 +311,11 @@ impl GameTracker {
                 self.challenged_many(party, &answers, outcome)
             }
             Transaction::ChallengeAgain { answer, .. } => self.challenged(party, answer, outcome),
-            Transaction::Move(Move { answer, reply_to: at, .. })
-            | Transaction::Prove { answer, assertion: at, .. } => {
+            Transaction::Move(Move { answer, reply_to: at, .. }) => {
                 self.moved(party, answer, at, outcome)
+            }
+            Transaction::Prove { answer, assertion: at, .. } => {
+                self.proved(party, (answer, at), &transaction, outcome)
             }
             Transaction::StandBy { answer, contest } | Transaction::Defend { answer, contest } => {
                 self.enrolled(party, answer, contest, outcome)

@@ -8,6 +8,7 @@ mod audits;
 mod backups;
 mod challenges;
 mod dispute;
+mod games;
 mod heard;
 mod judge;
 mod moves;

@@ -4,11 +4,12 @@
 //! waits a moment for them to make the move, and if they have, until two fifths of its window are gone.
 
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, AssertionView, Dissection, Effect, LogTime, Move, Outcome, PendingMove,
+    AnswerNo, AssertionNo, AssertionView, Dissection, Effect, LogTime, Outcome, PendingMove,
     Refusal, SequenceNo, Side, Transaction, Turn,
 };
 
-use super::dispute::{Dispute, Game, Progress, Solution, Stage, Task};
+use super::dispute::{Dispute, Progress, Solution, Task};
+use super::games::{Game, Stage};
 use super::request::{PartyNo, Request, Subject};
 use super::state::{GameTracker, QueuedMove, Role};
 use crate::Line;
@@ -29,7 +30,7 @@ impl GameTracker {
     pub(super) fn open_game(&mut self, party: PartyNo, answer: AnswerNo, side: Side) -> &mut Game {
         let line = self.strategy.line(self.keys[party.index()], answer);
         let games = &mut self.disputes.entry(answer).or_default().games;
-        let game = games.entry(party).or_insert(Game::new(side, line, Stage::Playing));
+        let (game, _) = games.get_or_insert(Game::new(party, side, line, Stage::Playing));
         game.side = side;
         game.is_in_doubt = false;
         game
@@ -42,7 +43,7 @@ impl GameTracker {
             is_fresh.then(|| self.now.after(self.params.response_window_ms / 5 * 2));
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
         let new = Task { clock: None, may_wait_until, progress: Progress::Waiting };
-        dispute.remove_backup(party);
+        dispute.end_backup(party);
         let task = dispute.task_or(at, party, new);
         // A later demand at the same assertion is of a new game.
         if task.clock.is_some_and(|(_, earlier)| earlier < clock.1) {
@@ -66,7 +67,7 @@ impl GameTracker {
     pub(super) fn advance(&mut self, party: PartyNo, answer: AnswerNo, at: AssertionNo) {
         let Some(dispute) = self.disputes.get(&answer) else { return };
         let (Some(&game), Some(&task)) =
-            (dispute.games.get(&party), dispute.tasks.get(&(at, party)))
+            (dispute.games.get(party), dispute.tasks.get(&(at, party)))
         else {
             return;
         };
@@ -79,8 +80,8 @@ impl GameTracker {
             }
             return;
         };
-        let is_trailing =
-            self.stagger_ms(game) > 0 && self.same_reply(answer, transaction).is_some();
+        let is_trailing = self.lets_own_move_first(answer, at, game)
+            || self.stagger_ms(game) > 0 && self.heard.same_reply(answer, transaction).is_some();
         let wait_until = match is_trailing {
             true => LogTime(u64::MAX),
             false => self.due_at(dispute, transaction, found_at).after(self.stagger_ms(game)),
@@ -108,13 +109,29 @@ impl GameTracker {
         found_at.after(if waits { self.params.response_window_ms / 10 } else { 0 })
     }
 
-    /// While our own moves queue at the judge, those of the challengers ahead probably do too. To step in
-    /// then would multiply the judge's load, so the wait grows by up to a quarter of the response window.
+    /// Whether a game that waits for others need not make its move at an assertion, since another of our
+    /// parties is making it.
+    pub(super) fn lets_own_move_first(
+        &self,
+        answer: AnswerNo,
+        at: AssertionNo,
+        game: Game,
+    ) -> bool {
+        self.stagger_ms(game) > 0
+            && self.disputes.get(&answer).is_some_and(|it| it.is_under_way(at, game.line))
+    }
+
     pub(super) fn stagger_ms(&self, game: Game) -> u64 {
-        let ahead = if game.side == Side::Challenger { game.ahead } else { 0 };
+        self.stagger_behind(if game.side == Side::Challenger { game.ahead } else { 0 })
+    }
+
+    /// While our own transactions queue at the judge, the moves of the challengers `ahead` probably do too. To
+    /// step in then would multiply the judge's load, so the wait grows by up to a quarter of the response window.
+    pub(super) fn stagger_behind(&self, ahead: u32) -> u64 {
+        let delay_ms = self.moves.delay_ms().max(self.challenges.delay_ms());
         match self.strategy.stagger_ms(ahead, self.params.response_window_ms) {
             0 => 0,
-            stagger_ms => stagger_ms + (2 * self.moves.delay_ms()).min(self.patience_ms()),
+            stagger_ms => stagger_ms + (2 * delay_ms).min(self.patience_ms()),
         }
     }
 
@@ -130,7 +147,7 @@ impl GameTracker {
         let Some(dispute) = self.disputes.get_mut(&answer) else { return true };
         let sequence = clock.map(|(_, sequence)| sequence);
         match dispute.solutions.get_mut(&(at, game.line)) {
-            Some(Solution::Found(..)) => {}
+            Some(Solution::Found { .. }) => {}
             Some(Solution::Asked(asked)) => {
                 if let Some(sooner) = sequence.filter(|&it| asked.is_none_or(|asked| it < asked)) {
                     *asked = sequence;
@@ -178,26 +195,10 @@ impl GameTracker {
         let solution =
             self.disputes.get_mut(&answer).and_then(|it| it.solutions.get_mut(&(at, line)));
         if let Some(solution @ Solution::Asked(_)) = solution {
-            *solution = Solution::Found(made, self.now);
+            *solution = Solution::Found { made, found_at: self.now, sender: None };
             self.advance_all(answer, at);
             self.steer_all(answer);
         }
-    }
-
-    /// The assertion that somebody else has made with the same move.
-    pub(super) fn same_reply(
-        &self,
-        answer: AnswerNo,
-        ours: &Transaction,
-    ) -> Option<&AssertionView> {
-        let Transaction::Move(Move {
-            reply_to, segment, dissection: Dissection::Stated(ours), ..
-        }) = ours
-        else {
-            return None;
-        };
-        let is_same = |it: &&AssertionView| it.segment == *segment && it.dissection == *ours;
-        self.heard.replies_to(answer, *reply_to).filter(is_same).last()
     }
 
     pub(super) fn queue(
@@ -214,34 +215,64 @@ impl GameTracker {
             task.progress = Progress::Queued;
             let deadline = task.clock.map_or(LogTime(u64::MAX), |(deadline, _)| deadline);
             self.moves.push(party, from, QueuedMove { deadline, answer, at });
+            if let Some(game) = dispute.games.get(party)
+                && let Some(Solution::Found { sender, .. }) =
+                    dispute.solutions.get_mut(&(at, game.line))
+            {
+                *sender = Some(party);
+            }
         }
     }
 
     /// The next party's moves. A dissection that the judge has already is only named.
+    ///
+    /// The pick of a step is followed by its proof, under the number that the pick will get unless another
+    /// move comes first. A proof under a wrong number changes nothing, and is sent again when it is demanded.
+    /// No deadline allows for its delivery, so it stays behind while the judge is slow.
     pub(super) fn poll_moves(&mut self) -> Option<(PartyNo, Vec<Transaction>)> {
-        let (party, mut moves) =
-            self.moves.poll(|party, QueuedMove { answer, at, .. }, moves| {
-                let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-                let found = dispute.games.get(&party).and_then(|game| dispute.found(at, game.line));
-                let found = found.map(|(transaction, _)| transaction.clone());
-                let task = dispute
-                    .tasks
-                    .get_mut(&(at, party))
-                    .filter(|it| it.progress == Progress::Queued);
-                if let Some((task, transaction)) = task.zip(found) {
-                    task.progress = Progress::Sent;
-                    moves.push(transaction);
-                }
-            })?;
-        for transaction in &mut moves {
-            let same = transaction.answer().and_then(|answer| self.same_reply(answer, transaction));
-            if let (Some(same), Transaction::Move(made)) = (same, transaction)
+        let is_judge_prompt = self.moves.delay_ms() <= self.params.response_window_ms / 20;
+        self.moves.poll(|party, QueuedMove { answer, at, .. }, moves| {
+            let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+            let Some(&Game { line, .. }) = dispute.games.get(party) else { return };
+            let Some(mut made) = dispute.found(at, line).map(|(made, _)| made.clone()) else {
+                return;
+            };
+            let task = dispute.tasks.get_mut(&(at, party));
+            let Some(task) = task.filter(|it| it.progress == Progress::Queued) else { return };
+            task.progress = Progress::Sent;
+            let same = self.heard.same_reply(answer, &made);
+            if let (Some(same), Transaction::Move(made)) = (same, &mut made)
                 && !same.dissection.is_empty()
             {
                 made.dissection = Dissection::Named(made.dissection.hash());
             }
+            moves.push(made);
+            if let Some((_, proof)) = dispute.early_proof.take_if(|(of, _)| *of == (at, line))
+                && is_judge_prompt
+                && dispute.unanswered_challenges == 0
+                && self.heard.is_newest(answer, at)
+            {
+                moves.push(Transaction::Prove { answer, assertion: AssertionNo(at.0 + 1), proof });
+            }
+        })
+    }
+
+    /// Takes the outcome of a `proof`. One that went with its pick may have named another assertion than the
+    /// pick made, so it counts only if it has turned out to be the party's move there.
+    pub(super) fn proved(
+        &mut self,
+        party: PartyNo,
+        (answer, at): (AnswerNo, AssertionNo),
+        proof: &Transaction,
+        outcome: Outcome,
+    ) {
+        let dispute = self.disputes.get(&answer);
+        let found = dispute.and_then(|it| it.found(at, it.games.get(party)?.line));
+        if found.is_some_and(|(found, _)| found == proof) {
+            self.moved(party, answer, at, outcome);
+        } else {
+            self.moves.handle_return(party);
         }
-        Some((party, moves))
     }
 
     pub(super) fn moved(
@@ -254,14 +285,19 @@ impl GameTracker {
         self.moves.handle_return(party);
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
         let (Some(game), Some(task)) =
-            (dispute.games.get_mut(&party), dispute.tasks.get_mut(&(at, party)))
+            (dispute.games.get_mut(party), dispute.tasks.get_mut(&(at, party)))
         else {
             return;
         };
         if task.progress != Progress::Sent {
             return;
         }
-        task.progress = Progress::Done;
+        let is_made = matches!(outcome, Ok(_) | Err(Refusal::Repeated));
+        task.progress = if is_made { Progress::Made } else { Progress::Refused };
+        if !is_made {
+            // Our other parties may have been waiting for this move.
+            self.alarms.insert((self.now, answer, None));
+        }
         match outcome {
             Ok(Effect::Backed { ahead, .. }) => game.ahead = ahead,
             Ok(_) | Err(Refusal::Repeated | Refusal::Moot) => {}

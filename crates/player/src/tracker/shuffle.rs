@@ -37,6 +37,11 @@ impl Waiting {
         Self { rank: Rank::Unparked, answer }
     }
 
+    /// Whether its window has time to spare.
+    pub fn has_time(&self) -> bool {
+        matches!(self.rank, Rank::Shuffled(_))
+    }
+
     /// Ahead of all that are shuffled.
     pub fn urgent(answer: AnswerNo) -> Self {
         Self { rank: Rank::Urgent, answer }

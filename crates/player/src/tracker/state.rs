@@ -152,7 +152,7 @@ impl GameTracker {
             doubts: BTreeMap::new(),
             unheard: Vec::new(),
             moves: Outbox::new(keys.len()),
-            challenges: Outbox::new(keys.len()),
+            challenges: Outbox::new(keys.len()).gathering(Waiting::has_time),
             shuffle: Shuffle::new(keys.first(), &params),
             parked: keys.iter().map(|_| Unfunded::default()).collect(),
             parked_seen_at: LogTime(0),

@@ -77,7 +77,7 @@ impl GameTracker {
             known.is_in_doubt = false;
             return;
         }
-        let mut games = self.disputes.get(&answer).into_iter().flat_map(|it| it.games.values());
+        let mut games = self.disputes.get(&answer).into_iter().flat_map(|it| it.games.iter());
         let is_challenged_by_us = games.any(|game| game.side == Side::Challenger);
         if !(is_challenged_by_us || self.has_stopped_challenging || self.settled.contains(answer)) {
             let since =

@@ -1,9 +1,11 @@
 //! A party that is away for longer than its allowance loses its game. That costs no right answer, and saves no lie.
 
-use tollgate_player::Role;
-use tollgate_protocol::{AnswerNo, By, Side, Status, Transaction, Verdict};
+use std::iter;
 
-use crate::world::{HONEST, PARAMS, SERVER, World};
+use tollgate_player::{PartyNo, Request, Role};
+use tollgate_protocol::{AnswerNo, By, Scope, Side, Status, Transaction, Verdict};
+
+use crate::world::{HONEST, PARAMS, SERVER, World, seal};
 use crate::{
     CHALLENGERS, FALLS_BY_STEP, RIVAL, VOLUNTEERS, WATCHER, games, has_lost_nothing, liar, moves_of,
 };
@@ -118,4 +120,23 @@ fn a_lie_that_is_replayed_for_its_late_server_falls_though_its_challenger_times_
     world.run_until(|world| deadline.since(world.rules.now()) <= PARAMS.allowance_ms / 8);
     world.add(Role::Servers, &[SERVER], liar(20, 9));
     assert_eq!(world.settle(answer), FALLS_BY_STEP);
+}
+
+#[test]
+fn a_listing_that_is_older_than_a_challenge_does_not_end_its_game() {
+    let mut world = World::new(0);
+    let answer = world.sell(false, false);
+    let watcher = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+    world.challenge(watcher, answer);
+    // The feed starts, and the judge lists the watcher's games, before the challenge is in the log.
+    world.cut_off(watcher, |_| {});
+    let (party, mut sent) = world.tracker(watcher).poll_transactions().unwrap();
+    let challenge = sent.remove(0);
+    let effect = seal(world.must(WATCHER, challenge.clone()));
+
+    let tracker = world.tracker(watcher);
+    tracker.handle_outcome(party, challenge, Ok(effect));
+    tracker.handle_pending_moves(PartyNo(0), &Scope::From(AnswerNo(0)), vec![]);
+    assert_eq!(tracker.open_challenges(), [answer]);
+    assert!(iter::from_fn(|| tracker.poll_request()).all(|it| !matches!(it, Request::Close(..))));
 }

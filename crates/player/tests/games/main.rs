@@ -8,9 +8,10 @@ mod strangers;
 mod world;
 
 use rand::RngExt;
-use tollgate_player::{Role, Vouching};
+use tollgate_player::{PartyNo, Role, Vouching};
 use tollgate_protocol::{
-    AnswerNo, AuditStatus, By, Dissection, GameView, Move, Side, Status, Transaction, Verdict,
+    AnswerNo, AuditStatus, By, Dissection, GameView, LogTime, Move, Refusal, Side, Status,
+    Transaction, Verdict,
 };
 
 use crate::liar::Liar;
@@ -80,6 +81,78 @@ fn backups_send_no_move_while_the_lead_is_brisk() {
     assert_eq!(world.settle(answer), FALLS_BY_STEP);
     assert_eq!((world.answer(answer).games.items.len(), moves_of(&world, backups).len()), (7, 0));
     world.assert_idle();
+}
+
+#[test]
+fn backups_work_no_move_out_in_a_game_that_never_stands_still() {
+    let mut world = World::new(0);
+    let answer = world.sell(false, false);
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    let lead = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+    let others = world.add(CHALLENGERS, &[RIVAL], HONEST.clone());
+    let backups = world.add(CHALLENGERS, &[6, 7], HONEST.clone());
+    [lead, others, backups].into_iter().for_each(|process| world.challenge(process, answer));
+    assert_eq!(world.settle(answer), FALLS_BY_STEP);
+    assert_eq!(world.processes[backups].moves_worked_out, 0);
+}
+
+#[test]
+fn backups_do_not_repeat_a_move_that_their_own_lead_has_on_its_way() {
+    let mut world = World::new(0);
+    let answer = world.sell(false, false);
+    world.add(Role::Servers, &[SERVER], liar(20, 9));
+    let watchers = world.add(CHALLENGERS, &[6, 7, 8, 9, 10, 11], HONEST.clone());
+    world.challenge(watchers, answer);
+    world.run_until(|world| world.answer(answer).games.items.len() == 6);
+    world.deaf_to = Some(key(6));
+    world.run_for(PARAMS.response_window_ms / 2);
+    assert!(moves_of(&world, watchers).is_empty());
+    // They are still there for a lead that never gets through.
+    assert_eq!(world.settle(answer), FALLS_BY_STEP);
+    assert!(world.rules.now().0 < 3 * PARAMS.response_window_ms, "{:?}", world.rules.now());
+}
+
+#[test]
+fn a_challenger_sends_its_proof_with_its_pick_of_the_step() {
+    let mut together = 0;
+    for (node, step) in [(0, 0), (7, 1), (20, 9), (31, 0)] {
+        let mut world = World::new(0);
+        let answer = world.sell(false, false);
+        world.add(Role::Servers, &[SERVER], liar(node, step));
+        let watcher = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+        world.challenge(watcher, answer);
+        let is_pick = |it: &&Move| it.dissection == Dissection::Stated([].into());
+        let has_picked = |world: &World| moves_of(world, watcher).iter().any(is_pick);
+        world.run_until(|it| has_picked(it) || it.answer(answer).status != Status::Pending);
+        assert_eq!(world.answer(answer).status, FALLS_BY_STEP);
+        together += usize::from(has_picked(&world));
+        world.assert_idle();
+    }
+    assert!(together > 0, "the server picked every step");
+}
+
+#[test]
+fn challenges_that_fall_due_one_by_one_go_out_in_few_transactions() {
+    let mut world = World::new(0);
+    let answer = world.sell(false, false);
+    let watcher = world.add(CHALLENGERS, &[WATCHER], HONEST.clone());
+    let mut transcript = world.transcript(answer);
+    transcript.window_closes_at = LogTime(u64::MAX);
+    let (tracker, mut sent) = (world.tracker(watcher), Vec::new());
+    for no in 0..500 {
+        transcript.answer = AnswerNo(no);
+        tracker.challenge(&transcript, &[PartyNo(0)]);
+        sent.extend(tracker.poll_transactions().into_iter().flat_map(|(_, it)| it));
+    }
+    assert!(sent.len() < 30, "{} transactions", sent.len());
+    let mut challenged = 0;
+    while let Some(transaction) = sent.pop() {
+        let Transaction::ChallengeMany { answers, .. } = &transaction else { unreachable!() };
+        challenged += answers.count();
+        tracker.handle_outcome(PartyNo(0), transaction, Err(Refusal::Late));
+        sent.extend(tracker.poll_transactions().into_iter().flat_map(|(_, it)| it));
+    }
+    assert_eq!(challenged, 500);
 }
 
 #[test]

@@ -10,10 +10,10 @@ use tollgate_player::{
     GameTracker, Honest, Line, PartyNo, Request, Role, Strategy, Trace, manifest,
 };
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, ClusterId, Credits, Economics, Effect,
-    Entropy, Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order, PartyKey, Payload,
-    PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Status, Tariff, Task, Transaction,
-    Transcript, Turn,
+    AnswerNo, AnswerRef, AnswerView, Audiences, Bisection, CertifiedReceipt, ClusterId, Credits,
+    Economics, Effect, Entropy, Filing, GameParams, Genesis, Identity, LogTime, Manifest, Order,
+    PartyKey, Payload, PendingMove, Query, Refusal, Reply, Root, Salt, Sampling, Status, StepProof,
+    Tariff, Task, Transaction, Transcript, Turn,
 };
 use tollgate_rules::{MemoryStore, Rules};
 use tollgate_vm::tokens_root;
@@ -47,6 +47,11 @@ pub fn key(party: u8) -> PartyKey {
     KEYS[usize::from(party)]
 }
 
+/// An effect as a party is told it.
+pub fn seal(effect: Effect) -> Effect<CertifiedReceipt> {
+    effect.seal(CLUSTER, &identity(OPERATOR))
+}
+
 /// What is on its way to a game tracker.
 type Delivery = Box<dyn FnOnce(&mut GameTracker)>;
 
@@ -63,6 +68,7 @@ pub struct Process {
     /// All that the judge has taken from it.
     pub sent: Vec<Transaction>,
     pub replays: usize,
+    pub moves_worked_out: usize,
 }
 
 pub struct World {
@@ -75,6 +81,8 @@ pub struct World {
     pub is_rough: bool,
     /// How long an outcome takes to come back.
     pub outcome_delay_ms: u64,
+    /// The judge is too busy for every transaction of this key's.
+    pub deaf_to: Option<PartyKey>,
     manifest: Manifest,
     audiences: Audiences,
     orders: u128,
@@ -108,6 +116,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             is_rough: false,
             outcome_delay_ms: 0,
+            deaf_to: None,
             manifest: manifest(HONEST.0.model(), "tiny"),
             audiences: Audiences::new(&PARAMS),
             orders: 0,
@@ -184,6 +193,7 @@ impl World {
             suspects: vec![],
             sent: vec![],
             replays: 0,
+            moves_worked_out: 0,
         });
         self.restart(self.processes.len() - 1);
         self.processes.len() - 1
@@ -230,6 +240,10 @@ impl World {
 
     pub fn answer(&self, answer: AnswerNo) -> AnswerView {
         ask!(self.rules, Answer { answer: AnswerRef::No(answer), games_from: 0 }).unwrap()
+    }
+
+    pub fn transcript(&self, answer: AnswerNo) -> Transcript {
+        transcript(&self.rules, &self.payloads, answer)
     }
 
     pub fn run_for(&mut self, ms: u64) {
@@ -290,6 +304,7 @@ impl World {
 
     fn send(&mut self, process: usize, party: PartyNo, transactions: Vec<Transaction>) {
         let is_busy = self.is_rough && self.rng.random_ratio(1, 8);
+        let is_busy = is_busy || self.deaf_to == Some(self.processes[process].keys[party.index()]);
         for transaction in transactions {
             let outcome = match is_busy {
                 true => Err(Refusal::Busy { retry_after_ms: 50 }),
@@ -298,7 +313,7 @@ impl World {
                 }
             };
             self.processes[process].sent.extend(outcome.is_ok().then(|| transaction.clone()));
-            let outcome = outcome.map(|effect| effect.seal(CLUSTER, &identity(OPERATOR)));
+            let outcome = outcome.map(seal);
             self.deliver(process, move |tracker| {
                 tracker.handle_outcome(party, transaction, outcome)
             });
@@ -309,8 +324,11 @@ impl World {
     fn serve(&mut self, process: usize, request: Request) {
         match request {
             Request::Respond(line, pending_move) => {
-                if let Some(made) = self.respond(process, line, &pending_move) {
-                    self.deliver(process, move |tracker| tracker.handle_move(line, made));
+                if let Some((made, proof)) = self.respond(process, line, &pending_move) {
+                    self.deliver(process, move |tracker| match proof {
+                        Some(proof) => tracker.handle_last_pick(line, made, proof),
+                        None => tracker.handle_move(line, made),
+                    });
                 }
             }
             Request::Reread(party, scope) => {
@@ -336,16 +354,24 @@ impl World {
         }
     }
 
-    fn respond(&mut self, process: usize, line: Line, owed: &PendingMove) -> Option<Transaction> {
+    fn respond(
+        &mut self,
+        process: usize,
+        line: Line,
+        owed: &PendingMove,
+    ) -> Option<(Transaction, Option<Box<StepProof>>)> {
         let Process { strategy, traces, replays, .. } = &mut self.processes[process];
         let transcript = transcript(&self.rules, &self.payloads, owed.answer);
         let trace = traces.entry(owed.answer).or_insert_with(|| strategy.trace(&transcript));
         if owed.turn == Turn::Audit {
             *replays += 1;
-            return strategy.audit(&transcript, trace.as_mut());
+            return Some((strategy.audit(&transcript, trace.as_mut())?, None));
         }
         let bisection = Bisection::new(&self.manifest.graph, PARAMS.arity);
-        strategy.respond(line, &transcript, bisection, trace.as_mut(), owed)
+        let made = strategy.respond(line, &transcript, bisection, trace.as_mut(), owed)?;
+        let proof = strategy.early_proof(bisection, trace.as_mut(), owed, &made);
+        self.processes[process].moves_worked_out += 1;
+        Some((made, proof))
     }
 }
 

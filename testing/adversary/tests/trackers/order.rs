@@ -21,6 +21,16 @@ fn dissect(world: &mut World, answer: usize) {
     world.arena.transact(&world.server.clone(), transaction).unwrap();
 }
 
+/// Lets the time go by after which the first backup begins to work its moves out.
+fn stand_still(world: &mut World, watcher: &mut Side) {
+    let until = world.now().after(WINDOW_MS / 40);
+    while world.now() < until {
+        watcher.hear(&world.tick());
+        watcher.tracker.handle_feed_time(world.now());
+        watcher.tracker.handle_time(world.now());
+    }
+}
+
 fn contradict(world: &mut World, answer: usize) {
     let (server, transcript) = (world.server.clone(), &world.transcripts[answer]);
     let excerpt =
@@ -156,6 +166,7 @@ fn a_followers_pick_has_no_number_until_it_is_called_in_whatever_order_the_news_
         watcher.hear(&world.tick());
         if let Some((transaction, outcome)) = acknowledgement.take_if(|_| is_acknowledged_first) {
             watcher.tracker.handle_outcome(party, transaction, outcome);
+            stand_still(&mut world, &mut watcher);
             let asked = requests(&world, &mut watcher);
             assert!(
                 matches!(&asked[..], [Request::Respond(_, pending_move)] if pending_move.sequence.is_none())
@@ -186,6 +197,7 @@ fn a_follower_whose_feed_has_skipped_still_gives_its_pick_the_number_of_a_later_
     let mut watcher = in_play(&mut world);
     dissect(&mut world, 0);
     watcher.hear(&world.tick());
+    stand_still(&mut world, &mut watcher);
     watcher.tracker.handle_gap(world.now().after(200));
     assert_eq!(picks_asked_for(&world, &mut watcher), [(0, None)]);
 
