@@ -1,0 +1,149 @@
+//! What a real storm costs the thread that applies entries: decoding, the rules, the hash chain, the feed and saving.
+//!
+//! ```sh
+//! tollgate load WORKLOAD.json --untimed --dir run
+//! cargo bench -p tollgate-judge-state --bench replay -- run/cluster.toml run/judge-0/log
+//! ```
+//!
+//! The storm is the log from its first challenge to its last proof. A thread named `storm` applies that, so a
+//! profiler can tell it from the rest. The hashes that are printed last show whether two builds have done the same.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::executor::block_on;
+use rustix::time::{ClockId, clock_gettime};
+use tollgate_allocator as _;
+use tollgate_judge_state::LocalHost;
+use tollgate_judge_state::halt::Halt;
+use tollgate_judge_state::host::{Cpu, Job, LogDisk, LogEntry, Pool};
+use tollgate_judge_state::state::{Checkpoint, Command, Machine};
+use tollgate_judge_state::store::{FileLog, FileState};
+use tollgate_protocol::{Transaction, encode};
+use tollgate_rules::Entry;
+use tollgate_wire::Cluster;
+
+/// Does each job at once, on the caller's thread.
+struct Inline;
+
+impl Cpu for Inline {
+    fn spawn(&self, _: Pool, job: Job) {
+        job();
+    }
+
+    fn times_checks(&self) -> bool {
+        false
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> io::Result<()> {
+    let arguments = Vec::from_iter(std::env::args().skip(1).filter(|it| it != "--bench"));
+    let [cluster, log] = &arguments[..] else {
+        println!("give a cluster file, and the log of a stopped replica of that cluster");
+        return Ok(());
+    };
+    // As a replica does.
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true)?;
+    let genesis = Cluster::read(Path::new(cluster)).map_err(io::Error::other)?.genesis;
+    let recorded = FileLog::open(Path::new(log))?;
+    let mut before = recorded.read(1..recorded.state().last.index + 1, usize::MAX)?;
+    let is_whole = before.first().is_some_and(|entry| entry.position.index == 1);
+    assert!(is_whole, "the start of this log has been purged; record a shorter run");
+    let is_proof = |it: &Transaction| matches!(it, Transaction::Prove { .. });
+    let is_challenge = |it: &Transaction| {
+        matches!(it, Transaction::Challenge { .. } | Transaction::ChallengeMany { .. })
+    };
+    let first = before.iter().position(|entry| count(entry, is_challenge) > 0);
+    let last = before.iter().rposition(|entry| count(entry, is_proof) > 0);
+    let (first, last) = first.zip(last).expect("the log has a storm");
+    let after = before.split_off(last + 1);
+    let storm = before.split_off(first);
+    let sum = |is_counted: fn(&Transaction) -> bool| {
+        storm.iter().map(|entry| count(entry, is_counted)).sum::<usize>()
+    };
+    println!(
+        "{} entries of {} bytes: {} challenges in {} acts, {} moves, {} proofs",
+        storm.len(),
+        storm.iter().map(|entry| entry.commands.len()).sum::<usize>(),
+        storm.iter().map(challenges).sum::<usize>(),
+        sum(is_challenge),
+        sum(|it| matches!(it, Transaction::Move(_))),
+        sum(is_proof),
+    );
+
+    let data = tempfile::tempdir()?;
+    let host = LocalHost {
+        log: Arc::new(FileLog::open(&data.path().join("log"))?),
+        state: Arc::new(FileState::open(&data.path().join("state"))?),
+        cpu: Arc::new(Inline),
+    };
+    let machine = Machine::open_apart(&genesis, host, Halt::default()).map_err(io::Error::other)?;
+    let machine = Arc::new(machine);
+    for (name, entries) in [("before", before), ("storm", storm), ("after", after)] {
+        let thread = std::thread::Builder::new().name(name.to_owned());
+        let applying = machine.clone();
+        let applying = thread.spawn(move || match name {
+            "storm" => apply_storm(&applying, entries),
+            _ => apply(&applying, entries),
+        })?;
+        let (time, checkpoints) = applying.join().expect("the entries apply")?;
+        println!("{name}: {:.1} ms, {} checkpoints", time.as_secs_f64() * 1e3, checkpoints.len());
+        for checkpoint in checkpoints {
+            machine.clone().write(checkpoint).await?;
+        }
+    }
+    let heads = machine.heads();
+    let head = heads.borrow().from(0).last().map(|kept| kept.head).expect("a second has passed");
+    println!("log {:.12}, results {:.12}", head.log, head.results);
+    let ledger = blake3::hash(&encode(&machine.rules().ledger_page(0)));
+    println!("ledger {:.12}", ledger.to_hex().as_str());
+    Ok(())
+}
+
+/// It has a name of its own, for `valgrind --tool=callgrind --toggle-collect='*apply_storm'`.
+#[inline(never)]
+fn apply_storm(
+    machine: &Arc<Machine>,
+    entries: Vec<LogEntry>,
+) -> io::Result<(Duration, Vec<Checkpoint>)> {
+    std::hint::black_box(apply(machine, entries))
+}
+
+/// Gives the processor time of a thread that has done nothing else.
+fn apply(
+    machine: &Arc<Machine>,
+    entries: Vec<LogEntry>,
+) -> io::Result<(Duration, Vec<Checkpoint>)> {
+    let mut checkpoints = vec![];
+    for entry in &entries {
+        checkpoints.extend(block_on(machine.apply(vec![entry.clone()]))?.1);
+    }
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Ok((Duration::new(time.tv_sec as u64, time.tv_nsec as u32), checkpoints))
+}
+
+fn transactions(entry: &LogEntry) -> impl Iterator<Item = Transaction> {
+    Command::all_in(&entry.commands).flatten().flat_map(|command| match command {
+        Command::Rules(Entry::Transactions { batch, skipped }) => {
+            batch.body.without(&skipped).flatten().cloned().collect()
+        }
+        _ => vec![],
+    })
+}
+
+fn count(entry: &LogEntry, is_counted: fn(&Transaction) -> bool) -> usize {
+    transactions(entry).filter(is_counted).count()
+}
+
+fn challenges(entry: &LogEntry) -> usize {
+    let each = |transaction| match transaction {
+        Transaction::Challenge { .. } => 1,
+        Transaction::ChallengeMany { answers, .. } => answers.count(),
+        _ => 0,
+    };
+    transactions(entry).map(each).sum()
+}
