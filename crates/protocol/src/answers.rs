@@ -43,7 +43,8 @@ impl Answers {
     }
 
     /// Each in turn.
-    pub fn iter(&self) -> impl Iterator<Item = AnswerNo> {
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = AnswerNo> + Clone {
         let later = self.gaps.iter().scan(self.first, |answer, &gap| {
             answer.0 = answer.0.saturating_add(gap.into());
             Some(*answer)

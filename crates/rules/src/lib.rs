@@ -199,10 +199,12 @@ impl<S: Store> Rules<S> {
             Transaction::Claim(claim) => {
                 return self.run(observer, |state| state.claim(party, claim));
             }
-            Transaction::Challenge { answer, refunds } => {
-                return self.play(*answer, observer, |state, d| {
-                    state.challenge(d, state.challenger(party), *refunds, 0)
+            &Transaction::Challenge { answer, refunds } => {
+                let mut outcome = Err(Refusal::UnknownAnswer);
+                self.challenge_each(party, [answer].into_iter(), refunds, observer, |it| {
+                    outcome = it
                 });
+                return outcome;
             }
             &Transaction::ChallengeAgain { answer, refunds, serial } => {
                 return self.play(answer, observer, |state, d| {
@@ -210,7 +212,9 @@ impl<S: Store> Rules<S> {
                 });
             }
             Transaction::ChallengeMany { answers, refunds } => {
-                return Ok(self.challenge_many(party, answers, *refunds, observer));
+                let mut each = Vec::with_capacity(answers.count());
+                self.challenge_each(party, answers.iter(), *refunds, observer, |it| each.push(it));
+                return Ok(Effect::Each(each));
             }
             Transaction::Move(made) => {
                 return self

@@ -303,6 +303,31 @@ impl Ledger {
         self[challenger].write_off_fees(amount);
     }
 
+    /// Gives each of `challengers` back what it has `locked`, and repays its `fees` as a [reward](Self::reward).
+    /// `also` makes any other change to each account. Gives the sum of the fees.
+    pub fn repay_each(
+        &mut self,
+        server: AccountNo,
+        challengers: impl Iterator<Item = AccountNo>,
+        (locked, fees): (Credits, Credits),
+        mut also: impl FnMut(&mut Account),
+    ) -> Credits {
+        let mut repaid = Credits::ZERO;
+        for challenger in challengers {
+            let account = &mut self[challenger];
+            let before = account.staked();
+            account.funds.locked -= locked;
+            account.funds.stake += locked + fees;
+            repaid += account.staked() - before;
+            account.write_off_fees(fees);
+            also(account);
+        }
+        self.held += repaid;
+        self.change(server, |funds| funds.locked -= repaid);
+        self.assert_conserved();
+        repaid
+    }
+
     /// Burns a fee out of what `challenger` has set aside.
     pub fn charge_fee(&mut self, challenger: AccountNo, fee: Credits) {
         self.burn(challenger, fee);

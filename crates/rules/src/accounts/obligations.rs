@@ -27,6 +27,37 @@ struct Entry {
     last_window_closes_at: LogTime,
 }
 
+/// What some answers on one model add to the obligations of their server, or of a challenger.
+#[derive(Clone, Copy)]
+pub(crate) struct Burden {
+    pub model: ModelNo,
+    pub count: u64,
+    pub load_us: u128,
+    last_window_closes_at: LogTime,
+}
+
+impl Burden {
+    pub fn of(side: Side, answer: &Answer) -> Self {
+        Self {
+            model: answer.model,
+            count: 1,
+            load_us: answer.worst_move(side).0.into(),
+            last_window_closes_at: answer.window_closes_at,
+        }
+    }
+
+    /// Both together. They must be on the same model.
+    pub fn and(self, other: Self) -> Self {
+        assert_eq!(self.model, other.model, "obligations are counted by model");
+        Self {
+            model: self.model,
+            count: self.count + other.count,
+            load_us: self.load_us + other.load_us,
+            last_window_closes_at: self.last_window_closes_at.max(other.last_window_closes_at),
+        }
+    }
+}
+
 impl Entry {
     fn count(&mut self, side: Side) -> &mut u64 {
         match side {
@@ -39,18 +70,24 @@ impl Entry {
 impl Obligations {
     /// The party has claimed `answer`, has challenged it, or owes its audit.
     pub fn open(&mut self, side: Side, answer: &Answer) {
-        let place = self.place(answer.model).unwrap_or_else(|| {
-            let (model, last_window_closes_at) = (answer.model, answer.window_closes_at);
+        self.open_all(side, Burden::of(side, answer));
+    }
+
+    /// The same for several answers at once.
+    pub fn open_all(&mut self, side: Side, burden: Burden) {
+        let Burden { model, count, load_us, last_window_closes_at } = burden;
+        let place = self.place(model).unwrap_or_else(|| {
             self.entries.push(Entry { model, answers: 0, games: 0, last_window_closes_at });
             self.entries.len() - 1
         });
         let entry = &mut self.entries[place];
-        *entry.count(side) += 1;
-        self.load_us += u128::from(answer.worst_move(side).0);
-        entry.last_window_closes_at = entry.last_window_closes_at.max(answer.window_closes_at);
+        *entry.count(side) += count;
+        self.load_us += load_us;
+        entry.last_window_closes_at = entry.last_window_closes_at.max(last_window_closes_at);
     }
 
     /// The party's `answer` is settled, or its game or its audit is over.
+    #[inline]
     pub fn close(&mut self, side: Side, answer: &Answer) {
         let place = self.place(answer.model).expect("only what was opened is closed");
         let entry = &mut self.entries[place];

@@ -7,6 +7,8 @@
 //! A backup starts from the top when it moves, which it may do at any time, or when all are *called*.
 //! So it is never late for a move that it was not told of, whatever the lead does.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::Standing;
 use tollgate_protocol::LogTime;
@@ -17,6 +19,9 @@ use crate::rows::numbers::AccountNo;
 /// Backups are part of their dispute's row, so only so many challengers can be one. Later ones play
 /// from the start.
 const MOST_BACKUPS: u16 = 512;
+
+/// The least and the most places by which the list grows.
+const GROWTH: Range<usize> = 16..64;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Backups {
@@ -33,6 +38,12 @@ struct Backup {
     challenger: AccountNo,
     rank: u16,
     is_over_cap: bool,
+}
+
+/// The place in the list at which a new backup belongs.
+pub(crate) struct Vacancy {
+    challenger: AccountNo,
+    place: usize,
 }
 
 impl Backups {
@@ -84,9 +95,12 @@ impl Backups {
         self.player(*self.list.last()?)
     }
 
-    /// The backup at `place` in the list.
-    pub fn get(&self, place: u32) -> Option<Player> {
-        self.player(*self.list.get(place as usize)?)
+    /// The ranks and accounts of the backups at `places` in the list, with the player that the first is. The others
+    /// have risked and paid the same.
+    pub fn alike(&self, places: Range<u32>) -> (Player, impl Iterator<Item = (u32, AccountNo)>) {
+        let backups = &self.list[places.start as usize..places.end as usize];
+        let first = self.player(backups[0]).expect("backups have a lead");
+        (first, backups.iter().map(|backup| (backup.rank.into(), backup.challenger)))
     }
 
     /// Whether a party's game with this `serial` differs so little from the lead's that it can be kept here.
@@ -101,14 +115,21 @@ impl Backups {
             && challenge.rank < MOST_BACKUPS.into()
     }
 
+    /// Where `challenger` would be put, unless it is a backup already.
+    pub fn vacancy(&self, challenger: AccountNo) -> Option<Vacancy> {
+        let place = self.place(challenger);
+        let is_taken = self.list.get(place).is_some_and(|it| it.challenger == challenger);
+        (!is_taken).then_some(Vacancy { challenger, place })
+    }
+
     /// Keeps a challenger that there [is room for](Self::has_room_for).
-    pub fn insert(
-        &mut self,
-        challenger: AccountNo,
-        Challenge { rank, is_over_cap, .. }: Challenge,
-    ) {
-        let backup = Backup { challenger, rank: rank as u16, is_over_cap };
-        self.list.insert(self.place(challenger), backup);
+    pub fn insert(&mut self, Vacancy { challenger, place }: Vacancy, challenge: Challenge) {
+        // One backup is seldom alone, and each move of the list costs more than several backups do.
+        if self.list.len() == self.list.capacity() {
+            self.list.reserve_exact((3 * self.list.len()).clamp(GROWTH.start, GROWTH.end));
+        }
+        let Challenge { rank, is_over_cap, .. } = challenge;
+        self.list.insert(place, Backup { challenger, rank: rank as u16, is_over_cap });
     }
 
     /// Forgets a backup that has started.

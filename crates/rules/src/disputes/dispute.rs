@@ -138,19 +138,6 @@ impl Dispute {
         self.tree.contest()?.lead.filter(|_| self.challenges == 1 + self.backups.len())
     }
 
-    /// Whether a first challenge by anyone but the lead can only be refused or make a backup, and finds
-    /// no deferred work due. It then needs none of the dispute's lists.
-    pub fn only_gains_a_backup(&self, party: AccountNo, now: LogTime, terms_version: u64) -> bool {
-        let has_room = |(deposit, _)| {
-            let challenge = Challenge { deposit, rank: self.challenges, ..Challenge::default() };
-            self.backups.has_room_for(0, challenge)
-        };
-        self.sole_lead().is_some_and(|lead| account(lead) != party)
-            && self.answer.audit.is_none()
-            && self.alarm.is_some_and(|alarm| now < alarm)
-            && self.current_deposit(terms_version).is_some_and(has_room)
-    }
-
     /// A party's latest game as a challenger.
     pub fn last_challenge(&self, party: AccountNo) -> Result<Option<Player>, Refusal> {
         if self.sole_lead().is_some_and(|lead| account(lead) != party) {

@@ -7,8 +7,9 @@ use tollgate_protocol::{
 };
 
 use crate::Quote;
+use crate::accounts::obligations::Burden;
 use crate::answers::answer::Answer;
-use crate::clock::AnswerAllowance;
+use crate::clock::{AnswerAllowance, narrow};
 use crate::disputes::backups::Backups;
 use crate::disputes::dispute::Dispute;
 use crate::disputes::players::{
@@ -23,6 +24,30 @@ use crate::state::State;
 pub(crate) struct Challenger {
     account: Option<AccountNo>,
     reads_all: bool,
+}
+
+/// Games that one challenger has started on one model, summed until they are [booked](State::book) to its account.
+#[derive(Clone, Copy)]
+pub(crate) struct NewGames {
+    party: AccountNo,
+    at_risk: Credits,
+    fees: Credits,
+    burden: Burden,
+}
+
+impl NewGames {
+    fn one(party: AccountNo, answer: &Answer, at_risk: Credits, fee: Credits) -> Self {
+        Self { party, at_risk, fees: fee, burden: Burden::of(Side::Challenger, answer) }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            party: self.party,
+            at_risk: self.at_risk + other.at_risk,
+            fees: self.fees + other.fees,
+            burden: self.burden.and(other.burden),
+        }
+    }
 }
 
 impl State {
@@ -70,9 +95,8 @@ impl State {
 
         dispute.deposits.extend(current.is_none().then_some(deposit));
         dispute.challenges += 1;
-        self.ledger.lock(challenger, at_risk);
         let fee = dispute.deposit(challenge, deposit.fees).fee;
-        self.ledger.charge_fee(challenger, fee);
+        self.book(NewGames::one(challenger, &dispute.answer, at_risk, fee));
         dispute.fees_advanced += fee;
         if refunds {
             self.refund(&mut dispute.answer, challenger);
@@ -83,10 +107,62 @@ impl State {
             }
             self.audit_is_challenged(&mut dispute.answer, auditor, debt);
         }
-        self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
-        self.head.counts.games += 1;
-        self.head.counts.open_games += 1;
         Ok(effect)
+    }
+
+    /// Does what [`challenge`](Self::challenge) would, if that is only to add a backup to a dispute in which no
+    /// deferred work is due. Most of a storm's checks are such. Otherwise it changes nothing.
+    ///
+    /// It reads no row, and adds the game to the challenger's `unbooked` ones. The caller must [book](Self::book)
+    /// those before any other rule runs.
+    #[inline]
+    pub fn add_backup(
+        &mut self,
+        dispute: &mut Dispute,
+        Challenger { account: signer, reads_all }: Challenger,
+        refunds: bool,
+        unbooked: &mut Option<NewGames>,
+    ) -> Option<Effect> {
+        // Neither bonds nor fees change whether a party is bonded.
+        let party = self.bonded(signer).ok().filter(|_| reads_all)?;
+        let (answer, now) = (&dispute.answer, self.head.now);
+        let (place, deposit) = dispute.current_deposit(self.head.terms_version)?;
+        let is_plain = dispute.sole_lead().is_some_and(|lead| account(lead) != party)
+            && answer.audit.is_none()
+            && now < answer.window_closes_at
+            && dispute.alarm.is_some_and(|alarm| now < alarm)
+            && unbooked.is_none_or(|earlier| earlier.burden.model == answer.model);
+        if !is_plain {
+            return None;
+        }
+        let game = NewGames::one(party, answer, deposit.bond + deposit.reserve, deposit.fee);
+        let games = unbooked.map_or(game, |earlier| earlier.and(game));
+        let challenge = Challenge {
+            deposit: place,
+            rank: dispute.challenges,
+            is_over_cap: self.load_over_cap(party, narrow(games.burden.load_us)).is_some(),
+            is_backed_by_seat: false,
+        };
+        let is_covered = games.at_risk <= self.ledger[party].funds().stake;
+        let effect =
+            is_covered.then(|| self.follow(dispute, challenger_id(party, 0), challenge))??;
+
+        *unbooked = Some(games);
+        dispute.challenges += 1;
+        dispute.fees_advanced += deposit.fee;
+        if refunds {
+            self.refund(&mut dispute.answer, party);
+        }
+        Some(effect)
+    }
+
+    /// Locks the bonds and reserves of new games, burns their first fees, and counts them.
+    pub fn book(&mut self, NewGames { party, at_risk, fees, burden }: NewGames) {
+        self.ledger.lock(party, at_risk);
+        self.ledger.charge_fee(party, fees);
+        self.ledger[party].obligations.open_all(Side::Challenger, burden);
+        self.head.counts.games += burden.count;
+        self.head.counts.open_games += burden.count;
     }
 
     /// Anyone may challenge an answer in its window, and a seat for as long as it waits for reports.
@@ -108,16 +184,32 @@ impl State {
         let Some(contest) = dispute.tree.contest() else {
             return self.open_contest(dispute, entrant);
         };
-        if dispute.backups.has_room_for(id.serial, challenge) && dispute.tree.add_backup() {
-            dispute.backups.insert(account(id), challenge);
-            if ahead < FIRST_CHALLENGERS {
-                self.keep_informed(dispute, id);
-            }
-            return Ok(Effect::Following { challenge: contest.challenge(), ahead });
+        if let Some(effect) = self.follow(dispute, id, challenge) {
+            return Ok(effect);
         }
         self.ask_tree(dispute, |tree, host| tree.challenge(host, entrant))?;
         self.keep_informed(dispute, id);
         Ok(Effect::Backed { assertion: contest.challenge(), ahead })
+    }
+
+    /// Puts a challenger among the backups, if it can be one and is not yet.
+    #[inline]
+    fn follow(
+        &mut self,
+        dispute: &mut Dispute,
+        id: PlayerId,
+        challenge: Challenge,
+    ) -> Option<Effect> {
+        let contest = dispute.tree.contest()?;
+        let vacancy = dispute.backups.vacancy(account(id))?;
+        if !(dispute.backups.has_room_for(id.serial, challenge) && dispute.tree.add_backup()) {
+            return None;
+        }
+        dispute.backups.insert(vacancy, challenge);
+        if contest.challengers < FIRST_CHALLENGERS {
+            self.keep_informed(dispute, id);
+        }
+        Some(Effect::Following { challenge: contest.challenge(), ahead: contest.challengers })
     }
 
     fn open_contest(

@@ -1,7 +1,7 @@
 //! Moves and step proofs. What they lead to is decided by the [tree](tollgate_game_tree).
 
 use tollgate_game_tree::Backed;
-use tollgate_protocol::{AnswerNo, Answers, AssertionNo, Effect, Move, Refusal, Side, StepProof};
+use tollgate_protocol::{AnswerNo, AssertionNo, Effect, Move, Refusal, Side, StepProof};
 
 use crate::answers::status::pending;
 use crate::budget::Budget;
@@ -29,29 +29,34 @@ impl<S: Store> Rules<S> {
         })
     }
 
-    /// Challenges each of `answers` in a check of its own.
-    pub(crate) fn challenge_many(
+    /// Challenges each of `answers` in a check of its own, and gives each outcome to `tell`. The games of backups
+    /// are booked in sums.
+    pub(crate) fn challenge_each(
         &mut self,
         signer: Option<AccountNo>,
-        answers: &Answers,
+        answers: impl Iterator<Item = AnswerNo> + Clone,
         refunds: bool,
         observer: &mut impl Observer,
-    ) -> Effect {
-        let mut outcomes = Vec::with_capacity(answers.count());
+        mut tell: impl FnMut(Result<Effect, Refusal>),
+    ) {
         let who = self.state.challenger(signer);
-        let mut ahead = answers.iter();
-        for answer in answers.iter() {
-            if !outcomes.is_empty() {
+        let mut unbooked = None;
+        let mut ahead = answers.clone();
+        for (done, answer) in answers.enumerate() {
+            if done > 0 {
                 observer.checked();
             }
-            self.prefetch_challenges(outcomes.len(), &mut ahead);
-            let challenge = |state: &mut State, it: &mut _| state.challenge(it, who, refunds, 0);
-            let outcome =
-                signer.and_then(|party| self.add_backup(answer, party, observer, challenge));
-            let outcome = outcome.unwrap_or_else(|| self.play(answer, observer, challenge));
-            outcomes.push(outcome);
+            self.prefetch_challenges(done, &mut ahead);
+            let state = &mut self.state;
+            let follow = |dispute: &mut _| state.add_backup(dispute, who, refunds, &mut unbooked);
+            if let Some(effect) = self.dispute_cache.add_backup(answer, follow) {
+                tell(Ok(effect));
+                continue;
+            }
+            unbooked.take().into_iter().for_each(|games| self.state.book(games));
+            tell(self.play(answer, observer, |state, it| state.challenge(it, who, refunds, 0)));
         }
-        Effect::Each(outcomes)
+        unbooked.into_iter().for_each(|games| self.state.book(games));
     }
 }
 

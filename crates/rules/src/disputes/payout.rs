@@ -10,9 +10,11 @@
 //! Fees may take four reserves and half of the rest, and no more. A crowd of accomplices that is
 //! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
 
+use smallvec::SmallVec;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AssertionNo, Credits, Refusal, Side};
 
+use crate::accounts::ledger::Account;
 use crate::disputes::dispute::{Dispute, Payout};
 use crate::disputes::players::{Deposit, Player, Risk, account};
 use crate::rows::numbers::AccountNo;
@@ -66,10 +68,9 @@ impl State {
         if let count @ 1.. = (dispute.backups.len() - done).min(BACKUPS_A_STEP) {
             charge(Unit::Step, count as usize);
             dispute.left().backups_done += count;
-            for place in done..done + count {
-                let backup = dispute.backups.get(place).expect("the list is so long");
-                self.release(dispute, &backup);
-            }
+            let (like, backups) = dispute.backups.alike(done..done + count);
+            let backups = SmallVec::<[_; BACKUPS_A_STEP as usize]>::from_iter(backups);
+            self.release_challengers(dispute, &like, &backups);
             return Ok(count);
         }
         if !dispute.forfeits.is_empty() {
@@ -95,9 +96,11 @@ impl State {
     /// Gives a player that was in play when its contest ended what it had at risk, and its fees.
     pub fn release(&mut self, dispute: &mut Dispute, player: &Player) {
         let party = account(player.id);
-        let challenge = match player.deposit {
-            Risk::Challenge(challenge) => challenge,
-            Risk::Defence(_) if party == dispute.answer.server => return,
+        match player.deposit {
+            Risk::Challenge(challenge) => {
+                self.release_challengers(dispute, player, &[(challenge.rank, party)]);
+            }
+            Risk::Defence(_) if party == dispute.answer.server => {}
             Risk::Defence(defence) | Risk::SeatDefence(defence) => {
                 if matches!(player.deposit, Risk::SeatDefence(_)) {
                     self.win_seat_game(party, dispute.answer.model);
@@ -105,22 +108,41 @@ impl State {
                     self.ledger.unlock(party, defence.bond);
                 }
                 self.ledger[party].volunteer_bonds -= defence.bond;
-                return self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
+                self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
             }
-        };
-        let Deposit { bond, reserve, .. } = dispute.deposit(challenge, player.fees_left);
-        self.ledger.unlock(party, bond + reserve);
-        if challenge.is_backed_by_seat {
-            self.win_seat_game(party, dispute.answer.model);
         }
-        self.ledger[party].record.challenges_won += u64::from(!dispute.is_void());
-        self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
-        let (fees, total) = (dispute.fees_of(player), dispute.fees_advanced);
+    }
+
+    /// The same for `challengers`, each after its rank, who have all risked and paid what `like` has.
+    /// The amounts are worked out once, and the server pays their sum.
+    fn release_challengers(
+        &mut self,
+        dispute: &mut Dispute,
+        like: &Player,
+        challengers: &[(u32, AccountNo)],
+    ) {
+        let Risk::Challenge(challenge) = like.deposit else { unreachable!("it is a challenger") };
+        let Deposit { bond, reserve, .. } = dispute.deposit(challenge, like.fees_left);
+        let (fees, total) = (dispute.fees_of(like), dispute.fees_advanced);
+        let fees = dispute.left().repayment(fees, total);
+        let won = u64::from(!dispute.is_void());
+        let answer = &dispute.answer;
+        let parties = challengers.iter().map(|&(_, party)| party);
+        let end_game = |account: &mut Account| {
+            account.record.challenges_won += won;
+            account.obligations.close(Side::Challenger, answer);
+        };
+        let repaid = self.ledger.repay_each(
+            answer.server,
+            parties.clone(),
+            (bond + reserve, fees),
+            end_game,
+        );
+        if challenge.is_backed_by_seat {
+            parties.for_each(|party| self.win_seat_game(party, answer.model));
+        }
         let left = dispute.left();
-        let repaid = left.repayment(fees, total);
         left.repaid += repaid;
-        let rank = (challenge.rank, party);
-        left.finder = Some(left.finder.map_or(rank, |finder| finder.min(rank)));
-        self.ledger.reward(dispute.answer.server, party, repaid);
+        left.finder = challengers.iter().copied().chain(left.finder).min();
     }
 }

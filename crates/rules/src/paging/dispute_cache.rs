@@ -16,7 +16,6 @@ use super::{Observer, Paged, Pager};
 use crate::answers::answer::Answer;
 use crate::answers::status::pending;
 use crate::disputes::dispute::Dispute;
-use crate::rows::numbers::AccountNo;
 use crate::rows::{
     MISS, Pages, ROW_OVERHEAD_BYTES, Rows, Store, Table, Weight, charge_cached_row, prefetch,
 };
@@ -227,23 +226,20 @@ impl DisputeCache {
         changed
     }
 
-    /// See [`Rules::add_backup`](crate::Rules::add_backup). Most of a storm's checks come this way, and
-    /// their time is in waiting for memory. So it touches only what [`prefetch_head`](Self::prefetch_head) does.
-    pub(super) fn add_backup<T>(
+    /// Lets `add` [add a backup](State::add_backup) to a dispute that is in memory and unsaved, at the same cost on
+    /// the meter as [`change`](Self::change) has. The time of such a check is in waiting for memory, so it touches only
+    /// what [`prefetch_head`](Self::prefetch_head) does.
+    #[inline]
+    pub fn add_backup<T>(
         &mut self,
-        state: &mut State,
         no: AnswerNo,
-        party: AccountNo,
-        challenge: impl FnOnce(&mut State, &mut Dispute) -> T,
+        add: impl FnOnce(&mut Dispute) -> Option<T>,
     ) -> Option<T> {
         let held = self.held.get_mut(no).filter(|held| held.is_unsaved)?;
-        if !held.dispute.only_gains_a_backup(party, state.head.now, state.head.terms_version) {
-            return None;
-        }
+        let before = held.dispute.backups.bytes();
+        let outcome = add(&mut held.dispute)?;
         charge_cached_row(size_of::<Answer>());
         charge_cached_row(held.row_bytes);
-        let before = held.dispute.backups.bytes();
-        let outcome = challenge(state, &mut held.dispute);
         let bytes = held.dispute.backups.bytes() - before;
         held.row_bytes += bytes;
         for weight in [&held.counted, &self.weight] {

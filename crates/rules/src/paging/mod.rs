@@ -22,7 +22,6 @@ pub use self::prefetch::PREFETCHED_CHECKS;
 pub use self::saving::{FORMAT, GENESIS, GRACE, check_genesis};
 use crate::Rules;
 use crate::disputes::dispute::Dispute;
-use crate::rows::numbers::AccountNo;
 use crate::rows::{MISS, Store};
 use crate::state::State;
 
@@ -125,21 +124,6 @@ impl<S: Store> Rules<S> {
     ) -> Result<T, Refusal> {
         let mut pager = Pager { store: &mut self.store, observer };
         self.dispute_cache.change(&mut pager, &mut self.state, no, change)
-    }
-
-    /// Runs `party`'s `challenge` by a shorter way than [`change`](Self::change), with the same result and
-    /// the same cost on the meter. None if the challenge may do more than add a backup to a dispute in memory.
-    pub(crate) fn add_backup<T>(
-        &mut self,
-        no: AnswerNo,
-        party: AccountNo,
-        observer: &mut impl Observer,
-        challenge: impl Fn(&mut State, &mut Dispute) -> Result<T, Refusal>,
-    ) -> Option<Result<T, Refusal>> {
-        let mut pager = Pager { store: &mut self.store, observer };
-        self.dispute_cache.add_backup(&mut self.state, no, party, |state, dispute| {
-            pager.run(state, &mut (), |state, ()| challenge(state, dispute))
-        })
     }
 
     /// Whether answer `no` has ever been challenged, or drawn for an audit.
