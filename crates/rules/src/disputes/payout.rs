@@ -11,12 +11,14 @@
 //! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
 
 use smallvec::SmallVec;
+use tollgate_game_tree::Assertion;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{AssertionNo, Credits, Refusal, Side};
+use tollgate_protocol::{Credits, Refusal, Side};
 
 use crate::accounts::ledger::Account;
 use crate::disputes::dispute::{Dispute, Payout};
 use crate::disputes::players::{Deposit, Player, Risk, account};
+use crate::rows::Item;
 use crate::rows::numbers::AccountNo;
 use crate::state::State;
 
@@ -76,10 +78,12 @@ impl State {
         if !dispute.forfeits.is_empty() {
             return self.settle_forfeit(dispute).map(|()| 1);
         }
-        let no = AssertionNo(dispute.left().assertions_done);
-        if let Some(hash) = dispute.assertion(no)?.dissection() {
-            self.discard_dissection(dispute, hash);
-        }
+        let done = dispute.left().assertions_done;
+        let page = dispute.assertions.page_with(done.into())?;
+        let uncleared = page.iter().filter(|assertion| assertion.no.0 >= done);
+        let hashes =
+            SmallVec::<[_; Assertion::PER_PAGE]>::from_iter(uncleared.map(Assertion::dissection));
+        hashes.iter().flatten().for_each(|&hash| self.discard_dissection(dispute, hash));
         let server = dispute.answer.server;
         let left = dispute.left();
         if left.assertions_done == 0 {
@@ -89,8 +93,8 @@ impl State {
                 None => self.ledger.burn(server, rest),
             }
         }
-        left.assertions_done += 1;
-        Ok(1)
+        left.assertions_done += hashes.len() as u32;
+        Ok(hashes.len() as u32)
     }
 
     /// Gives a player that was in play when its contest ended what it had at risk, and its fees.

@@ -195,7 +195,16 @@ impl Host for TreeHost<'_> {
     }
 
     fn next_stance(&self, id: PlayerId, from: AssertionNo) -> Result<Option<Stance>, Refused> {
-        let next = self.dispute.stances.first_from(stance_key(id, from))?;
+        let Dispute { stances, assertions, payout, .. } = &*self.dispute;
+        // Assertions beyond the first page have rows of their own, which go when their last backer does.
+        if let Some(page) = stances.lone_page().filter(|_| payout.is_some())
+            && assertions.lone_page().is_some()
+        {
+            let is_next =
+                |it: &&Stance| it.debt.is_some() && it.player == id && it.assertion >= from;
+            return Ok(page.iter().find(is_next).copied());
+        }
+        let next = stances.first_from(stance_key(id, from))?;
         Ok(next.filter(|stance| stance.player == id).copied())
     }
 
