@@ -11,10 +11,10 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::executor::block_on;
-use rustix::time::{ClockId, clock_gettime};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use tollgate_allocator as _;
 use tollgate_judge_state::LocalHost;
 use tollgate_judge_state::halt::Halt;
@@ -46,7 +46,6 @@ async fn main() -> io::Result<()> {
         return Ok(());
     };
     // As a replica does.
-    #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(true)?;
     let genesis = Cluster::read(Path::new(cluster)).map_err(io::Error::other)?.genesis;
     let recorded = FileLog::open(Path::new(log))?;
@@ -86,12 +85,8 @@ async fn main() -> io::Result<()> {
     for (name, entries) in [("before", before), ("storm", storm), ("after", after)] {
         let thread = std::thread::Builder::new().name(name.to_owned());
         let applying = machine.clone();
-        let applying = thread.spawn(move || match name {
-            "storm" => apply_storm(&applying, entries),
-            _ => apply(&applying, entries),
-        })?;
-        let (time, checkpoints) = applying.join().expect("the entries apply")?;
-        println!("{name}: {:.1} ms, {} checkpoints", time.as_secs_f64() * 1e3, checkpoints.len());
+        let applying = thread.spawn(move || apply(&applying, name, &entries))?;
+        let checkpoints = applying.join().expect("the entries apply")?;
         for checkpoint in checkpoints {
             machine.clone().write(checkpoint).await?;
         }
@@ -104,26 +99,17 @@ async fn main() -> io::Result<()> {
     Ok(())
 }
 
-/// It has a name of its own, for `valgrind --tool=callgrind --toggle-collect='*apply_storm'`.
-#[inline(never)]
-fn apply_storm(
-    machine: &Arc<Machine>,
-    entries: Vec<LogEntry>,
-) -> io::Result<(Duration, Vec<Checkpoint>)> {
-    std::hint::black_box(apply(machine, entries))
-}
-
-/// Gives the processor time of a thread that has done nothing else.
-fn apply(
-    machine: &Arc<Machine>,
-    entries: Vec<LogEntry>,
-) -> io::Result<(Duration, Vec<Checkpoint>)> {
+/// Also prints what the calling thread has used.
+fn apply(machine: &Arc<Machine>, name: &str, entries: &[LogEntry]) -> io::Result<Vec<Checkpoint>> {
     let mut checkpoints = vec![];
-    for entry in &entries {
+    for entry in entries {
         checkpoints.extend(block_on(machine.apply(vec![entry.clone()]))?.1);
     }
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    Ok((Duration::new(time.tv_sec as u64, time.tv_nsec as u32), checkpoints))
+    let used = getrusage(UsageWho::RUSAGE_THREAD)?;
+    let ms = (used.user_time() + used.system_time()).num_milliseconds();
+    let faults = used.minor_page_faults();
+    println!("{name}: {ms} ms, {faults} page faults, {} checkpoints", checkpoints.len());
+    Ok(checkpoints)
 }
 
 fn transactions(entry: &LogEntry) -> impl Iterator<Item = Transaction> {
