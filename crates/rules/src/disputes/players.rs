@@ -123,6 +123,13 @@ impl Item for Assertion {
         self.no.0.into()
     }
 
+    /// Assertions are numbered without holes.
+    #[inline]
+    fn search(page: &[Self], key: Key) -> Result<usize, usize> {
+        let place = page.first().map_or(0, |first| key - first.key());
+        if place < page.len() as Key { Ok(place as usize) } else { Err(page.len()) }
+    }
+
     fn deadline(&self) -> Option<LogTime> {
         None
     }

@@ -1,69 +1,113 @@
 //! A map from answers' numbers, which come in runs.
 //!
 //! A tree with a key for each of a storm's disputes does not stay in the processor's cache, and a hash
-//! table would now and then have one check move all of it. So this is a small tree of short arrays.
+//! table would now and then have one check move all of it. So this is a fixed table of short arrays.
+//! An array whose place in the table is taken goes to a tree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::AnswerNo;
 
 const WIDTH: u64 = 32;
+/// Answers that are this many blocks apart want the same place. That is two minutes of a busy market.
+const PLACES: usize = if cfg!(test) { 2 } else { 1 << 13 };
 
-type Block<T> = [Option<Box<T>>; WIDTH as usize];
+struct Block<T> {
+    number: u64,
+    slots: [Option<Box<T>>; WIDTH as usize],
+}
 
 /// It keeps no block that is empty.
-pub(super) struct ByAnswer<T>(BTreeMap<u64, Box<Block<T>>>);
+pub(super) struct ByAnswer<T> {
+    /// Empty until it is first needed.
+    table: Vec<Option<Box<Block<T>>>>,
+    displaced: BTreeMap<u64, Box<Block<T>>>,
+    /// Those of all blocks.
+    numbers: BTreeSet<u64>,
+}
 
 impl<T> Default for ByAnswer<T> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self { table: Vec::new(), displaced: BTreeMap::new(), numbers: BTreeSet::new() }
     }
 }
 
-fn place(no: AnswerNo) -> (u64, usize) {
+/// The number of its block, and its slot there.
+fn split(no: AnswerNo) -> (u64, usize) {
     (no.0 / WIDTH, (no.0 % WIDTH) as usize)
 }
 
+fn place(number: u64) -> usize {
+    number as usize % PLACES
+}
+
 impl<T> ByAnswer<T> {
-    /// Its memory, beside that of the values.
+    /// The memory that grows with its values, beside their own.
     pub fn bytes(&self) -> usize {
-        self.0.len() * size_of::<Block<T>>()
+        self.numbers.len() * size_of::<Block<T>>()
     }
 
+    #[inline]
     pub fn get(&self, no: AnswerNo) -> Option<&T> {
-        let (block, slot) = place(no);
-        self.0.get(&block)?[slot].as_deref()
+        let (number, slot) = split(no);
+        self.block(number)?.slots[slot].as_deref()
     }
 
+    #[inline]
     pub fn get_mut(&mut self, no: AnswerNo) -> Option<&mut T> {
-        let (block, slot) = place(no);
-        self.0.get_mut(&block)?[slot].as_deref_mut()
+        let (number, slot) = split(no);
+        self.block_mut(number)?.slots[slot].as_deref_mut()
     }
 
     pub fn insert(&mut self, no: AnswerNo, value: T) -> &mut T {
-        let (block, slot) = place(no);
-        self.0.entry(block).or_default()[slot].insert(Box::new(value))
+        let (number, slot) = split(no);
+        if self.numbers.insert(number) {
+            let block = Box::new(Block { number, slots: Default::default() });
+            self.table.resize_with(PLACES, || None);
+            match &mut self.table[place(number)] {
+                Some(_) => _ = self.displaced.insert(number, block),
+                free => *free = Some(block),
+            }
+        }
+        self.block_mut(number).expect("it has a block").slots[slot].insert(Box::new(value))
     }
 
     pub fn remove(&mut self, no: AnswerNo) -> Option<Box<T>> {
-        let (block, slot) = place(no);
-        let slots = self.0.get_mut(&block)?;
+        let (number, slot) = split(no);
+        let slots = &mut self.block_mut(number)?.slots;
         let value = slots[slot].take();
         if slots.iter().all(Option::is_none) {
-            self.0.remove(&block);
+            self.numbers.remove(&number);
+            self.table[place(number)].take_if(|block| block.number == number);
+            self.displaced.remove(&number);
         }
         value
     }
 
     /// The first number from `from` on that has a value.
     pub fn first_from(&self, from: AnswerNo) -> Option<AnswerNo> {
-        let numbers = self.0.range(place(from).0..).flat_map(|(block, slots)| {
-            (0..)
-                .zip(slots.iter())
-                .filter(|(_, it)| it.is_some())
-                .map(move |(slot, _)| block * WIDTH + slot)
+        let blocks = self.numbers.range(split(from).0..).filter_map(|&number| self.block(number));
+        let numbers = blocks.flat_map(|block| {
+            let taken = (0..).zip(&block.slots).filter(|(_, it)| it.is_some());
+            taken.map(|(slot, _)| block.number * WIDTH + slot)
         });
         numbers.map(AnswerNo).find(|&no| no >= from)
+    }
+
+    #[inline]
+    fn block(&self, number: u64) -> Option<&Block<T>> {
+        match self.table.get(place(number))? {
+            Some(block) if block.number == number => Some(block),
+            Some(_) | None => self.displaced.get(&number).map(|block| &**block),
+        }
+    }
+
+    #[inline]
+    fn block_mut(&mut self, number: u64) -> Option<&mut Block<T>> {
+        match self.table.get_mut(place(number))? {
+            Some(block) if block.number == number => Some(block),
+            Some(_) | None => self.displaced.get_mut(&number).map(|block| &mut **block),
+        }
     }
 }
 

@@ -6,8 +6,8 @@
 //! The list of pages has no largest size either, so it is cut into chapters, which are rows too. The
 //! dispute's row then lists only the chapters, with a bound on the deadlines in each.
 //!
-//! Nearly every list has only one page. That lies in the dispute's own row, and is never missed. So
-//! does an only chapter.
+//! Nearly every list has only one page, the *lone* page. That lies in the dispute's own row, is never
+//! missed, and is reached without going through a chapter. An only chapter lies in that row too.
 
 use std::cell::{Cell, OnceCell};
 use std::io;
@@ -19,7 +19,6 @@ use tollgate_protocol::{AnswerNo, LogTime, Refusal};
 
 use super::MISS;
 use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
-use crate::rows::inline_vec::InlineVec;
 
 /// Wide enough for a player and an assertion together.
 pub(crate) type Key = u128;
@@ -30,7 +29,7 @@ const NEVER: LogTime = LogTime(u64::MAX);
 /// What a list says of one page or chapter: its first key, and a bound on its deadlines.
 const LISTED_BYTES: usize = size_of::<Key>() + size_of::<LogTime>();
 
-pub(crate) trait Item: BorshSerialize + BorshDeserialize {
+pub(crate) trait Item: BorshSerialize + BorshDeserialize + Sized {
     /// Tells its pages' rows from those of the dispute's other lists. Its capital marks the chapters'.
     const TAG: u8;
     /// A few kilobytes' worth.
@@ -42,13 +41,21 @@ pub(crate) trait Item: BorshSerialize + BorshDeserialize {
 
     /// Of the move that it stands for, if one is owed.
     fn deadline(&self) -> Option<LogTime>;
+
+    /// Where `key` is on a page, or where it would be.
+    #[inline]
+    fn search(page: &[Self], key: Key) -> Result<usize, usize> {
+        page.binary_search_by_key(&key, Self::key)
+    }
 }
 
 /// Each method that returns a `Result` fails with a miss if its page is not in memory.
 pub(crate) struct PagedList<T> {
     answer: AnswerNo,
-    /// There is always one, and the first starts at 0.
-    chapters: InlineVec<Chapter<T>>,
+    /// All its items, while it has one page.
+    lone: Vec<T>,
+    /// There are none while it has one page. The first starts at 0.
+    chapters: Vec<Chapter<T>>,
     pages: u32,
     len: u32,
     /// The least of its chapters' bounds on deadlines.
@@ -57,7 +64,7 @@ pub(crate) struct PagedList<T> {
     unsaved_bytes: usize,
     changes: u64,
     /// A key of the page that a rule has asked for in vain.
-    missed: Cell<Option<Key>>,
+    missed: Cell<Option<[u8; size_of::<Key>()]>>,
 }
 
 /// What the dispute cache and the pager need of a list, whatever its items.
@@ -86,7 +93,7 @@ struct Chapter<T> {
     /// The least of its pages' bounds on deadlines.
     earliest: LogTime,
     #[borsh(skip, bound(serialize = "", deserialize = ""))]
-    pages: OnceCell<InlineVec<Page<T>>>,
+    pages: OnceCell<Vec<Page<T>>>,
     /// Whether its row is out of date. A list's only chapter has no row.
     #[borsh(skip)]
     is_unsaved: bool,
@@ -112,9 +119,6 @@ struct Page<T> {
     /// What it counts for in the list's figure. Zero if its row is up to date.
     #[borsh(skip)]
     unsaved_bytes: usize,
-    /// Where the last search ended.
-    #[borsh(skip)]
-    searched: Cell<u32>,
     #[borsh(skip)]
     charged: Stamp,
 }
@@ -130,7 +134,8 @@ impl<T: Item> PagedList<T> {
     pub fn new(answer: AnswerNo) -> Self {
         Self {
             answer,
-            chapters: Chapter::new(Page::new(0, Vec::new()).into()).into(),
+            lone: Vec::new(),
+            chapters: Vec::new(),
             pages: 1,
             len: 0,
             earliest: NEVER,
@@ -150,19 +155,28 @@ impl<T: Item> PagedList<T> {
         self.earliest
     }
 
+    #[inline]
     pub fn find(&self, key: Key) -> Result<Option<&T>, Refusal> {
-        let page = self.resident(key)?;
-        Ok(page.search(key).ok().map(|index| &page.items()[index]))
+        let items = self.page_with(key)?;
+        Ok(T::search(items, key).ok().map(|index| &items[index]))
     }
 
+    #[inline]
     pub fn fetch(&self, key: Key) -> Result<&T, Refusal> {
         self.find(key)?.ok_or(Refusal::OutOfTurn)
     }
 
     /// The page that has `key`, or would have. A transaction fetches all its pages before it
     /// changes any.
+    #[inline]
     pub fn page_with(&self, key: Key) -> Result<&[T], Refusal> {
-        self.resident(key).map(Page::items)
+        self.lone_page().map_or_else(|| self.resident(key).ok_or(MISS), Ok)
+    }
+
+    /// All its items, if they fit one page.
+    #[inline]
+    pub fn lone_page(&self) -> Option<&[T]> {
+        self.chapters.is_empty().then_some(&self.lone)
     }
 
     /// The first item whose key is at least `key`.
@@ -203,57 +217,43 @@ impl<T: Item> PagedList<T> {
         keys: RangeInclusive<Key>,
     ) -> impl Iterator<Item = &T> {
         let (first, last) = (*keys.start(), *keys.end());
-        let chapters = self.chapters[self.chapter_of(first)..=self.chapter_of(last)].iter();
+        let chapters = match self.lone_page() {
+            Some(_) => [].iter(),
+            None => self.chapters[self.chapter_of(first)..=self.chapter_of(last)].iter(),
+        };
         let chapters = chapters.filter(|chapter| chapter.earliest < NEVER);
         let pages = chapters.map_while(|chapter| self.load_chapter(store, chapter));
         let pages =
             pages.flat_map(move |pages| &pages[page_of(pages, first)..=page_of(pages, last)]);
         let pages = pages.filter(|page| page.earliest < NEVER);
         let items = pages.map_while(|page| self.load(store, page.from)).flatten();
-        items.filter(move |item| keys.contains(&item.key()) && item.deadline().is_some())
+        self.lone
+            .iter()
+            .chain(items)
+            .filter(move |item| keys.contains(&item.key()) && item.deadline().is_some())
     }
 
     /// The items of its last page, or none if that is not in memory.
     pub(crate) fn last_resident(&self) -> &[T] {
         let pages = self.chapters.last().and_then(|chapter| chapter.pages.get());
-        pages.and_then(|pages| pages.last()?.items.get()).map_or(&[], Vec::as_slice)
+        pages.and_then(|pages| pages.last()?.items.get()).unwrap_or(&self.lone)
     }
 
     /// Adds or replaces an item whose key has been looked for. Only this may bring a deadline.
+    #[inline]
     pub fn put(&mut self, item: T) {
-        let (mut at, key) = (self.place(item.key()), item.key());
-        let mut found = self.page(at).search(key);
-        if let Err(index) = found
-            && self.page(at).items().len() == T::PER_PAGE
-        {
-            self.split(at, index, key);
-            at = self.place(key);
-            found = self.page(at).search(key);
-        }
-        let deadline = item.deadline().unwrap_or(NEVER);
-        self.earliest = self.earliest.min(deadline);
-        if deadline < self.page(at).earliest {
-            self.touch_chapter(at.chapter);
-        }
-        let chapter = &mut self.chapters[at.chapter];
-        chapter.earliest = chapter.earliest.min(deadline);
-        let page = &mut chapter.pages_mut()[at.page];
-        page.earliest = page.earliest.min(deadline);
-        let items = page.items_mut();
-        match found {
-            Ok(place) => items[place] = item,
-            Err(place) => {
-                // To double would leave a third of a storm's memory empty.
-                if items.len() == items.capacity() {
-                    let before = items.capacity();
-                    items.reserve_exact(if before == 0 { 1 } else { before / 2 + 4 });
-                    *self.held_bytes.get_mut() += (items.capacity() - before) * size_of::<T>();
-                }
-                items.insert(place, item);
-                self.len += 1;
+        self.changes += 1;
+        let earliest = self.earliest;
+        self.earliest = earliest.min(item.deadline().unwrap_or(NEVER));
+        let found = self.lone_page().map(|page| T::search(page, item.key()));
+        match found.filter(|found| found.is_ok() || self.lone.len() < T::PER_PAGE) {
+            Some(found) => {
+                self.len += u32::from(found.is_err());
+                *self.held_bytes.get_mut() += put_at(&mut self.lone, found, item);
+                self.unsaved_bytes = unsaved_bytes(&self.lone);
             }
+            None => self.put_in_chapter(item, earliest),
         }
-        self.touch(at);
     }
 
     /// The item that is due at [`earliest`](Self::earliest), if that bound is exact.
@@ -269,6 +269,11 @@ impl<T: Item> PagedList<T> {
 
     /// Makes the bound on deadlines exact for the page that has `key`.
     pub fn tighten(&mut self, key: Key) {
+        if let Some(page) = self.lone_page() {
+            charge(Unit::CopiedByte, LISTED_BYTES);
+            self.earliest = earliest(page);
+            return;
+        }
         let at = self.place(key);
         self.charge_search(&self.chapters[at.chapter]);
         let exact = earliest(self.page(at).items());
@@ -301,16 +306,15 @@ impl<T: Item> PagedList<T> {
         charge(Unit::CopiedByte, self.listed_bytes() + apart * LISTED_BYTES);
     }
 
-    /// Its only page, if it has no other.
-    fn inline(&self) -> Option<&Page<T>> {
-        (self.pages == 1).then(|| &self.chapters[0].pages()[0])
-    }
-
     /// The first key of the page whose bound is the list's.
     fn earliest_page(&self) -> Result<Key, Refusal> {
+        if self.lone_page().is_some() {
+            charge(Unit::CopiedByte, LISTED_BYTES);
+            return Ok(0);
+        }
         let chapter = self.chapters.iter().find(|chapter| chapter.earliest == self.earliest);
         let chapter = chapter.expect("the least of the chapters' is one of them");
-        let pages = self.resident_chapter(chapter, chapter.from)?;
+        let pages = self.resident_chapter(chapter, chapter.from).ok_or(MISS)?;
         self.charge_search(chapter);
         let page = pages.iter().find(|page| page.earliest == self.earliest);
         Ok(page.expect("the least of the pages' is one of them").from)
@@ -336,36 +340,37 @@ impl<T: Item> PagedList<T> {
 
     /// The first key of the page after the one that has `key`, which has been fetched.
     fn next_page(&self, key: Key) -> Option<Key> {
+        self.chapters.first()?;
         let at = self.place(key);
         let page = self.chapters[at.chapter].pages().get(at.page + 1);
         page.map(|page| page.from).or_else(|| Some(self.chapters.get(at.chapter + 1)?.from))
     }
 
-    fn miss(&self, key: Key) -> Refusal {
-        self.missed.set(Some(key));
-        MISS
+    /// Notes a miss if `part`, which has `key`, is not in memory.
+    fn or_miss<'a, P>(&self, part: &'a OnceCell<Vec<P>>, key: Key) -> Option<&'a [P]> {
+        if part.get().is_none() {
+            self.missed.set(Some(key.to_le_bytes()));
+        }
+        part.get().map(Vec::as_slice)
     }
 
-    fn resident_chapter<'a>(
-        &self,
-        chapter: &'a Chapter<T>,
-        key: Key,
-    ) -> Result<&'a [Page<T>], Refusal> {
-        let pages = chapter.pages.get().ok_or_else(|| self.miss(key))?;
+    fn resident_chapter<'a>(&self, chapter: &'a Chapter<T>, key: Key) -> Option<&'a [Page<T>]> {
+        let pages = self.or_miss(&chapter.pages, key)?;
         if self.has_chapters() && chapter.charged.is_first_use() {
             charge_cached_row(pages.len() * LISTED_BYTES);
         }
-        Ok(pages)
+        Some(pages)
     }
 
-    fn resident(&self, key: Key) -> Result<&Page<T>, Refusal> {
+    #[cold]
+    fn resident(&self, key: Key) -> Option<&[T]> {
         let pages = self.resident_chapter(&self.chapters[self.chapter_of(key)], key)?;
         let page = &pages[page_of(pages, key)];
-        let items = page.items.get().ok_or_else(|| self.miss(key))?;
-        if self.pages > 1 && page.charged.is_first_use() {
-            charge_cached_row(size_of_val(&items[..]));
+        let items = self.or_miss(&page.items, key)?;
+        if page.charged.is_first_use() {
+            charge_cached_row(size_of_val(items));
         }
-        Ok(page)
+        Some(items)
     }
 
     fn load_chapter<'a>(
@@ -375,14 +380,17 @@ impl<T: Item> PagedList<T> {
     ) -> Option<&'a [Page<T>]> {
         if chapter.pages.get().is_none() {
             let key = chapter.key(self.answer);
-            let pages: InlineVec<Page<T>> = prepaid(|| store.read_kept(Table::Pages, &key))?;
+            let pages: Vec<Page<T>> = prepaid(|| store.read_kept(Table::Pages, &key))?;
             self.held_bytes.update(|bytes| bytes + size_of_val(&pages[..]));
             chapter.pages.get_or_init(|| pages);
         }
-        self.resident_chapter(chapter, chapter.from).ok()
+        self.resident_chapter(chapter, chapter.from)
     }
 
     fn load(&self, store: &dyn Store, key: Key) -> Option<&[T]> {
+        if let Some(page) = self.lone_page() {
+            return Some(page);
+        }
         let pages = self.load_chapter(store, &self.chapters[self.chapter_of(key)])?;
         let page = &pages[page_of(pages, key)];
         if page.items.get().is_none() {
@@ -391,6 +399,40 @@ impl<T: Item> PagedList<T> {
             page.items.get_or_init(|| items);
         }
         self.page_with(key).ok()
+    }
+
+    /// See [`put`](Self::put). A lone page that is full becomes the first of a chapter.
+    #[cold]
+    fn put_in_chapter(&mut self, item: T, lone_earliest: LogTime) {
+        if self.lone_page().is_some() {
+            let page = Page {
+                earliest: lone_earliest,
+                unsaved_bytes: self.unsaved_bytes,
+                ..Page::new(0, std::mem::take(&mut self.lone))
+            };
+            self.chapters = vec![Chapter::new(vec![page])];
+            *self.held_bytes.get_mut() += size_of::<Page<T>>();
+        }
+        let (mut at, key) = (self.place(item.key()), item.key());
+        let mut found = T::search(self.page(at).items(), key);
+        if let Err(index) = found
+            && self.page(at).items().len() == T::PER_PAGE
+        {
+            self.split(at, index, key);
+            at = self.place(key);
+            found = T::search(self.page(at).items(), key);
+        }
+        let deadline = item.deadline().unwrap_or(NEVER);
+        if deadline < self.page(at).earliest {
+            self.touch_chapter(at.chapter);
+        }
+        let chapter = &mut self.chapters[at.chapter];
+        chapter.earliest = chapter.earliest.min(deadline);
+        let page = &mut chapter.pages_mut()[at.page];
+        page.earliest = page.earliest.min(deadline);
+        self.len += u32::from(found.is_err());
+        *self.held_bytes.get_mut() += put_at(page.items_mut(), found, item);
+        self.touch(at);
     }
 
     /// Makes room for `key` at `index` in a full page. Keys that only grow leave full pages behind.
@@ -416,8 +458,7 @@ impl<T: Item> PagedList<T> {
         let chapter = &mut self.chapters[place];
         charge(Unit::CopiedByte, size_of_val(chapter.pages()));
         let kept = if is_last { T::PAGES_PER_CHAPTER } else { T::PAGES_PER_CHAPTER / 2 };
-        let mut moved = InlineVec::default();
-        moved.extend(chapter.pages_mut().drain(kept..));
+        let moved = chapter.pages_mut().split_off(kept);
         chapter.tighten();
         self.chapters.insert(place + 1, Chapter::new(moved));
         self.touch_chapter(place + 1);
@@ -425,9 +466,8 @@ impl<T: Item> PagedList<T> {
 
     fn touch(&mut self, at: Place) {
         let page = self.page_mut(at);
-        let bytes = ROW_OVERHEAD_BYTES + size_of_val(page.items());
+        let bytes = unsaved_bytes(page.items());
         let before = std::mem::replace(&mut page.unsaved_bytes, bytes);
-        self.changes += 1;
         self.unsaved_bytes = self.unsaved_bytes + bytes - before;
     }
 
@@ -444,11 +484,11 @@ impl<T: Item> Pages for PagedList<T> {
     }
 
     fn row_bytes(&self) -> usize {
-        self.listed_bytes() + self.inline().map_or(0, |_| self.len as usize * size_of::<T>())
+        self.listed_bytes() + size_of_val(&self.lone[..])
     }
 
     fn weight(&self) -> Weight {
-        let held_bytes = self.held_bytes.get() + size_of_val(&self.chapters[1..]);
+        let held_bytes = self.held_bytes.get() + size_of_val(&self.chapters[..]);
         Weight { held_bytes, unsaved_bytes: self.unsaved_bytes }
     }
 
@@ -457,21 +497,23 @@ impl<T: Item> Pages for PagedList<T> {
     }
 
     fn load_missed(&self, store: &dyn Store) -> Option<bool> {
-        self.missed.take().map(|key| self.load(store, key).is_some())
+        let key = Key::from_le_bytes(self.missed.get()?);
+        self.missed.set(None);
+        Some(self.load(store, key).is_some())
     }
 
     fn save(&mut self, store: &mut dyn Store, mut bytes: usize) -> usize {
-        let is_inline = self.inline().is_some();
+        if self.lone_page().is_some() && bytes > 0 {
+            self.unsaved_bytes = 0;
+        }
         for chapter in self.chapters.iter_mut() {
             let Some(pages) = chapter.pages.get_mut() else { continue };
             for page in pages.iter_mut().filter(|page| page.unsaved_bytes > 0) {
                 if bytes == 0 {
                     return 0;
                 }
-                if !is_inline {
-                    store.write(Table::Pages, &page.key(self.answer), &page.items());
-                    bytes = bytes.saturating_sub(page.unsaved_bytes);
-                }
+                store.write(Table::Pages, &page.key(self.answer), &page.items());
+                bytes = bytes.saturating_sub(page.unsaved_bytes);
                 self.unsaved_bytes -= std::mem::take(&mut page.unsaved_bytes);
             }
             if bytes > 0 && std::mem::take(&mut chapter.is_unsaved) {
@@ -487,13 +529,15 @@ impl<T: Item> Pages for PagedList<T> {
 impl<T: Item> BorshSerialize for PagedList<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.answer, self.pages).serialize(writer)?;
-        if self.has_chapters() {
+        if self.lone_page().is_some() {
+            (Key::MIN, self.earliest).serialize(writer)?;
+        } else if self.has_chapters() {
             self.chapters.serialize(writer)?;
         } else {
             self.chapters[0].pages().iter().try_for_each(|page| page.serialize(writer))?;
         }
         (self.len, self.earliest).serialize(writer)?;
-        self.inline().map_or(Ok(()), |page| page.items().serialize(writer))
+        self.lone_page().map_or(Ok(()), |page| page.serialize(writer))
     }
 }
 
@@ -502,21 +546,21 @@ impl<T: Item> BorshDeserialize for PagedList<T> {
         let (answer, pages) = BorshDeserialize::deserialize_reader(reader)?;
         let mut list = Self { pages, ..Self::new(answer) };
         if list.has_chapters() {
-            list.chapters = InlineVec::deserialize_reader(reader)?;
+            list.chapters = Vec::deserialize_reader(reader)?;
         } else {
-            let mut listed = InlineVec::default();
-            listed.reserve_exact(list.pages());
+            let mut listed = Vec::with_capacity(list.pages());
             for _ in 0..pages {
                 listed.push(Page::deserialize_reader(reader)?);
             }
-            list.held_bytes.set(size_of_val(&listed[1..]));
-            list.chapters = Chapter::new(listed).into();
+            if pages > 1 {
+                list.held_bytes.set(size_of_val(&listed[..]));
+                list.chapters = vec![Chapter::new(listed)];
+            }
         }
         (list.len, list.earliest) = BorshDeserialize::deserialize_reader(reader)?;
-        if let Some(page) = list.inline() {
-            let items = Vec::<T>::deserialize_reader(reader)?;
-            list.held_bytes.set(items.capacity() * size_of::<T>());
-            page.items.get_or_init(|| items);
+        if pages == 1 {
+            list.lone = Vec::deserialize_reader(reader)?;
+            list.held_bytes.set(list.lone.capacity() * size_of::<T>());
         }
         Ok(list)
     }
@@ -526,7 +570,7 @@ impl<T: Item> Chapter<T> {
     /// What one that has changed counts for in the list's figure.
     const UNSAVED_BYTES: usize = ROW_OVERHEAD_BYTES + T::PAGES_PER_CHAPTER * LISTED_BYTES;
 
-    fn new(pages: InlineVec<Page<T>>) -> Self {
+    fn new(pages: Vec<Page<T>>) -> Self {
         let mut chapter = Self {
             from: pages[0].from,
             earliest: NEVER,
@@ -546,7 +590,7 @@ impl<T: Item> Chapter<T> {
         self.pages.get().expect("the chapter has been fetched")
     }
 
-    fn pages_mut(&mut self) -> &mut InlineVec<Page<T>> {
+    fn pages_mut(&mut self) -> &mut Vec<Page<T>> {
         self.pages.get_mut().expect("the chapter has been fetched")
     }
 
@@ -562,7 +606,6 @@ impl<T: Item> Page<T> {
             earliest: earliest(&items),
             items: items.into(),
             unsaved_bytes: 0,
-            searched: Cell::new(0),
             charged: Stamp::default(),
         }
     }
@@ -578,17 +621,28 @@ impl<T: Item> Page<T> {
     fn items_mut(&mut self) -> &mut Vec<T> {
         self.items.get_mut().expect("the page has been fetched")
     }
+}
 
-    fn search(&self, key: Key) -> Result<usize, usize> {
-        let items = self.items();
-        // Assertions are numbered without holes, and a move asks for the same game several times.
-        let guesses = [(key - self.from) as usize, self.searched.get() as usize];
-        let has_key = |&place: &usize| items.get(place).is_some_and(|item| item.key() == key);
-        let halve = || items.partition_point(|item| item.key() < key);
-        let place = guesses.into_iter().find(has_key).unwrap_or_else(halve);
-        self.searched.set(place as u32);
-        if has_key(&place) { Ok(place) } else { Err(place) }
+/// Replaces the item that was `found`, or adds one. Gives the bytes by which the page's memory has grown.
+#[inline]
+fn put_at<T>(page: &mut Vec<T>, found: Result<usize, usize>, item: T) -> usize {
+    let before = page.capacity();
+    match found {
+        Ok(place) => page[place] = item,
+        Err(place) => {
+            // To double would leave a third of a storm's memory empty.
+            if page.len() == before {
+                page.reserve_exact(if before == 0 { 2 } else { before / 2 + 4 });
+            }
+            page.insert(place, item);
+        }
     }
+    (page.capacity() - before) * size_of::<T>()
+}
+
+/// What a page that has changed counts for in its list's figure.
+fn unsaved_bytes<T>(page: &[T]) -> usize {
+    ROW_OVERHEAD_BYTES + size_of_val(page)
 }
 
 fn row_key(answer: AnswerNo, tag: u8, from: Key) -> [u8; 25] {

@@ -88,8 +88,9 @@ proptest! {
             tree.insert(key, entry);
             prop_assert!(list.changes() > changes && list.len() as usize == tree.len());
 
-            let held = list.chapters[0].pages().iter().filter_map(|page| page.items.get()).map(Vec::capacity);
-            let list_bytes = (list.pages() - 1) * size_of::<Page<Entry>>();
+            let pages = list.chapters.first().map_or(&[][..], Chapter::pages);
+            let held = pages.iter().filter_map(|page| page.items.get()).chain([&list.lone]).map(Vec::capacity);
+            let list_bytes = size_of_val(pages) + size_of_val(&list.chapters[..]);
             let held_bytes = held.sum::<usize>() * size_of::<Entry>() + list_bytes;
             prop_assert_eq!(list.weight().held_bytes, held_bytes);
             if restarts {
@@ -205,8 +206,8 @@ fn no_page_is_read_for_what_is_owed_unless_it_has_a_deadline() {
 
 #[test]
 fn a_page_grows_by_about_half_so_little_of_it_is_empty() {
-    let capacity = |len| filled(0..len).chapters[0].pages()[0].items.get().unwrap().capacity();
-    assert_eq!([1, 2, 5, 6].map(capacity), [1, 5, 5, 11]);
+    let capacity = |len| filled(0..len).lone.capacity();
+    assert_eq!([1, 2, 3, 6].map(capacity), [2, 2, 7, 7]);
 }
 
 #[test]
