@@ -44,7 +44,7 @@ impl Answers {
 
     /// Each in turn.
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = AnswerNo> + Clone {
+    pub fn iter(&self) -> impl Iterator<Item = AnswerNo> {
         let later = self.gaps.iter().scan(self.first, |answer, &gap| {
             answer.0 = answer.0.saturating_add(gap.into());
             Some(*answer)

@@ -40,9 +40,10 @@ mod state;
 mod tick;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use tollgate_protocol::{
-    AnswerNo, ClusterId, Effect, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey, Refusal,
-    SignedDigest, Status, Transaction, Verifier, all_valid,
+    AnswerNo, Answers, ClusterId, Effect, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey,
+    Refusal, SignedDigest, Status, Transaction, Verifier, all_valid,
 };
 
 pub use crate::answers::retention::LiveAnswers;
@@ -51,7 +52,7 @@ pub use crate::disputes::import::{
     EarlierDispute, EarlierGame, EarlierPayout, EarlierRound, receipt_in_row,
 };
 use crate::paging::DisputeCache;
-pub use crate::paging::{FORMAT, GENESIS, GRACE, Observer, PREFETCHED_CHECKS, check_genesis};
+pub use crate::paging::{FORMAT, GENESIS, GRACE, Observer, check_genesis};
 pub use crate::prices::quote::{Quote, audit_price, seat_bond};
 pub use crate::prices::tariff::{default_tariff, least_tariff};
 pub use crate::query::{AssertionCopy, NextMove};
@@ -201,9 +202,7 @@ impl<S: Store> Rules<S> {
             }
             &Transaction::Challenge { answer, refunds } => {
                 let mut outcome = Err(Refusal::UnknownAnswer);
-                self.challenge_each(party, [answer].into_iter(), refunds, observer, |it| {
-                    outcome = it
-                });
+                self.challenge_each(party, &[answer], refunds, observer, |it| outcome = it);
                 return outcome;
             }
             &Transaction::ChallengeAgain { answer, refunds, serial } => {
@@ -213,7 +212,9 @@ impl<S: Store> Rules<S> {
             }
             Transaction::ChallengeMany { answers, refunds } => {
                 let mut each = Vec::with_capacity(answers.count());
-                self.challenge_each(party, answers.iter(), *refunds, observer, |it| each.push(it));
+                let mut listed = SmallVec::<[_; Answers::MOST]>::new();
+                listed.extend(answers.iter());
+                self.challenge_each(party, &listed, *refunds, observer, |it| each.push(it));
                 return Ok(Effect::Each(each));
             }
             Transaction::Move(made) => {

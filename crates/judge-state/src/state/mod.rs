@@ -31,7 +31,7 @@ use tollgate_protocol::{
     AnswerNo, Effect, Event, Genesis, Head, KeptClaim, LogTime, Page, PartyKey, Query, ReceiptTree,
     Refusal, Reply, SignedDigest, Total, Transaction, Verifier, encoded_len,
 };
-use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
+use tollgate_rules::{Entry, Rules, Table};
 
 use self::anchoring::Anchoring;
 pub use self::bindings::{Bindings, live_answers};
@@ -497,11 +497,9 @@ impl Machine {
                     .add(runs().flatten().map(|transaction| transaction.checks() as u64).sum());
                 let mut effects = Vec::with_capacity(batch.body.transactions.len());
                 let mut stopwatch = self.stopwatch("an act");
-                for transactions in
-                    runs().flat_map(|transactions| transactions.chunks(PREFETCHED_CHECKS))
-                {
-                    rules.prefetch(transactions);
-                    for transaction in transactions {
+                for transactions in runs() {
+                    for (done, transaction) in transactions.iter().enumerate() {
+                        rules.prefetch(transactions, done);
                         stopwatch.subject = timing::subject(transaction);
                         let answer = rules.next_answer();
                         effects.push(rules.transact_observed(*signer, transaction, &mut stopwatch));

@@ -10,11 +10,13 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_game_tree::Standing;
+use itertools::Itertools;
+use tollgate_game_tree::{PlayerId, Standing};
 use tollgate_protocol::LogTime;
 
 use crate::disputes::players::{Challenge, Player, Risk, account, challenger_id};
 use crate::rows::numbers::AccountNo;
+use crate::rows::{prefetch, prefetch_line};
 
 /// Backups are part of their dispute's row, so only so many challengers can be one. Later ones play
 /// from the start.
@@ -24,8 +26,13 @@ const MOST_BACKUPS: u16 = 512;
 const GROWTH: Range<usize> = 16..64;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = fill_filter)]
+#[repr(C)]
 pub(crate) struct Backups {
-    /// In order of account.
+    /// The [`bit`] of each that there has been. It spares a new backup a look at the others.
+    #[borsh(skip)]
+    filter: [u64; 2],
+    /// A new one goes last. Rows of earlier releases have them in order of account.
     list: Vec<Backup>,
     /// The lead as it entered. A backup has its contest and its deposit.
     lead: Option<Player>,
@@ -40,10 +47,9 @@ struct Backup {
     is_over_cap: bool,
 }
 
-/// The place in the list at which a new backup belongs.
-pub(crate) struct Vacancy {
-    challenger: AccountNo,
-    place: usize,
+/// A word of the filter, and the bit in it that stands for `challenger`.
+fn bit(challenger: AccountNo) -> (usize, u64) {
+    (challenger.0 as usize / 64 % 2, 1 << (challenger.0 % 64))
 }
 
 impl Backups {
@@ -56,9 +62,15 @@ impl Backups {
         self.list.len() as u32
     }
 
-    /// The list's memory, for prefetching.
-    pub fn as_slice(&self) -> &[impl Sized] {
-        &self.list
+    /// Asks the processor for the place of the next one.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        prefetch_line(self.list.as_ptr_range().end);
+    }
+
+    /// Asks it for all of them.
+    pub fn prefetch(&self) {
+        prefetch(&self.list);
     }
 
     pub fn bytes(&self) -> usize {
@@ -82,17 +94,18 @@ impl Backups {
 
     /// The player that `challenger` is, if it is a backup.
     pub fn find(&self, challenger: AccountNo) -> Option<Player> {
-        self.iter_from(challenger).next().filter(|player| account(player.id) == challenger)
+        self.player(self.list[self.place(challenger)?])
     }
 
     /// The backups from `challenger` on, in order of account.
     pub fn iter_from(&self, challenger: AccountNo) -> impl Iterator<Item = Player> {
-        self.list[self.place(challenger)..].iter().filter_map(|&backup| self.player(backup))
+        let backups = self.list.iter().filter(|backup| backup.challenger >= challenger);
+        backups.sorted_by_key(|backup| backup.challenger).filter_map(|&backup| self.player(backup))
     }
 
     /// The backup with the highest account number.
     pub fn last(&self) -> Option<Player> {
-        self.player(*self.list.last()?)
+        self.player(*self.list.iter().max_by_key(|backup| backup.challenger)?)
     }
 
     /// The ranks and accounts of the backups at `places` in the list, with the player that the first is. The others
@@ -103,39 +116,36 @@ impl Backups {
         (first, backups.iter().map(|backup| (backup.rank.into(), backup.challenger)))
     }
 
-    /// Whether a party's game with this `serial` differs so little from the lead's that it can be kept here.
-    pub fn has_room_for(&self, serial: u32, challenge: Challenge) -> bool {
+    /// Whether a game differs so little from the lead's that it can be kept here, and is not here yet.
+    #[inline]
+    pub fn has_room_for(&self, id: PlayerId, challenge: Challenge) -> bool {
         let has_leads_deposit = matches!(
             self.lead,
             Some(Player { deposit: Risk::Challenge(lead), .. }) if lead.deposit == challenge.deposit
         );
         has_leads_deposit
-            && serial == 0
+            && id.serial == 0
             && !challenge.is_backed_by_seat
             && challenge.rank < MOST_BACKUPS.into()
-    }
-
-    /// Where `challenger` would be put, unless it is a backup already.
-    pub fn vacancy(&self, challenger: AccountNo) -> Option<Vacancy> {
-        let place = self.place(challenger);
-        let is_taken = self.list.get(place).is_some_and(|it| it.challenger == challenger);
-        (!is_taken).then_some(Vacancy { challenger, place })
+            && self.place(account(id)).is_none()
     }
 
     /// Keeps a challenger that there [is room for](Self::has_room_for).
-    pub fn insert(&mut self, Vacancy { challenger, place }: Vacancy, challenge: Challenge) {
+    #[inline]
+    pub fn insert(&mut self, challenger: AccountNo, challenge: Challenge) {
         // One backup is seldom alone, and each move of the list costs more than several backups do.
         if self.list.len() == self.list.capacity() {
             self.list.reserve_exact((3 * self.list.len()).clamp(GROWTH.start, GROWTH.end));
         }
         let Challenge { rank, is_over_cap, .. } = challenge;
-        self.list.insert(place, Backup { challenger, rank: rank as u16, is_over_cap });
+        self.list.push(Backup { challenger, rank: rank as u16, is_over_cap });
+        let (word, bit) = bit(challenger);
+        self.filter[word] |= bit;
     }
 
     /// Forgets a backup that has started.
     pub fn remove(&mut self, challenger: AccountNo) {
-        let removed = self.list.remove(self.place(challenger));
-        assert_eq!(removed.challenger, challenger, "only a backup is removed");
+        self.list.remove(self.place(challenger).expect("only a backup is removed"));
     }
 
     fn player(&self, Backup { challenger, rank, is_over_cap }: Backup) -> Option<Player> {
@@ -153,11 +163,16 @@ impl Backups {
         })
     }
 
-    fn place(&self, challenger: AccountNo) -> usize {
-        if self.list.last().is_none_or(|last| last.challenger < challenger) {
-            return self.list.len();
+    #[inline]
+    fn place(&self, challenger: AccountNo) -> Option<usize> {
+        let (word, bit) = bit(challenger);
+        let search = || self.list.iter().position(|backup| backup.challenger == challenger);
+        (self.filter[word] & bit != 0).then(search)?
+    }
+
+    fn fill_filter(&mut self) {
+        for (word, bit) in self.list.iter().map(|backup| bit(backup.challenger)) {
+            self.filter[word] |= bit;
         }
-        // Halving would wait for memory at each step. Counting asks for all of it at once.
-        self.list.iter().filter(|backup| backup.challenger < challenger).count()
     }
 }

@@ -1,5 +1,7 @@
 //! All the games on one answer. One that is audited has a dispute too, even with no game.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::{Assertion, PlayerId, Task, Tree};
 use tollgate_protocol::{AssertionNo, Credits, LogTime, Refusal, Side};
@@ -14,37 +16,64 @@ use crate::rows::inline_vec::InlineVec;
 use crate::rows::numbers::AccountNo;
 use crate::rows::{Dissections, PagedList, Stack};
 
-#[derive(BorshSerialize, BorshDeserialize)]
+/// Its fields up to `answer` are all that a new backup needs beside that, and lie together for the processor's cache.
+#[repr(C)]
 pub(crate) struct Dispute {
-    pub answer: Answer,
     pub tree: Tree,
-    pub assertions: PagedList<Assertion>,
-    /// Those before this one have been [imported](crate::disputes::import) by an upgrade.
-    pub imported: AssertionNo,
-    /// Games that have ended stay, so that a replayed transaction cannot start one again.
-    pub players: PagedList<Player>,
-    pub stances: PagedList<Stance>,
-    pub backups: Backups,
-    pub tasks: Stack<Task, b't'>,
-    #[borsh(skip)]
-    pub dissections: Dissections,
     /// How many games challengers have started.
     pub challenges: u32,
     /// The sum of [`fees_of`](Self::fees_of) over the games that have not been lost.
     pub fees_advanced: Credits,
-    /// One for each version of the terms under which games have started.
-    pub deposits: InlineVec<Deposit>,
-    /// Whether volunteers have been asked for in the present contest.
-    pub is_server_late: bool,
-    /// The defender that has saved the answer in its server's place. It is paid if the answer becomes final.
-    pub defended_by: Option<AccountNo>,
-    /// What is left to undo, once the answer is settled.
-    pub payout: Option<Payout>,
     /// No later than the next time that there is something to do.
     pub alarm: Option<LogTime>,
+    /// One for each version of the terms under which games have started.
+    pub deposits: InlineVec<Deposit>,
+    pub backups: Backups,
+    pub answer: Answer,
+    pub assertions: PagedList<Assertion>,
+    /// Games that have ended stay, so that a replayed transaction cannot start one again.
+    pub players: PagedList<Player>,
+    pub stances: PagedList<Stance>,
+    pub tasks: Stack<Task, b't'>,
+    /// They are no part of its row.
+    pub dissections: Dissections,
+    /// What is left to undo, once the answer is settled.
+    pub payout: Option<Payout>,
+    pub forfeits: Stack<Forfeit, b'f'>,
     /// When volunteers were last asked for.
     pub called_at: LogTime,
-    pub forfeits: Stack<Forfeit, b'f'>,
+    /// The defender that has saved the answer in its server's place. It is paid if the answer becomes final.
+    pub defended_by: Option<AccountNo>,
+    /// Those before this one have been [imported](crate::disputes::import) by an upgrade.
+    pub imported: AssertionNo,
+    /// Whether volunteers have been asked for in the present contest.
+    pub is_server_late: bool,
+}
+
+/// Encodes a dispute's row as these fields, in this order.
+macro_rules! row {
+    ($($field:ident),*) => {
+        impl BorshSerialize for Dispute {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                $(self.$field.serialize(writer)?;)*
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for Dispute {
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                Ok(Self {
+                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
+                    dissections: Dissections::default(),
+                })
+            }
+        }
+    };
+}
+
+row! {
+    answer, tree, assertions, imported, players, stances, backups, tasks, challenges, fees_advanced,
+    deposits, is_server_late, defended_by, payout, alarm, called_at, forfeits
 }
 
 /// What stays locked of a lost bond until the answer's verdict says [who gets it](crate::disputes::forfeits).

@@ -201,11 +201,10 @@ impl State {
         challenge: Challenge,
     ) -> Option<Effect> {
         let contest = dispute.tree.contest()?;
-        let vacancy = dispute.backups.vacancy(account(id))?;
-        if !(dispute.backups.has_room_for(id.serial, challenge) && dispute.tree.add_backup()) {
+        if !(dispute.backups.has_room_for(id, challenge) && dispute.tree.add_backup()) {
             return None;
         }
-        dispute.backups.insert(vacancy, challenge);
+        dispute.backups.insert(account(id), challenge);
         if contest.challengers < FIRST_CHALLENGERS {
             self.keep_informed(dispute, id);
         }

@@ -34,19 +34,18 @@ impl<S: Store> Rules<S> {
     pub(crate) fn challenge_each(
         &mut self,
         signer: Option<AccountNo>,
-        answers: impl Iterator<Item = AnswerNo> + Clone,
+        answers: &[AnswerNo],
         refunds: bool,
         observer: &mut impl Observer,
         mut tell: impl FnMut(Result<Effect, Refusal>),
     ) {
         let who = self.state.challenger(signer);
         let mut unbooked = None;
-        let mut ahead = answers.clone();
-        for (done, answer) in answers.enumerate() {
+        for (done, &answer) in answers.iter().enumerate() {
             if done > 0 {
                 observer.checked();
             }
-            self.prefetch_challenges(done, &mut ahead);
+            self.prefetch_challenges(answers, done);
             let state = &mut self.state;
             let follow = |dispute: &mut _| state.add_backup(dispute, who, refunds, &mut unbooked);
             if let Some(effect) = self.dispute_cache.add_backup(answer, follow) {

@@ -118,6 +118,7 @@ pub(crate) fn stance_key(id: PlayerId, assertion: AssertionNo) -> Key {
 impl Item for Assertion {
     const TAG: u8 = b'a';
     const PER_PAGE: usize = 24;
+    const USUAL: [usize; 2] = [2, 9];
 
     fn key(&self) -> Key {
         self.no.0.into()
@@ -138,6 +139,7 @@ impl Item for Assertion {
 impl Item for Player {
     const TAG: u8 = b'g';
     const PER_PAGE: usize = 64;
+    const USUAL: [usize; 2] = [2, 2];
 
     fn key(&self) -> Key {
         player_key(self.id).into()
@@ -151,6 +153,7 @@ impl Item for Player {
 impl Item for Stance {
     const TAG: u8 = b's';
     const PER_PAGE: usize = 48;
+    const USUAL: [usize; 2] = [3, 18];
 
     fn key(&self) -> Key {
         stance_key(self.player, self.assertion)

@@ -18,6 +18,7 @@ use crate::answers::status::pending;
 use crate::disputes::dispute::Dispute;
 use crate::rows::{
     MISS, Pages, ROW_OVERHEAD_BYTES, Rows, Store, Table, Weight, charge_cached_row, prefetch,
+    prefetch_bytes, prefetch_line,
 };
 use crate::state::State;
 
@@ -36,15 +37,16 @@ pub(crate) struct DisputeCache {
     hand: AnswerNo,
 }
 
-/// A dispute that is in memory.
+/// A dispute that is in memory. What a new backup changes comes first.
+#[repr(C, align(64))]
 struct Held {
-    dispute: Dispute,
-    is_unsaved: bool,
-    saved_in: Option<Table>,
     /// What it counts for in the dispute cache's weight.
     counted: Cell<Weight>,
     /// Its dispute's [`row_bytes`](Dispute::row_bytes), as of its last change.
     row_bytes: usize,
+    is_unsaved: bool,
+    saved_in: Option<Table>,
+    dispute: Dispute,
 }
 
 impl Dispute {
@@ -139,28 +141,30 @@ impl DisputeCache {
         self.live.contains(&no)
     }
 
-    /// The dispute over answer `no` if it is held, having asked the processor for it.
-    pub(super) fn prefetch(&self, no: AnswerNo) -> Option<&Dispute> {
-        let held = self.held.get(no)?;
-        prefetch(std::slice::from_ref(held));
-        Some(&held.dispute)
+    /// The dispute over answer `no`, if it is in memory. To find it touches none of it.
+    #[inline]
+    pub(super) fn resident(&self, no: AnswerNo) -> Option<&Dispute> {
+        self.held.get(no).map(|held| &held.dispute)
+    }
+
+    /// Asks the processor for that dispute, but for what it points to.
+    #[inline]
+    pub(super) fn prefetch(&self, no: AnswerNo) {
+        self.held.get(no).into_iter().for_each(|held| prefetch(std::slice::from_ref(held)));
     }
 
     /// The same, but it asks only for what a new backup needs.
-    pub(super) fn prefetch_head(&self, no: AnswerNo) -> Option<&Dispute> {
-        fn ask<T>(field: &T) {
-            prefetch(std::slice::from_ref(field));
-        }
-        let held @ Held { dispute, .. } = self.held.get(no)?;
-        ask(&held.counted);
-        ask(&held.is_unsaved);
-        ask(&dispute.tree);
-        ask(&dispute.backups);
-        ask(&dispute.deposits);
-        ask(&dispute.alarm);
-        ask(&dispute.challenges);
-        ask(&dispute.answer);
-        Some(dispute)
+    #[inline]
+    pub(super) fn prefetch_head(&self, no: AnswerNo) {
+        let Some(held) = self.held.get(no) else { return };
+        prefetch_bytes(held, std::mem::offset_of!(Held, dispute.answer));
+        let Answer { audit, window_closes_at, worst_moves, model, refunded_by, .. } =
+            &held.dispute.answer;
+        prefetch_line(audit);
+        prefetch_line(window_closes_at);
+        prefetch_line(&worst_moves[1]);
+        prefetch_line(model);
+        prefetch_line(refunded_by);
     }
 
     /// Reads the dispute over answer `no`, if that has ever been challenged or drawn.

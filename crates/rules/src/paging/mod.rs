@@ -18,7 +18,6 @@ use tollgate_meter::{Attempt, prepaid};
 use tollgate_protocol::{AnswerNo, Refusal};
 
 pub(crate) use self::dispute_cache::DisputeCache;
-pub use self::prefetch::PREFETCHED_CHECKS;
 pub use self::saving::{FORMAT, GENESIS, GRACE, check_genesis};
 use crate::Rules;
 use crate::disputes::dispute::Dispute;

@@ -13,8 +13,8 @@ use tollgate_protocol::{
 
 use super::Resident;
 use super::paged_list::Weight;
-use super::prefetch;
 use super::store::{Store, Table, charge_cached_row, charge_row};
+use super::{prefetch, prefetch_bytes, prefetch_line};
 
 /// As many as the longest game has at the usual arity.
 const MOST_HELD: usize = 12;
@@ -44,6 +44,11 @@ impl Dissection {
         // Its place in the list, the counts of the `Arc`, and what the allocator rounds up.
         let held_bytes = size_of_val(&*self.fingerprints) * 9 / 8 + 2 * size_of::<Self>();
         Weight { held_bytes, unsaved_bytes: if self.is_saved { 0 } else { held_bytes } }
+    }
+
+    /// They lie just before its fingerprints.
+    fn prefetch_counts(&self) {
+        prefetch_line(self.fingerprints.as_ptr().wrapping_sub(1));
     }
 
     fn row(&self) -> Bytes {
@@ -135,11 +140,18 @@ impl Dissections {
         prefetch(&self.held);
     }
 
-    /// Asks for the first fingerprints of the newest `count`, next to which are the counts of their `Arc`s.
-    pub(crate) fn prefetch_newest(&self, count: usize) {
-        for Dissection { fingerprints, .. } in self.held.iter().rev().take(count) {
-            prefetch(fingerprints.get(..1).unwrap_or_default());
+    /// Asks for the counts of the newest one's `Arc`, and for the fingerprints at the ends of one of its segments.
+    pub(crate) fn prefetch_segment(&self, segment: u8) {
+        if let Some(newest) = self.held.last() {
+            newest.prefetch_counts();
+            let start = newest.fingerprints.as_ptr().wrapping_add(segment.into()).wrapping_sub(1);
+            prefetch_bytes(start, 2 * size_of::<Fingerprint>());
         }
+    }
+
+    /// Asks for the counts of each one's `Arc`.
+    pub(crate) fn prefetch_counts(&self) {
+        self.held.iter().for_each(Dissection::prefetch_counts);
     }
 
     fn place(&self, hash: DissectionHash) -> Option<usize> {
@@ -148,6 +160,10 @@ impl Dissections {
 
     fn push(&mut self, dissection: Dissection) {
         self.weight = self.weight + dissection.weight();
+        // Most games are this long.
+        if self.held.capacity() == 0 && !dissection.is_saved {
+            self.held.reserve_exact(MOST_HELD / 2);
+        }
         self.held.push(dissection);
     }
 

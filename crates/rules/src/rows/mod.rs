@@ -31,10 +31,25 @@ const LINE_BYTES: usize = 64;
 const MOST_BYTES: usize = 2560;
 
 /// Asks the processor to fetch `items` into its cache.
+#[inline]
 pub(crate) fn prefetch<T>(items: &[T]) {
     let end = items.as_ptr_range().end.cast::<u8>();
     let bytes = size_of_val(items).min(MOST_BYTES);
-    for back in (1..bytes).step_by(LINE_BYTES).chain((bytes > 0).then_some(bytes)) {
-        branches::prefetch_read_data::<u8, 1>(end.wrapping_sub(back));
+    prefetch_bytes(end.wrapping_sub(bytes), bytes);
+}
+
+/// The same for so many `bytes` from `start` on, which need not be of one value.
+#[inline]
+pub(crate) fn prefetch_bytes<T>(start: *const T, bytes: usize) {
+    let skipped = start.addr() % LINE_BYTES;
+    let first = start.cast::<u8>().wrapping_sub(skipped);
+    for line in 0..(skipped + bytes).div_ceil(LINE_BYTES) {
+        prefetch_line(first.wrapping_add(line * LINE_BYTES));
     }
+}
+
+/// The same for the line that has the first byte of a value.
+#[inline]
+pub(crate) fn prefetch_line<T>(value: *const T) {
+    branches::prefetch_read_data::<u8, 0>(value.cast());
 }

@@ -17,8 +17,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Stamp, Unit, charge, prepaid};
 use tollgate_protocol::{AnswerNo, LogTime, Refusal};
 
-use super::MISS;
 use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
+use super::{MISS, prefetch_bytes};
 
 /// Wide enough for a player and an assertion together.
 pub(crate) type Key = u128;
@@ -34,6 +34,8 @@ pub(crate) trait Item: BorshSerialize + BorshDeserialize + Sized {
     const TAG: u8;
     /// A few kilobytes' worth.
     const PER_PAGE: usize;
+    /// How many a contest has when it opens, and how many a usual game comes to. A page grows by these steps first.
+    const USUAL: [usize; 2] = [1, 1];
     /// Their list takes a few kilobytes too.
     const PAGES_PER_CHAPTER: usize = 256;
 
@@ -237,6 +239,12 @@ impl<T: Item> PagedList<T> {
     pub(crate) fn last_resident(&self) -> &[T] {
         let pages = self.chapters.last().and_then(|chapter| chapter.pages.get());
         pages.and_then(|pages| pages.last()?.items.get()).unwrap_or(&self.lone)
+    }
+
+    /// Asks the processor for the memory into which a lone page grows next.
+    pub(crate) fn prefetch_room(&self) {
+        let items = (self.lone.capacity() - self.lone.len()).min(2);
+        prefetch_bytes(self.lone.as_ptr_range().end, items * size_of::<T>());
     }
 
     /// Adds or replaces an item whose key has been looked for. Only this may bring a deadline.
@@ -625,14 +633,15 @@ impl<T: Item> Page<T> {
 
 /// Replaces the item that was `found`, or adds one. Gives the bytes by which the page's memory has grown.
 #[inline]
-fn put_at<T>(page: &mut Vec<T>, found: Result<usize, usize>, item: T) -> usize {
+fn put_at<T: Item>(page: &mut Vec<T>, found: Result<usize, usize>, item: T) -> usize {
     let before = page.capacity();
     match found {
         Ok(place) => page[place] = item,
         Err(place) => {
             // To double would leave a third of a storm's memory empty.
             if page.len() == before {
-                page.reserve_exact(if before == 0 { 2 } else { before / 2 + 4 });
+                let usual = T::USUAL.into_iter().find(|&usual| usual > before);
+                page.reserve_exact(usual.map_or(before / 2 + 4, |usual| usual - before));
             }
             page.insert(place, item);
         }

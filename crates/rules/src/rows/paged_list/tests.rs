@@ -207,7 +207,7 @@ fn no_page_is_read_for_what_is_owed_unless_it_has_a_deadline() {
 #[test]
 fn a_page_grows_by_about_half_so_little_of_it_is_empty() {
     let capacity = |len| filled(0..len).lone.capacity();
-    assert_eq!([1, 2, 3, 6].map(capacity), [2, 2, 7, 7]);
+    assert_eq!([1, 2, 5, 6].map(capacity), [1, 5, 5, 11]);
 }
 
 #[test]
