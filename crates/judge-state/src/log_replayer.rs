@@ -3,6 +3,7 @@
 //! It runs the very code that replicas run, so it makes the same heads and snapshots as an honest one.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -38,6 +39,8 @@ impl LocalHost {
 pub struct CheckedEntry {
     entry: LogEntry,
     commands: Vec<Command>,
+    /// Where each lies in the entry.
+    spans: Vec<Range<usize>>,
 }
 
 impl CheckedEntry {
@@ -45,16 +48,18 @@ impl CheckedEntry {
     pub fn new(genesis: &Genesis, record: Record) -> Result<Self, Refusal> {
         let mut commands = vec![];
         let mut signatures = vec![];
-        for command in Command::all_in(&record.commands) {
+        let mut spans = vec![];
+        for (span, command) in Command::spans_in(&record.commands) {
             let command = command?;
             if let Command::Rules(entry) = &command {
                 entry.check_given_form(genesis.cluster, &mut signatures)?;
             }
             commands.push(command);
+            spans.push(span);
         }
         all_valid(&Verifier::default().verify(&signatures))?;
         let position = Position { term: record.term, index: record.index };
-        Ok(Self { entry: LogEntry { position, commands: record.commands }, commands })
+        Ok(Self { entry: LogEntry { position, commands: record.commands }, commands, spans })
     }
 }
 
@@ -235,14 +240,19 @@ async fn finish(writing: &mut Option<JoinHandle<io::Result<()>>>) -> io::Result<
 /// Returns the checkpoint that is due after `entry`, and what it must wait for.
 fn apply(
     machine: &Machine,
-    CheckedEntry { entry, commands }: CheckedEntry,
+    CheckedEntry { entry, commands, spans }: CheckedEntry,
     witness: Option<&dyn Witness>,
 ) -> io::Result<Option<(Checkpoint, Option<Durable>)>> {
     let (mut checkpoints, index) = (vec![], entry.position.index);
     let tell = |effects: &[Effects], events: &[Event], rules: &mut LiveRules| {
         witness.map_or(Ok(()), |it| it.record(&describe(index, &commands, effects, events), rules))
     };
-    machine.apply_commands(&entry, commands.iter().map(Ok), &mut checkpoints, tell)?;
+    machine.apply_commands(
+        &entry,
+        spans.into_iter().zip(&commands).map(Ok),
+        &mut checkpoints,
+        tell,
+    )?;
     let Some(checkpoint) = checkpoints.pop() else { return Ok(None) };
     let durable = witness.map(|witness| witness.flush(&mut machine.rules())).transpose()?;
     Ok(Some((checkpoint, durable)))

@@ -38,18 +38,13 @@ impl Command {
         claims.collect()
     }
 
-    /// Whether it has [sealed](tollgate_protocol::Sealed) evidence, in either form.
-    pub fn is_sealed(&self) -> bool {
-        matches!(self, Self::Rules(Entry::Transactions { batch, .. }) if batch.body.is_sealed())
-    }
-
     /// The commands in `bytes`, up to the first that is none.
     pub fn all_in(bytes: &[u8]) -> impl Iterator<Item = Result<Self, Refusal>> {
         Self::spans_in(bytes).map(|(_, command)| command)
     }
 
     /// The same, each with where it lies in `bytes`.
-    pub(super) fn spans_in(
+    pub(crate) fn spans_in(
         bytes: &[u8],
     ) -> impl Iterator<Item = (Range<usize>, Result<Self, Refusal>)> {
         let mut end = 0;

@@ -21,6 +21,7 @@ mod withholding;
 
 use std::borrow::Borrow;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,7 @@ pub use self::lineage::{Fate, Lineage};
 pub use self::replay::{Change, with_changes};
 pub use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
+use self::withholding::PublicForm;
 pub use self::withholding::{
     lacks_evidence, link_record, withhold_commands, withhold_records, withhold_rows,
 };
@@ -371,13 +373,14 @@ impl Machine {
             self.halt.stop(why.clone());
             io::Error::other(why)
         };
-        let commands = Command::all_in(&entry.commands).map(|command| command.map_err(broken));
+        let commands = Command::spans_in(&entry.commands);
+        let commands = commands.map(|(span, command)| Ok((span, command.map_err(broken)?)));
         let mut signers = vec![];
         let commands = commands.inspect(|command| match command {
-            Ok(Command::Rules(Entry::Transactions { batch, .. })) => {
+            Ok((_, Command::Rules(Entry::Transactions { batch, .. }))) => {
                 signers.push(Some(batch.signer))
             }
-            Ok(Command::Rules(_)) => signers.push(None),
+            Ok((_, Command::Rules(_))) => signers.push(None),
             _ => {}
         });
         let effects = self.apply_commands(entry, commands, checkpoints, |_, _, _| Ok(()))?;
@@ -387,24 +390,24 @@ impl Machine {
         Ok(AppliedEntry { receipts: ReceiptTree::new(entry.position.index, receipts), effects })
     }
 
-    /// Applies the `commands` that `entry` holds, and tells `witness` what came of them.
+    /// Applies the `commands` that `entry` holds, each after its place there, and tells `witness` what came of them.
     pub fn apply_commands(
         &self,
         entry: &LogEntry,
-        commands: impl Iterator<Item = io::Result<impl Borrow<Command>>>,
+        commands: impl Iterator<Item = io::Result<(Range<usize>, impl Borrow<Command>)>>,
         checkpoints: &mut Vec<Checkpoint>,
         witness: impl FnOnce(&[Effects], &[Event], &mut Rules<Buffer>) -> io::Result<()>,
     ) -> io::Result<Vec<Effects>> {
         let (mut effects, mut hash) = (vec![], false);
         let mut is_common = false;
-        let mut is_sealed = false;
+        let mut public = PublicForm::of(&entry.commands);
         let mut time = Duration::ZERO;
         let grace_periods = |rules: &Rules<Buffer>| rules.grace_ms() / HEAD_PERIOD_MS;
         let grace_before = grace_periods(&self.rules());
         let _applying = timing::Applying::entry(entry.position.index);
         for command in commands {
-            let command = command?;
-            is_sealed |= command.borrow().is_sealed();
+            let (span, command) = command?;
+            public.withhold(span, command.borrow());
             match command.borrow() {
                 Command::Rules(command) => effects.push(self.apply_command(command, &mut time)),
                 Command::HashState => (hash, is_common) = (true, true),
@@ -413,9 +416,7 @@ impl Machine {
             }
         }
         self.meters.log_bytes.add(entry.commands.len() as u64);
-        // Most entries have no evidence, and need not be decoded again to find that out.
-        let public =
-            if is_sealed { withhold_commands(&entry.commands) } else { entry.commands[..].into() };
+        let public = public.finish();
 
         let mut rules = self.rules();
         let (events, insiders) = rules.news();

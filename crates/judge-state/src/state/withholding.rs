@@ -2,6 +2,7 @@
 //! replaced by its seal. The hash chain covers this form.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -15,24 +16,47 @@ use crate::host::Row;
 /// An entry's `commands` without their evidence. It is the same for both forms of an entry. Bytes that are no
 /// command stay as they are.
 pub fn withhold_commands(commands: &[u8]) -> Cow<'_, [u8]> {
-    let mut public = Vec::new();
-    let mut copied = 0;
+    let mut public = PublicForm::of(commands);
     for (span, command) in Command::spans_in(commands) {
-        if let Ok(Command::Rules(Entry::Transactions { batch, skipped })) = command
+        command.iter().for_each(|command| public.withhold(span.clone(), command));
+    }
+    public.finish()
+}
+
+/// Makes the same out of commands that are being decoded anyway.
+pub(super) struct PublicForm<'a> {
+    commands: &'a [u8],
+    /// The public form of the first `copied` bytes.
+    public: Vec<u8>,
+    copied: usize,
+}
+
+impl<'a> PublicForm<'a> {
+    pub fn of(commands: &'a [u8]) -> Self {
+        Self { commands, public: Vec::new(), copied: 0 }
+    }
+
+    /// Takes the next command, which was decoded from `span`.
+    pub fn withhold(&mut self, span: Range<usize>, command: &Command) {
+        if let Command::Rules(Entry::Transactions { batch, skipped }) = command
             && let Cow::Owned(body) = batch.body.withheld()
         {
-            public.extend(&commands[copied..span.start]);
-            let batch = LoggedBatch { body, ..batch };
-            let command = Command::Rules(Entry::Transactions { batch, skipped });
-            command.serialize(&mut public).expect("writing to memory cannot fail");
-            copied = span.end;
+            self.public.reserve(self.commands.len().saturating_sub(self.public.len()));
+            self.public.extend(&self.commands[self.copied..span.start]);
+            let batch = LoggedBatch { body, ..*batch };
+            let command = Command::Rules(Entry::Transactions { batch, skipped: skipped.clone() });
+            command.serialize(&mut self.public).expect("writing to memory cannot fail");
+            self.copied = span.end;
         }
     }
-    if copied == 0 {
-        return commands.into();
+
+    pub fn finish(mut self) -> Cow<'a, [u8]> {
+        if self.copied == 0 {
+            return self.commands.into();
+        }
+        self.public.extend(&self.commands[self.copied..]);
+        self.public.into()
     }
-    public.extend(&commands[copied..]);
-    public.into()
 }
 
 /// The same for each of `records`. None if they have no evidence.
