@@ -13,16 +13,19 @@
 //! All this follows from the log and its time, so replicas agree. But it is no part of the state. A
 //! replica that starts from a snapshot takes the disputes in it for public.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 
-use crate::{AnswerNo, Event, Fingerprint, GameParams, LogTime, PartyKey, Side, Topics};
+use crate::{
+    AnswerNo, AssertionView, Event, Fingerprint, GameParams, LogTime, PartyKey, Side, Topics,
+};
 
 /// The leader, and the followers that would step in for it one after another.
 pub const FIRST_CHALLENGERS: u32 = 4;
 /// Each subscriber may have to look through them for each event.
 const MOST_INSIDERS: usize = 16;
+/// The challenge, six dissections and the pick of a step.
+const USUAL_ASSERTIONS: usize = 8;
 /// What all private disputes may hold between them.
 const MOST_HELD_BYTES: usize = 48 << 20;
 /// About so much is told again with one entry, since an event batch holds whole entries.
@@ -51,21 +54,31 @@ pub struct Addressed {
 /// A subscriber's rank is the place of its first key among the insiders, or else their number.
 #[derive(Clone, Debug)]
 struct Audience {
-    insiders: Arc<[PartyKey]>,
-    /// The [`bit`] of each, which spares most subscribers a look at the keys.
-    bits: u64,
+    /// The first `count` are the insiders'.
+    tags: [Tag; MOST_INSIDERS],
+    count: u8,
     ranks: Range<u8>,
 }
 
-fn bit(key: &PartyKey) -> u64 {
-    1 << (key.0[0] % 64)
+/// Two bytes of a key, so that an event carries its audience and points to nothing. A subscriber whose key has
+/// an insider's tag is told all that the insider is. That harms nobody, since anyone may subscribe under any key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Tag(u16);
+
+impl Tag {
+    fn of(key: &PartyKey) -> Self {
+        Self(u16::from_be_bytes([key.0[2], key.0[3]]))
+    }
+
+    /// Spares most subscribers a search among their tags.
+    fn bit(self) -> u64 {
+        1 << (self.0 % 64)
+    }
 }
 
-/// The memory that an assertion's `event` holds.
-fn size(event: &Event) -> usize {
-    let cuts =
-        if let Event::Asserted { assertion, .. } = event { assertion.dissection.len() } else { 0 };
-    size_of::<Event>() + cuts * size_of::<Fingerprint>()
+/// The memory that the event of an `assertion` holds.
+fn size(assertion: &AssertionView) -> usize {
+    size_of::<Event>() + assertion.dissection.len() * size_of::<Fingerprint>()
 }
 
 impl Addressed {
@@ -78,12 +91,14 @@ impl Addressed {
 impl Topics {
     /// Says which events a subscriber to these topics is sent.
     pub fn filter(&self) -> impl Fn(&Addressed) -> bool {
-        let bits = self.challengers.iter().map(bit).fold(0, |bits, bit| bits | bit);
+        let mut tags = Vec::from_iter(self.challengers.iter().map(Tag::of));
+        tags.sort_unstable();
+        let bits = tags.iter().fold(0, |bits, tag| bits | tag.bit());
         move |addressed| {
             let event = &addressed.event;
             match &addressed.audience {
                 Some(audience) if bits != 0 && self.games && !self.include_for_servers(event) => {
-                    audience.ranks.contains(&audience.rank(&self.challengers, bits))
+                    audience.ranks.contains(&audience.rank(&tags, bits))
                 }
                 _ => !addressed.is_repeat() && self.include(event),
             }
@@ -92,17 +107,28 @@ impl Topics {
 }
 
 impl Audience {
-    fn rank(&self, keys: &BTreeSet<PartyKey>, bits: u64) -> u8 {
-        let candidates = if self.bits & bits == 0 { &[] } else { &self.insiders[..] };
-        let first = candidates.iter().position(|insider| keys.contains(insider));
-        first.unwrap_or(self.insiders.len()) as u8
+    fn insiders(&self) -> &[Tag] {
+        &self.tags[..self.count.into()]
+    }
+
+    /// That of a subscriber with these sorted `tags`, which have these `bits`.
+    fn rank(&self, tags: &[Tag], bits: u64) -> u8 {
+        let is_own = |tag: &Tag| tag.bit() & bits != 0 && tags.binary_search(tag).is_ok();
+        self.insiders().iter().position(is_own).map_or(self.count, |first| first as u8)
+    }
+
+    fn admit(&mut self, insider: Tag) {
+        self.tags[usize::from(self.count)] = insider;
+        self.count += 1;
+        self.ranks.end += 1;
     }
 }
 
 /// The disputes that have not been told to everybody.
 pub struct Audiences {
     window_ms: u64,
-    disputes: BTreeMap<AnswerNo, Dispute>,
+    /// Nothing goes through it in order, so replicas agree.
+    disputes: HashMap<AnswerNo, Dispute>,
     held_bytes: usize,
     /// When each dispute is a window old. Both lists are in order of time.
     ages: VecDeque<(LogTime, AnswerNo)>,
@@ -115,8 +141,9 @@ struct Dispute {
     /// That of its next event, while it is private.
     audience: Audience,
     is_public: bool,
-    /// Those that were made while it was private.
-    assertions: Vec<Event>,
+    /// Those that were made while it was private, and the server on whose answer they are.
+    assertions: Vec<AssertionView>,
+    server: Option<PartyKey>,
     stalls_at: Option<LogTime>,
 }
 
@@ -132,7 +159,7 @@ impl Audiences {
     pub fn new(settings: &GameParams) -> Self {
         Self {
             window_ms: settings.response_window_ms,
-            disputes: BTreeMap::new(),
+            disputes: HashMap::new(),
             held_bytes: 0,
             ages: VecDeque::new(),
             stalls: VecDeque::new(),
@@ -168,11 +195,17 @@ impl Audiences {
     }
 
     fn admit(&mut self, now: LogTime, Insider { answer, challenger, is_leader }: Insider) {
+        let tag = Tag::of(&challenger);
         if is_leader {
-            let audience =
-                Audience { insiders: [challenger].into(), bits: bit(&challenger), ranks: 0..1 };
-            let dispute =
-                Dispute { audience, is_public: false, assertions: Vec::new(), stalls_at: None };
+            let mut audience = Audience { tags: <_>::default(), count: 0, ranks: 0..0 };
+            audience.admit(tag);
+            let dispute = Dispute {
+                audience,
+                is_public: false,
+                assertions: Vec::with_capacity(USUAL_ASSERTIONS),
+                server: None,
+                stalls_at: None,
+            };
             // A repeat from an earlier contest would be taken for this one's.
             if self.disputes.contains_key(&answer) {
                 self.forget(answer);
@@ -182,32 +215,31 @@ impl Audiences {
             return self.ages.push_back((now.after(self.window_ms), answer));
         }
         let Some(dispute) = self.disputes.get_mut(&answer) else { return };
-        let Audience { insiders, bits, ranks } = &mut dispute.audience;
-        if dispute.is_public || insiders.contains(&challenger) {
+        let audience = &mut dispute.audience;
+        if dispute.is_public || audience.insiders().contains(&tag) {
             return;
         }
-        if insiders.len() == MOST_INSIDERS {
+        if audience.insiders().len() == MOST_INSIDERS {
             return self.make_public(answer);
         }
         if !dispute.assertions.is_empty() {
             let assertions = dispute.assertions.len();
-            self.repeats.push_back(Repeat { answer, rank: ranks.end, assertions });
+            self.repeats.push_back(Repeat { answer, rank: audience.ranks.end, assertions });
         }
-        *insiders = insiders.iter().copied().chain([challenger]).collect();
-        *bits |= bit(&challenger);
-        ranks.end += 1;
+        audience.admit(tag);
     }
 
     fn note(&mut self, now: LogTime, event: &Event) -> Option<Audience> {
         let answer = event.answer();
         match event {
-            Event::Asserted { assertion, .. } => {
+            Event::Asserted { assertion, server, .. } => {
                 if self.held_bytes > MOST_HELD_BYTES {
                     self.make_public(answer);
                 }
                 let dispute = self.disputes.get_mut(&answer).filter(|it| !it.is_public)?;
-                self.held_bytes += size(event);
-                dispute.assertions.push(event.clone());
+                self.held_bytes += size(assertion);
+                dispute.assertions.push(assertion.clone());
+                dispute.server = Some(*server);
                 let awaits_challenger =
                     assertion.side == Side::Server || assertion.interval.lone_step().is_some();
                 dispute.stalls_at = awaits_challenger.then(|| now.after(self.window_ms / 10));
@@ -247,9 +279,10 @@ impl Audiences {
         let Some(dispute) = self.disputes.get(&answer) else { return 0 };
         let missed = dispute.assertions.iter().take(assertions);
         let audience = Some(Audience { ranks: rank..rank + 1, ..dispute.audience.clone() });
-        let address =
-            |event: &Event| Addressed { event: event.clone(), audience: audience.clone() };
-        told.extend(missed.clone().map(address));
+        told.extend(missed.clone().cloned().filter_map(|assertion| {
+            let event = Event::Asserted { answer, server: dispute.server?, assertion };
+            Some(Addressed { event, audience: audience.clone() })
+        }));
         let bytes = missed.map(size).sum();
         if rank == dispute.audience.ranks.end {
             self.forget(answer);
