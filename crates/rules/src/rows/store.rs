@@ -1,17 +1,21 @@
 //! The rows in which the state outlives memory.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{PROOFS_TABLE, encoded_len};
+use tollgate_protocol::PROOFS_TABLE;
 
 /// No row has a longer key. An answer's number, an assertion's and a whole hash fit in it.
 pub const MAX_KEY_BYTES: usize = 48;
 
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
+
+/// More than any row that a check writes.
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 /// The row of [`Table::Singles`] that holds the first answer whose tokens have yet to be pruned or spared.
 pub const FIRST_TOKENS: &[u8] = b"first tokens";
@@ -154,10 +158,17 @@ pub(crate) trait Rows: Store {
 impl<S: Store + ?Sized> Rows for S {}
 
 pub(crate) fn encode_row(value: &impl BorshSerialize) -> Bytes {
-    // A row may wait long in a buffer, and must not hold on to spare room there.
-    let mut row = Vec::with_capacity(encoded_len(value));
-    value.serialize(&mut row).expect("writing to memory cannot fail");
-    let row = Bytes::from(row);
+    thread_local! {
+        static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    }
+    // A row may wait long in the store's memory, and must not hold on to spare room there. To copy it is
+    // quicker than to work its length out first.
+    let row = BUFFER.with_borrow_mut(|buffer| {
+        buffer.clear();
+        buffer.shrink_to(KEPT_BUFFER_BYTES);
+        value.serialize(buffer).expect("writing to memory cannot fail");
+        Bytes::copy_from_slice(buffer)
+    });
     charge(Unit::CodedByte, row.len());
     row
 }
