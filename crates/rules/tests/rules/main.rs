@@ -55,6 +55,7 @@ mod seats;
 mod second_games;
 mod speeds;
 mod standbys;
+mod sums;
 mod tariffs;
 mod timeouts;
 mod toy;
