@@ -5,35 +5,29 @@ use tollgate_protocol::{Event, Insider};
 use crate::rows::blocks::Blocks;
 
 #[derive(Default)]
-pub(crate) struct EventBuffer(Blocks<Item>);
-
-enum Item {
-    Event(Event),
-    Insider(Insider),
+pub(crate) struct EventBuffer {
+    events: Blocks<Event>,
+    insiders: Blocks<Insider>,
+    len: u64,
 }
 
 impl EventBuffer {
     pub fn len(&self) -> u64 {
-        self.0.len().into()
+        self.len
     }
 
+    #[inline]
     pub fn push(&mut self, event: Event) {
-        self.0.push(Item::Event(event));
+        self.events.push(event);
+        self.len += 1;
     }
 
     pub fn push_insider(&mut self, insider: Insider) {
-        self.0.push(Item::Insider(insider));
+        self.insiders.push(insider);
+        self.len += 1;
     }
 
     pub fn unpack(self) -> (Vec<Event>, Vec<Insider>) {
-        let mut events = Vec::with_capacity(self.0.len() as usize);
-        let mut insiders = Vec::new();
-        for item in self.0.into_items() {
-            match item {
-                Item::Event(event) => events.push(event),
-                Item::Insider(insider) => insiders.push(insider),
-            }
-        }
-        (events, insiders)
+        (self.events.into_vec(), self.insiders.into_vec())
     }
 }

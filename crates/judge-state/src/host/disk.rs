@@ -128,10 +128,6 @@ impl Key {
         padded.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
         Self { padded, len: bytes.len() as u8 }
     }
-
-    fn rank(&self) -> ([u128; 3], u8) {
-        (self.padded.map(u128::from_be_bytes), self.len)
-    }
 }
 
 impl Deref for Key {
@@ -144,7 +140,9 @@ impl Deref for Key {
 
 impl Ord for Key {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.rank().cmp(&other.rank())
+        let part = |key: &Self, place: usize| u128::from_be_bytes(key.padded[place]);
+        let parts = |place| part(self, place).cmp(&part(other, place));
+        parts(0).then_with(|| parts(1)).then_with(|| parts(2)).then(self.len.cmp(&other.len))
     }
 }
 

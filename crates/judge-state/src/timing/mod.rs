@@ -28,7 +28,7 @@ use crate::host::Cpu;
 use crate::metrics::{CheckId, Metrics};
 
 thread_local! {
-    static DISK_READS: Cell<DiskReads> = Cell::default();
+    static DISK_READS: Cell<DiskReads> = const { Cell::new(DiskReads::NONE) };
     /// The check that the thread is making, while it applies an entry.
     static CHECK: Cell<Option<CheckId>> = const { Cell::new(None) };
 }
@@ -54,11 +54,15 @@ impl Drop for Applying {
 }
 
 /// How often a thread has asked the disk for a row, and the wall time and processor time that it took.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct DiskReads {
     count: u64,
     time: Duration,
     used: Duration,
+}
+
+impl DiskReads {
+    const NONE: Self = Self { count: 0, time: Duration::ZERO, used: Duration::ZERO };
 }
 
 /// Calls `read`, which asks the disk for rows that may or may not be in a cache there. Its processor
@@ -149,18 +153,20 @@ impl<'a> Stopwatch<'a> {
     }
 
     /// A check has ended.
+    #[inline]
     pub fn lap(&mut self) {
-        if let Some(laps) = &mut self.laps {
-            let reading = laps.lap(self.subject);
-            self.record(reading);
+        if self.laps.is_some() {
+            self.record_lap();
         }
         self.dearest_ns = self.dearest_ns.max(self.work.lap());
-        if let count @ 1.. = self.take_disk_reads().count {
-            self.meters.disk_reads_in_checks.add(count);
+        if self.has_read_disk() {
+            self.meters.disk_reads_in_checks.add(self.take_disk_reads().count);
         }
     }
 
-    fn record(&mut self, reading: Duration) {
+    fn record_lap(&mut self) {
+        let Some(laps) = &mut self.laps else { return };
+        let reading = laps.lap(self.subject);
         self.meters.checks.record(reading);
         if let Some(check @ (index, place)) = CHECK.get() {
             CHECK.set(Some((index, place + 1)));
@@ -179,6 +185,11 @@ impl<'a> Stopwatch<'a> {
             Some(_) => self.total,
             None => self.cpu.thread_time().saturating_sub(self.started),
         }
+    }
+
+    #[inline]
+    fn has_read_disk(&self) -> bool {
+        DISK_READS.with(|reads| reads.get().count) != self.disk_reads.count
     }
 
     fn take_disk_reads(&mut self) -> DiskReads {
@@ -203,6 +214,7 @@ impl Observer for Stopwatch<'_> {
         }
     }
 
+    #[inline]
     fn checked(&mut self) {
         self.lap();
     }

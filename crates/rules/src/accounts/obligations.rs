@@ -30,7 +30,7 @@ struct Entry {
 /// What some answers on one model add to the obligations of their server, or of a challenger.
 #[derive(Clone, Copy)]
 pub(crate) struct Burden {
-    pub model: ModelNo,
+    model: ModelNo,
     pub count: u64,
     pub load_us: u128,
     last_window_closes_at: LogTime,
@@ -46,15 +46,15 @@ impl Burden {
         }
     }
 
-    /// Both together. They must be on the same model.
-    pub fn and(self, other: Self) -> Self {
-        assert_eq!(self.model, other.model, "obligations are counted by model");
-        Self {
+    /// Both together, if they are on the same model.
+    #[inline]
+    pub fn and(self, other: Self) -> Option<Self> {
+        (self.model == other.model).then(|| Self {
             model: self.model,
             count: self.count + other.count,
             load_us: self.load_us + other.load_us,
             last_window_closes_at: self.last_window_closes_at.max(other.last_window_closes_at),
-        }
+        })
     }
 }
 

@@ -135,18 +135,23 @@ impl State {
     /// Fails if taking `side` on `answer` would put `party` past the cap for its declared speed. The cap
     /// keeps its deadlines within the horizon.
     pub fn check_cap(&self, party: AccountNo, side: Side, answer: &Answer) -> Result<(), Refusal> {
-        match self.load_over_cap(party, answer.worst_move(side)) {
-            Some(load) => Err(Refusal::OverCap { needed: self.genesis.settings.least_speed(load) }),
-            None => Ok(()),
+        let settings = &self.genesis.settings;
+        let account = &self.ledger[party];
+        let load = Work(account.obligations.load().0.saturating_add(answer.worst_move(side).0));
+        if load > settings.cap(account.clock.speed) {
+            return Err(Refusal::OverCap { needed: settings.least_speed(load) });
         }
+        Ok(())
     }
 
-    /// The party's load with so much `added`, if that is past its cap.
-    #[inline]
-    pub fn load_over_cap(&self, party: AccountNo, added: Work) -> Option<Work> {
+    /// The least further load, in microseconds, that [`check_cap`](Self::check_cap) would refuse the party.
+    pub fn load_past_cap(&self, party: AccountNo) -> u128 {
         let account = &self.ledger[party];
-        let load = Work(account.obligations.load().0.saturating_add(added.0));
-        (load > self.genesis.settings.cap(account.clock.speed)).then_some(load)
+        match self.genesis.settings.cap(account.clock.speed) {
+            // A load saturates there.
+            Work(u64::MAX) => u128::MAX,
+            Work(cap) => (cap + 1).saturating_sub(account.obligations.load().0).into(),
+        }
     }
 
     fn file(&mut self, answer: &Answer) {

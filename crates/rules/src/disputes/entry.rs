@@ -9,7 +9,7 @@ use tollgate_protocol::{
 use crate::Quote;
 use crate::accounts::obligations::Burden;
 use crate::answers::answer::Answer;
-use crate::clock::{AnswerAllowance, narrow};
+use crate::clock::AnswerAllowance;
 use crate::disputes::backups::Backups;
 use crate::disputes::dispute::Dispute;
 use crate::disputes::players::{
@@ -26,28 +26,18 @@ pub(crate) struct Challenger {
     reads_all: bool,
 }
 
-/// Games that one challenger has started on one model, summed until they are [booked](State::book) to its account.
-#[derive(Clone, Copy)]
-pub(crate) struct NewGames {
+/// The games that one challenger starts as a backup, summed until they are [booked](State::book) to its account.
+/// No other rule may run in between.
+pub(crate) struct Tab {
     party: AccountNo,
+    /// Its free stake before these games.
+    stake: Credits,
+    /// The load that would take it past its cap.
+    over_cap_us: u128,
     at_risk: Credits,
     fees: Credits,
-    burden: Burden,
-}
-
-impl NewGames {
-    fn one(party: AccountNo, answer: &Answer, at_risk: Credits, fee: Credits) -> Self {
-        Self { party, at_risk, fees: fee, burden: Burden::of(Side::Challenger, answer) }
-    }
-
-    fn and(self, other: Self) -> Self {
-        Self {
-            party: self.party,
-            at_risk: self.at_risk + other.at_risk,
-            fees: self.fees + other.fees,
-            burden: self.burden.and(other.burden),
-        }
-    }
+    /// The games are all on one model.
+    burden: Option<Burden>,
 }
 
 impl State {
@@ -96,7 +86,7 @@ impl State {
         dispute.deposits.extend(current.is_none().then_some(deposit));
         dispute.challenges += 1;
         let fee = dispute.deposit(challenge, deposit.fees).fee;
-        self.book(NewGames::one(challenger, &dispute.answer, at_risk, fee));
+        self.start_games(challenger, at_risk, fee, Burden::of(Side::Challenger, &dispute.answer));
         dispute.fees_advanced += fee;
         if refunds {
             self.refund(&mut dispute.answer, challenger);
@@ -110,54 +100,67 @@ impl State {
         Ok(effect)
     }
 
+    /// An empty tab, if the challenger may challenge any answer. Neither bonds nor fees change that.
+    pub fn open_tab(&self, Challenger { account, reads_all }: Challenger) -> Option<Tab> {
+        let party = self.bonded(account).ok().filter(|_| reads_all)?;
+        Some(Tab {
+            party,
+            stake: self.ledger[party].funds().stake,
+            over_cap_us: self.load_past_cap(party),
+            at_risk: Credits::ZERO,
+            fees: Credits::ZERO,
+            burden: None,
+        })
+    }
+
     /// Does what [`challenge`](Self::challenge) would, if that is only to add a backup to a dispute in which no
-    /// deferred work is due. Most of a storm's checks are such. Otherwise it changes nothing.
-    ///
-    /// It reads no row, and adds the game to the challenger's `unbooked` ones. The caller must [book](Self::book)
-    /// those before any other rule runs.
+    /// deferred work is due. Most of a storm's checks are such. Otherwise it changes nothing. It reads no row.
     #[inline]
     pub fn add_backup(
         &mut self,
         dispute: &mut Dispute,
-        Challenger { account: signer, reads_all }: Challenger,
+        tab: &mut Tab,
         refunds: bool,
-        unbooked: &mut Option<NewGames>,
     ) -> Option<Effect> {
-        // Neither bonds nor fees change whether a party is bonded.
-        let party = self.bonded(signer).ok().filter(|_| reads_all)?;
         let (answer, now) = (&dispute.answer, self.head.now);
         let (place, deposit) = dispute.current_deposit(self.head.terms_version)?;
-        let is_plain = dispute.sole_lead().is_some_and(|lead| account(lead) != party)
+        let at_risk = tab.at_risk + deposit.bond + deposit.reserve;
+        let is_plain = dispute.sole_lead().is_some_and(|lead| account(lead) != tab.party)
             && answer.audit.is_none()
             && now < answer.window_closes_at
             && dispute.alarm.is_some_and(|alarm| now < alarm)
-            && unbooked.is_none_or(|earlier| earlier.burden.model == answer.model);
-        if !is_plain {
-            return None;
-        }
-        let game = NewGames::one(party, answer, deposit.bond + deposit.reserve, deposit.fee);
-        let games = unbooked.map_or(game, |earlier| earlier.and(game));
+            && at_risk <= tab.stake;
+        let burden = Burden::of(Side::Challenger, answer);
+        let burden = tab.burden.map_or(Some(burden), |earlier| earlier.and(burden));
+        let burden = burden.filter(|_| is_plain)?;
         let challenge = Challenge {
             deposit: place,
             rank: dispute.challenges,
-            is_over_cap: self.load_over_cap(party, narrow(games.burden.load_us)).is_some(),
+            is_over_cap: burden.load_us >= tab.over_cap_us,
             is_backed_by_seat: false,
         };
-        let is_covered = games.at_risk <= self.ledger[party].funds().stake;
-        let effect =
-            is_covered.then(|| self.follow(dispute, challenger_id(party, 0), challenge))??;
+        let effect = self.follow(dispute, challenger_id(tab.party, 0), challenge)?;
 
-        *unbooked = Some(games);
+        tab.at_risk = at_risk;
+        tab.fees += deposit.fee;
+        tab.burden = Some(burden);
         dispute.challenges += 1;
         dispute.fees_advanced += deposit.fee;
-        if refunds {
-            self.refund(&mut dispute.answer, party);
+        if refunds && dispute.answer.refunded_by.is_none() {
+            self.refund(&mut dispute.answer, tab.party);
         }
         Some(effect)
     }
 
-    /// Locks the bonds and reserves of new games, burns their first fees, and counts them.
-    pub fn book(&mut self, NewGames { party, at_risk, fees, burden }: NewGames) {
+    /// Moves the money for the games on a tab.
+    pub fn book(&mut self, tab: Option<Tab>) {
+        if let Some(Tab { party, at_risk, fees, burden: Some(burden), .. }) = tab {
+            self.start_games(party, at_risk, fees, burden);
+        }
+    }
+
+    /// Locks the bonds and reserves of a party's new games, burns their first fees, and counts them.
+    fn start_games(&mut self, party: AccountNo, at_risk: Credits, fees: Credits, burden: Burden) {
         self.ledger.lock(party, at_risk);
         self.ledger.charge_fee(party, fees);
         self.ledger[party].obligations.open_all(Side::Challenger, burden);
@@ -193,7 +196,7 @@ impl State {
     }
 
     /// Puts a challenger among the backups, if it can be one and is not yet.
-    #[inline]
+    #[inline(always)]
     fn follow(
         &mut self,
         dispute: &mut Dispute,

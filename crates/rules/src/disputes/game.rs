@@ -40,22 +40,23 @@ impl<S: Store> Rules<S> {
         mut tell: impl FnMut(Result<Effect, Refusal>),
     ) {
         let who = self.state.challenger(signer);
-        let mut unbooked = None;
+        let mut tab = self.state.open_tab(who);
         for (done, &answer) in answers.iter().enumerate() {
             if done > 0 {
                 observer.checked();
             }
             self.prefetch_challenges(answers, done);
             let state = &mut self.state;
-            let follow = |dispute: &mut _| state.add_backup(dispute, who, refunds, &mut unbooked);
+            let follow = |dispute: &mut _| state.add_backup(dispute, tab.as_mut()?, refunds);
             if let Some(effect) = self.dispute_cache.add_backup(answer, follow) {
                 tell(Ok(effect));
                 continue;
             }
-            unbooked.take().into_iter().for_each(|games| self.state.book(games));
+            self.state.book(tab);
             tell(self.play(answer, observer, |state, it| state.challenge(it, who, refunds, 0)));
+            tab = self.state.open_tab(who);
         }
-        unbooked.into_iter().for_each(|games| self.state.book(games));
+        self.state.book(tab);
     }
 }
 

@@ -158,13 +158,12 @@ impl DisputeCache {
     pub(super) fn prefetch_head(&self, no: AnswerNo) {
         let Some(held) = self.held.get(no) else { return };
         prefetch_bytes(held, std::mem::offset_of!(Held, dispute.answer));
-        let Answer { audit, window_closes_at, worst_moves, model, refunded_by, .. } =
-            &held.dispute.answer;
-        prefetch_line(audit);
-        prefetch_line(window_closes_at);
-        prefetch_line(&worst_moves[1]);
-        prefetch_line(model);
-        prefetch_line(refunded_by);
+        let answer = &held.dispute.answer;
+        prefetch_line(&answer.audit);
+        prefetch_line(&answer.window_closes_at);
+        prefetch_line(&answer.worst_moves[1]);
+        prefetch_line(&answer.model);
+        prefetch_line(&answer.refunded_by);
     }
 
     /// Reads the dispute over answer `no`, if that has ever been challenged or drawn.

@@ -15,6 +15,7 @@ impl<T> Blocks<T> {
         len.try_into().expect("memory runs out first")
     }
 
+    #[inline]
     pub fn push(&mut self, item: T) {
         if self.0.last().is_none_or(|block| block.len() == BLOCK_ITEMS) {
             // Whole from the start, so that its memory is first touched an item at a time.
@@ -23,8 +24,13 @@ impl<T> Blocks<T> {
         self.0.last_mut().expect("there is a block with room").push(item);
     }
 
-    pub fn into_items(self) -> impl Iterator<Item = T> {
-        self.0.into_iter().flatten()
+    pub fn into_vec(self) -> Vec<T> {
+        let len = self.len() as usize;
+        let mut blocks = self.0.into_iter();
+        let mut items = blocks.next().unwrap_or_default();
+        items.reserve_exact(len - items.len());
+        blocks.for_each(|mut block| items.append(&mut block));
+        items
     }
 }
 
