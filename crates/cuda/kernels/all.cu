@@ -2,7 +2,7 @@
 //
 // Only `hardware/` differs between Hopper, older GPUs and the emulator.
 //
-// There are two modules. The one with BLOCKS defined is for models whose weights are in blocks.
+// There are two modules. The one with BLOCKS defined is for every precision but `+rows`.
 
 using u8 = unsigned char;
 using i8 = signed char;

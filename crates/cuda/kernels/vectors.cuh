@@ -5,20 +5,31 @@
 #include "layout.cuh"
 #include "project.cuh"
 
+// The last parameter of whatever sets an input. It is zero unless the model has inputs of 8 bits.
+#ifdef BLOCKS
+#include "byte_inputs.cuh"
+#define SPAN_PARAMETER , u32 span
+#define SPAN_ARGUMENT , span
+#else
+#define SPAN_PARAMETER
+#define SPAN_ARGUMENT
+#endif
+
 #define FOR_EACH_FOUR(column, width) for (u32 column = 4 * threadIdx.x; column < (width); column += 4 * blockDim.x)
 
 // The block's vector. A thread touches only the columns that `FOR_EACH_FOUR` gives it.
 DEVICE Four& held(u32 column) { return ((Four*)shared_memory())[column / 4]; }
 
 // Narrows the activations that `compute` gives into `input`. A game needs to see them, and passes `copy`.
-template <class Compute> DEVICE void set_input(Input input, u32 width, i32* copy, Compute compute) {
+template <class Compute> DEVICE void set_input(Input input, u32 width, i32* copy SPAN_PARAMETER, Compute compute) {
 #ifdef BLOCKS
     u64 squares = 0;
     FOR_EACH_FOUR(column, width) {
         const Four four = held(column) = compute(column);
+        if (copy) *(Four*)(copy + column) = four;
         UNROLL for (u32 i = 0; i < 4; i++) squares += coarse_square(four.at[i]);
     }
-    const u32 shift = length_shift(across_block(squares, Sum()));
+    const u32 shift = span ? code_input(&held(0), width / 4, span) : length_shift(across_block(squares, Sum()));
 #else
     u32 largest = 0;
     u64 sum = 0;
@@ -36,8 +47,12 @@ template <class Compute> DEVICE void set_input(Input input, u32 width, i32* copy
     if (threadIdx.x == 0) input.shifts[blockIdx.x] = shift;
     FOR_EACH_FOUR(column, width) {
         Four four = held(column);
+#ifdef BLOCKS
+        UNROLL for (u32 i = 0; i < 4; i++) four.at[i] = narrow(four.at[i], span ? 0 : shift);
+#else
         if (copy) *(Four*)(copy + column) = four;
         UNROLL for (u32 i = 0; i < 4; i++) four.at[i] = narrow(four.at[i], shift);
+#endif
         const Planes planes = split(four);
         u32* low = (u32*)input.low_bytes(blockIdx.x, column);
         low[0] = planes.low ^ 0x80808080;
@@ -93,7 +108,7 @@ DEVICE Normaliser normaliser_of_block(u64 squares, u32 unpadded_width, u32 epsil
 
 // First adds `change` to the residual stream, if it has any parts.
 KERNEL(1024, 2) normalise(Activations change, i32* residuals, const i32* gains, u32 width, u32 unpadded_width,
-                          u32 epsilon_q32, Input input, i32* copy) {
+                          u32 epsilon_q32, Input input, i32* copy SPAN_PARAMETER) {
     take_turn();
     i32* residual = residuals + (u64)blockIdx.x * width;
     const u32 shift = change.parts > 0 ? change.shift(blockIdx.x) : 0;
@@ -105,7 +120,7 @@ KERNEL(1024, 2) normalise(Activations change, i32* residuals, const i32* gains, 
         squares += sum_of_squares(four);
     }
     const Normaliser factor = normaliser_of_block(squares, unpadded_width, epsilon_q32);
-    set_input(input, width, copy, [&](u32 column) {
+    set_input(input, width, copy SPAN_ARGUMENT, [&](u32 column) {
         return normalised(factor, *(Four*)(residual + column) = held(column), gains + column);
     });
 }
@@ -155,11 +170,11 @@ KERNEL(256, 1) adjust_heads(Activations qkv, Adjustment work) {
     for (u32 i = threadIdx.x % 32; i < work.head_size / 4; i += 32) fours[i] = normalised(factor, fours[i], gains + 4 * i);
 }
 
-KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input, i32* copy) {
+KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input, i32* copy SPAN_PARAMETER) {
     take_turn();
     const u32 hidden = product.width / 2;
     const u32 shift = product.shift(blockIdx.x);
-    set_input(input, hidden, copy, [&](u32 column) {
+    set_input(input, hidden, copy SPAN_ARGUMENT, [&](u32 column) {
         Four gate_and_up[2];
         product.load(blockIdx.x, column, hidden, shift, gate_and_up);
         auto& [gate, up] = gate_and_up;
@@ -169,9 +184,11 @@ KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input,
 }
 
 // The end of the attention node, which needs every head's means.
-KERNEL(1024, 1) narrow_means(const i32* means, u32 width, Input input, i32* copy) {
+KERNEL(1024, 1) narrow_means(const i32* means, u32 width, Input input, i32* copy SPAN_PARAMETER) {
     take_turn();
-    set_input(input, width, copy, [&](u32 column) { return *(const Four*)(means + (u64)blockIdx.x * width + column); });
+    set_input(input, width, copy SPAN_ARGUMENT, [&](u32 column) {
+        return *(const Four*)(means + (u64)blockIdx.x * width + column);
+    });
 }
 
 // Writes out `activations`, or `adds` them to what is there. `blockIdx.y` is the slot.

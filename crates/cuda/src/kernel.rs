@@ -25,7 +25,7 @@ pub enum Module {
 
 impl Module {
     pub fn of(precision: Precision) -> Self {
-        if precision.has_blocks() { Self::Blocks } else { Self::Rows }
+        if precision == Precision::Rows { Self::Rows } else { Self::Blocks }
     }
 
     /// `STORED_TILE_BYTES` in the kernels.

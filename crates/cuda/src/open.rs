@@ -86,7 +86,7 @@ fn check_shape(gpu: &Gpu, shape: &Shape) -> Result<(), OpenError> {
         true => Ok(()),
         false => Err(OpenError::Unsupported { name: gpu.name.clone(), what, value, limit }),
     };
-    if shape.experts.is_some() && !shape.precision.has_blocks() {
+    if shape.experts.is_some() && Module::of(shape.precision) == Module::Rows {
         return Err(OpenError::ExpertsWithoutBlocks);
     }
     if !HEAD_SIZES.contains(&shape.padded_head()) {

@@ -56,7 +56,7 @@ impl DeviceWeights {
                 grid,
                 stack.view(&buffer),
                 panels.address,
-                multipliers.address,
+                if matrix.precision.has_blocks() { multipliers.address } else { 0 },
                 are_nibbles
             )?;
             tiled.insert(matrix.panels.start, buffer);

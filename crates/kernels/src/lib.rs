@@ -9,9 +9,12 @@ mod amx;
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "x86_64")]
+mod avx512_codes;
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 mod block_tile;
 mod blocks;
+mod codes;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod scalar;
@@ -26,6 +29,7 @@ use std::fmt;
 use bytemuck::Pod;
 
 pub use self::blocks::{BLOCK_COLUMNS, Blocks, MAX_NIBBLE_MULTIPLIER};
+pub use self::codes::Codes;
 
 /// The rows of a matrix that are stored together, two columns at a time.
 pub const PANEL_ROWS: usize = 32;
@@ -182,6 +186,8 @@ impl Isa {
             Self::Amx(_) => amx::BLOCKING,
             #[cfg(target_arch = "aarch64")]
             Self::NeonDot(_) | Self::NeonI8mm(_) => neon::BLOCKING,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512(_) => Blocking { vectors: 96, panels: 8 },
             _ => Blocking { vectors: 96, panels: 1 },
         }
     }

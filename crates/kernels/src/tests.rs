@@ -2,7 +2,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use proptest::prelude::*;
 
-use super::{BLOCK_COLUMNS, Blocks, COLUMN_STEP, Element, Isa, Kernels, PANEL_ROWS, Vectors};
+use super::{
+    BLOCK_COLUMNS, Blocks, COLUMN_STEP, Codes, Element, Isa, Kernels, PANEL_ROWS, Vectors,
+};
 
 /// Numbers of which half are the extremes where SIMD instructions saturate or wrap.
 pub fn hostile(seed: u64, count: usize) -> impl Iterator<Item = i16> {
@@ -54,6 +56,30 @@ fn every_kernel_wraps_over_the_longest_rows() {
 }
 
 proptest! {
+    #[test]
+    fn every_kernel_multiplies_codes_as_the_vectors_that_they_stand_for(
+        seed: u64, panels in 1_usize..6, gap in 0_usize..3,
+        steps in prop_oneof![4 => 1_usize..20, 1 => 60_usize..200, 1 => Just(1 << 10)],
+        count in prop_oneof![1 => Just(1), 4 => 2_usize..70],
+    ) {
+        let (columns, stride) = (steps * COLUMN_STEP, steps * COLUMN_STEP + gap);
+        let bytes = |seed, len| Vec::from_iter(hostile(seed, len).map(|it| (it >> 8) as i8));
+        let (codes, weights) = (bytes(seed, count * stride - gap), bytes(!seed, panels * PANEL_ROWS * columns));
+        let multipliers = Vec::from_iter(bytes(seed ^ 1, count).into_iter().map(i32::from));
+        let value = |at: usize| i16::from(codes[at]) * multipliers[at / stride] as i16;
+        let values = Vec::from_iter((0..codes.len()).map(value));
+        let vectors = Vectors { values: &values, stride, count, columns };
+        let mut expected = vec![0; count * panels * PANEL_ROWS];
+        Isa::Scalar.multiply(weights.as_chunks().0, vectors, &mut expected);
+
+        let codes = Codes { codes: &codes, stride, multipliers: &multipliers };
+        for kernels in Kernels::available() {
+            let mut sums = vec![1; expected.len()];
+            Isa::detect(kernels).unwrap().multiply_codes(weights.as_chunks().0, vectors, codes, &mut sums);
+            prop_assert!(sums == expected, "{kernels}");
+        }
+    }
+
     #[test]
     fn every_kernel_multiplies_blocks_as_the_weights_that_they_stand_for(
         (seed, are_nibbles, are_small) in any::<(u64, bool, bool)>(),

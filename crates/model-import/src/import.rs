@@ -232,6 +232,7 @@ fn entry(
         Precision::Rows => "",
         Precision::Blocks => "-q8",
         Precision::Nibbles => "-q4",
+        Precision::ByteInputs => "-a8",
     };
     Entry::new(cache, &(name + suffix), &version(&source))
 }

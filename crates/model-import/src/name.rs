@@ -12,7 +12,8 @@ use crate::gguf::split;
 use crate::legacy::{self, Legacy};
 
 /// What a name may end in, to ask for another precision than blocks of 8 bits.
-const SUFFIXES: [(&str, Precision); 2] = [("+q4", Precision::Nibbles), ("+rows", Precision::Rows)];
+const SUFFIXES: [(&str, Precision); 3] =
+    [("+a8", Precision::ByteInputs), ("+q4", Precision::Nibbles), ("+rows", Precision::Rows)];
 
 /// A built-in model, or one to import. In settings and on the command line it is one string.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,7 +39,7 @@ pub enum ModelName {
     Gguf(PathBuf),
     /// `PATH@legacy`: a GGUF file as earlier releases imported it, with no counter in its steering.
     LegacyGguf(PathBuf),
-    /// `NAME+q4` or `NAME+rows`: a model that is imported at another precision than the usual one.
+    /// `NAME+a8`, `NAME+q4` or `NAME+rows`: a model that is imported at another precision than the usual one.
     Requantised(Box<ModelName>, Precision),
 }
 
@@ -227,6 +228,7 @@ mod tests {
         for (written, title, precision) in [
             ("smollm2", "smollm2", Precision::Blocks),
             ("smollm2+rows", "smollm2+rows", Precision::Rows),
+            ("smollm2+a8", "smollm2+a8", Precision::ByteInputs),
             ("hf:a/b@main+q4", "hf:a/b+q4", Precision::Nibbles),
             ("models/own.gguf+q4", "own+q4", Precision::Nibbles),
             ("own.gguf@legacy", "own", Precision::Rows),

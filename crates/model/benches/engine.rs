@@ -47,12 +47,14 @@ const CASES: [Case; 6] = [
 
 fn main() {
     let words: Vec<_> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
-    let [rows, blocks, nibbles] = Precision::ALL.map(|precision| Shape { precision, ..SMOLLM2 });
+    let [rows, blocks, nibbles, bytes] =
+        Precision::ALL.map(|precision| Shape { precision, ..SMOLLM2 });
     let models = [
         ("tiny", Shape::TINY),
         ("smollm2-shape", rows),
         ("smollm2-blocks", blocks),
         ("smollm2-q4", nibbles),
+        ("smollm2-a8", bytes),
     ];
     for (name, shape) in models {
         let mut model = None;

@@ -150,7 +150,9 @@ fn a_projection_gives_the_same_sums_however_it_is_shared_out() {
 #[test]
 fn blocks_and_experts_give_the_same_sums_however_they_are_shared_out() {
     let experts = Some(Experts { count: 3, active: 2 });
-    for (precision, is_second) in [(Precision::Blocks, false), (Precision::Nibbles, true)] {
+    for (precision, is_second) in
+        [(Precision::Blocks, false), (Precision::Nibbles, true), (Precision::ByteInputs, false)]
+    {
         let shape = Shape {
             width: 288,
             hidden: 160,

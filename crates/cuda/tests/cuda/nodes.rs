@@ -61,6 +61,25 @@ proptest! {
     ) {
         agree(recipe, position, seed, is_second);
     }
+
+    #[test]
+    fn every_node_of_a_model_with_byte_inputs_leaves_the_bytes_that_the_reference_leaves(
+        recipe in mixed_recipes(&[Precision::ByteInputs]),
+        position in 0_usize..70,
+        (seed, is_second) in any::<(u64, bool)>(),
+    ) {
+        agree(recipe, position, seed, is_second);
+    }
+}
+
+/// The random shapes are too small for the longest span, and for a thread to have several parts of a vector.
+#[test]
+fn every_node_with_long_byte_inputs_leaves_the_reference_s_bytes() {
+    let precision = Precision::ByteInputs;
+    let shape = Shape { layers: 1, width: 128, hidden: 4608, precision, ..Shape::TINY };
+    for seed in 0..4 {
+        agree(Recipe { shape, seed, hostile: seed < 2 }, 3, seed, seed % 2 == 0);
+    }
 }
 
 /// With little shared memory, a lone slot's scores do not fit there, and the other kernel attends.

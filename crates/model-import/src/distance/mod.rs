@@ -54,7 +54,7 @@ impl Distance {
             .map_err(|error| Refusal::Damaged(format!("the model fails on a sample: {error}")))?;
         // Each is several times the most that a sound import has shown. See journal/blocks.md.
         let limit = match blueprint.shape.precision {
-            Precision::Rows | Precision::Blocks => 0.1,
+            Precision::Rows | Precision::Blocks | Precision::ByteInputs => 0.1,
             Precision::Nibbles => 1.0,
         };
         Ok(Self { divergence: total / tokens.len() as f64, limit, positions: tokens.len() })

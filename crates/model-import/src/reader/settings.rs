@@ -91,7 +91,7 @@ impl<'a> Settings<'a> {
             kv_heads: self.count("attention.head_count_kv")?.unwrap_or(heads),
             head_size: self.count("attention.key_length")?.unwrap_or(width / heads.max(1)),
             vocabulary,
-            context: self.longest_context()?.min(if precision.has_blocks() {
+            context: self.longest_context()?.min(if precision.allows_long_attention() {
                 MAX_TOKENS
             } else {
                 MAX_ATTENDED
@@ -306,13 +306,13 @@ impl<'a> Settings<'a> {
     }
 }
 
-/// Whether the context must be halved. Without blocks, that is also when three paths in the cache would not
+/// Whether the context must be halved. With `+rows`, that is also when three paths in the cache would not
 /// fit a proof. Earlier releases cut it there, and the root binds it.
 fn is_too_long(shape: &Shape) -> bool {
     match Model::outline(shape) {
         Ok((image, _)) => {
             let depths = Depths { weights: 0, scratch: image.depths.cache, ..image.depths };
-            !shape.precision.has_blocks() && !Image { depths, ..image }.is_valid()
+            !shape.precision.allows_long_attention() && !Image { depths, ..image }.is_valid()
         }
         Err(error) => matches!(error, ShapeError::TooLarge | ShapeError::ProofTooLong { .. }),
     }

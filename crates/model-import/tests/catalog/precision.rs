@@ -11,6 +11,7 @@ fn each_precision_is_a_model_of_its_own_and_all_stay_in_the_cache() {
     let file = Specimen::new(F32).with("llama.context_length", count(1 << 20)).on_disk();
     for (suffix, precision, context) in [
         ("", Precision::Blocks, MAX_TOKENS),
+        ("+a8", Precision::ByteInputs, MAX_TOKENS),
         ("+q4", Precision::Nibbles, MAX_TOKENS),
         ("+rows", Precision::Rows, MAX_ATTENDED),
         ("@legacy", Precision::Rows, MAX_ATTENDED),
@@ -20,7 +21,7 @@ fn each_precision_is_a_model_of_its_own_and_all_stay_in_the_cache() {
         assert_eq!((shape.precision, shape.context), (precision, context));
         assert_eq!(catalog.tokenizer(&name).unwrap().context() as usize, context);
     }
-    assert_eq!(file.cached().len(), 4);
+    assert_eq!(file.cached().len(), 5);
 }
 
 /// Every token's row of the output is the same but for its last bits, which are all that tell tokens apart.

@@ -160,7 +160,7 @@ pub fn rotations(weights: &Weights, position: usize, rotations: &mut [i32]) {
         let (tables, frequencies) = (Tables::get(), weights.frequencies(rope));
         let (cosines, sines) = rotations.split_at_mut(frequencies.len());
         for ((cosine, sine), &frequency) in cosines.iter_mut().zip(sines).zip(frequencies) {
-            (*cosine, *sine) = match weights.shape().precision.has_blocks() {
+            (*cosine, *sine) = match weights.shape().precision.allows_long_attention() {
                 true => fixed::fine_rotation(tables, position, frequency),
                 false => fixed::rotation(tables, position, frequency),
             };

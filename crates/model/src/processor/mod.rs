@@ -12,6 +12,7 @@ mod batch;
 mod cache;
 mod elementwise;
 mod grid;
+mod inputs;
 mod lone;
 mod product;
 mod saturation;

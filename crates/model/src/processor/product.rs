@@ -1,17 +1,26 @@
 //! Which of the kernels' products a matrix takes.
 
-use tollgate_kernels::{Blocks, Isa, Vectors};
+use tollgate_kernels::{Blocks, Codes, Isa, Vectors};
 
 use crate::spec::precision::{BLOCK_COLUMNS, Precision};
 use crate::weights::Matrix;
 
 const _: () = assert!(BLOCK_COLUMNS == tollgate_kernels::BLOCK_COLUMNS);
 
-/// See [`Isa::multiply`].
-pub fn multiply(isa: Isa, matrix: Matrix, vectors: Vectors, sums: &mut [i32]) {
-    match matrix.precision.has_blocks() {
-        true => isa.multiply_blocks(blocks(matrix), vectors, sums),
-        false => isa.multiply(matrix.panels.as_chunks().0, vectors, sums),
+/// See [`Isa::multiply`], and [`Isa::multiply_codes`] for vectors that have `codes`.
+pub fn multiply(
+    isa: Isa,
+    matrix: Matrix,
+    vectors: Vectors,
+    codes: Option<Codes>,
+    sums: &mut [i32],
+) {
+    match (matrix.precision.has_blocks(), codes) {
+        (true, _) => isa.multiply_blocks(blocks(matrix), vectors, sums),
+        (false, Some(codes)) => {
+            isa.multiply_codes(matrix.panels.as_chunks().0, vectors, codes, sums)
+        }
+        (false, None) => isa.multiply(matrix.panels.as_chunks().0, vectors, sums),
     }
 }
 

@@ -29,7 +29,7 @@ impl<'r> Author<'r> {
         let frequencies = self.code.address(Segment::Weights, self.weights.frequencies.start);
         self.when_local(|_| frequencies.increase(shape.padded_head() / 2 * size_of::<u32>()));
         self.code.repeat(shape.padded_head() / 2, || {
-            let rotation = match shape.precision.has_blocks() {
+            let rotation = match shape.precision.allows_long_attention() {
                 true => self.fixed.fine_rotation(frequencies.read::<u32>()),
                 false => self.fixed.rotation(frequencies.read::<u32>()),
             };
@@ -92,7 +92,7 @@ impl<'r> Author<'r> {
             keys.increase(size * size_of::<i16>());
         });
         let means = self.scratch(&self.scratch.product);
-        self.set_input(shape.query_width(), || means.read::<i32>());
+        self.set_input(shape.query_width(), shape.query_width(), || means.read::<i32>());
     }
 
     /// Lists one head's score for each position in the work area, and returns the highest.

@@ -166,7 +166,7 @@ impl<'r> Fixed<'r> {
         ((index << 2) + &self.tables + offset).load::<i32>(0)
     }
 
-    fn bit_length(&self, value: &Value<'r>) -> Value<'r> {
+    pub fn bit_length(&self, value: &Value<'r>) -> Value<'r> {
         self.code.constant(u64::BITS.into()) - value.leading_zeros()
     }
 

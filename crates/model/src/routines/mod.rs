@@ -5,6 +5,7 @@
 //! emitted code must compute, and tests hold the two to the same bytes.
 
 mod attention;
+mod byte_inputs;
 mod experts;
 mod fixed;
 mod steering;

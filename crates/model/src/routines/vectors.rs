@@ -32,7 +32,7 @@ impl<'r> Author<'r> {
         let squares = self.squares(self.scratch(&self.scratch.residual), len);
         let by = self.fixed.normaliser(squares, self.shape.width, self.shape.epsilon_q32);
         let (residual, gains) = (self.scratch(&self.scratch.residual), self.weights(gains));
-        self.set_input(len, || {
+        self.set_input(len, len, || {
             self.fixed.normalise(&by, &residual.read::<i32>(), &gains.read::<i32>())
         });
     }
@@ -93,11 +93,20 @@ impl<'r> Author<'r> {
     pub(super) fn activate(&self) {
         let (len, gates) = (self.shape.active_hidden(), self.scratch(&self.scratch.product));
         let ups = &gates + len * size_of::<i32>();
-        self.set_input(len, || self.fixed.swiglu(&gates.read::<i32>(), &ups.read::<i32>()));
+        self.set_input(len, self.shape.padded_hidden(), || {
+            self.fixed.swiglu(&gates.read::<i32>(), &ups.read::<i32>())
+        });
     }
 
-    /// Makes `len` activations from `next` the start of `product`, and narrows them into `input`.
-    pub(super) fn set_input(&self, len: usize, next: impl Fn() -> Value<'r>) {
+    /// Makes `len` activations from `next` the start of `product`, and narrows them into `input` for
+    /// matrices of so many `columns`.
+    pub(super) fn set_input(&self, len: usize, columns: usize, next: impl Fn() -> Value<'r>) {
+        if self.shape.precision == Precision::ByteInputs {
+            let product = self.scratch(&self.scratch.product);
+            self.code.repeat(len, || product.write::<i32>(next()));
+            drop(product);
+            return self.code_input(len, columns);
+        }
         let has_blocks = self.shape.precision.has_blocks();
         let (largest, sum) = (self.code.constant(0), self.code.constant(0));
         let product = self.scratch(&self.scratch.product);

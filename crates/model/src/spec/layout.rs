@@ -118,14 +118,14 @@ pub struct WeightLayout {
     pub frequencies: Range<usize>,
     /// A row for each token.
     pub embedding: MatrixLayout,
-    /// `i32` gains for its columns where it is tied to the output, and otherwise empty. With them, one
+    /// `i32` gains for its columns where it is also the output, and otherwise empty. With them, one
     /// matrix can have the scales that each of its two uses needs.
     pub embedding_gains: Range<usize>,
     /// Evenly spaced.
     pub layers: Vec<LayerLayout>,
     /// `i32` gains.
     pub output_norm: Range<usize>,
-    /// The same as `embedding` where the two are tied.
+    /// The same as `embedding` where the two are [shared](Shape::shares_embedding).
     pub output: MatrixLayout,
     /// A [`Spelling`] for each token.
     pub spellings: Range<usize>,
@@ -144,9 +144,9 @@ impl WeightLayout {
         let tables = regions.take::<Tables>(1);
         let frequencies = regions.take::<u32>(shape.ropes() * shape.padded_head() / 2);
         let (precision, sensitive) = (shape.precision, shape.precision.of_sensitive_matrices());
-        let embedding = regions.matrix(shape.padded_vocabulary(), width, sensitive);
+        let embedding = regions.matrix(shape.padded_vocabulary(), width, precision.of_embedding());
         let only_if = |is_needed: bool, count: usize| if is_needed { count } else { 0 };
-        let embedding_gains = regions.take::<i32>(only_if(shape.tied_output, width));
+        let embedding_gains = regions.take::<i32>(only_if(shape.shares_embedding(), width));
         let Architecture { biases, head_norms, post_norms, .. } = shape.architecture;
         let experts = shape.expert_count();
         let router_rows = only_if(shape.experts.is_some(), experts.next_multiple_of(PANEL_ROWS));
@@ -165,7 +165,7 @@ impl WeightLayout {
         };
         let layers = (0..shape.layers).map(layer).collect();
         let output_norm = regions.take::<i32>(width);
-        let output = match shape.tied_output {
+        let output = match shape.shares_embedding() {
             true => embedding.clone(),
             false => regions.matrix(shape.padded_vocabulary(), width, sensitive),
         };
@@ -247,7 +247,8 @@ pub struct ScratchLayout {
     pub product: Range<usize>,
     pub logits: Range<usize>,
     pub routes: Range<usize>,
-    /// A VM routine's own: a few leaves, and an `i32` for each position, token or value of a byte. Zero between nodes.
+    /// A VM routine's own: a few leaves, and an `i32` for each position, token, value of a byte or
+    /// transformed activation. Zero between nodes.
     pub work: Range<usize>,
     /// The length of it all: whole leaves.
     pub bytes: usize,
@@ -261,8 +262,14 @@ impl ScratchLayout {
 
     /// Lays out the scratch of `shape`.
     pub fn new(shape: &Shape) -> Self {
-        let longest_list =
-            shape.context.max(shape.vocabulary).max(256).next_multiple_of(PANEL_ROWS);
+        let transformed =
+            if shape.precision == Precision::ByteInputs { shape.input_width() } else { 0 };
+        let longest_list = shape
+            .context
+            .max(shape.vocabulary)
+            .max(256)
+            .max(transformed)
+            .next_multiple_of(PANEL_ROWS);
         let mut regions = Regions { end: 0 };
         Self {
             residual: regions.take::<i32>(shape.padded_width()),

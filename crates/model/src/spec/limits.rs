@@ -27,8 +27,7 @@ impl Shape {
         within("head count", self.heads, MAX_COLUMNS / self.padded_head())?;
         within("key head count", self.kv_heads, self.heads)?;
         within("vocabulary", self.vocabulary, MAX_VOCABULARY)?;
-        // Only a model with blocks has the finer sines and the dithering that a longer attention needs.
-        let is_short = self.has_global_layer() && !self.precision.has_blocks();
+        let is_short = self.has_global_layer() && !self.precision.allows_long_attention();
         within("context", self.context, if is_short { MAX_ATTENDED } else { MAX_TOKENS })?;
         within("expert count", self.expert_count(), MAX_EXPERTS)?;
         let most_active = MAX_ACTIVE_EXPERTS.min(MAX_COLUMNS / self.padded_hidden());

@@ -5,6 +5,7 @@
 
 pub mod architecture;
 pub mod automaton;
+pub mod byte_inputs;
 pub mod experts;
 pub mod fixed;
 pub mod graph;

@@ -3,6 +3,7 @@
 use tollgate_vm::NodeIndex;
 
 use super::automaton::START;
+use super::byte_inputs::{self, Step};
 use super::experts;
 use super::fixed::{
     self, ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
@@ -10,6 +11,7 @@ use super::fixed::{
 use super::layout::ScratchLayout;
 use super::memory::{Memory, Scratch};
 use super::ops::{Op, Spread, Target};
+use super::precision::Precision;
 use super::sampling::{self, Sample};
 use super::shape::Shape;
 use super::steering::{Context, Steering};
@@ -92,18 +94,37 @@ fn embed(embedding: Matrix, gains: &[i32], row: usize, scratch: &mut Scratch) {
     }
 }
 
-/// Makes `activations` the start of `product`, and narrows them into `input`.
-fn set_input(shape: &Shape, activations: &[i32], scratch: &mut Scratch) {
-    let magnitudes = || activations.iter().map(|value| value.unsigned_abs());
-    let largest = magnitudes().fold(0, u32::max);
-    scratch.input_shift = match shape.precision.has_blocks() {
-        true => fixed::length_shift(activations.iter().copied().map(fixed::coarse_square).sum()),
-        false => fixed::narrowing_shift(largest, magnitudes().map(u64::from).sum()),
+/// Makes `activations` the start of `product`, and narrows them into `input` for matrices of so many `columns`.
+fn set_input(shape: &Shape, activations: &[i32], columns: usize, scratch: &mut Scratch) {
+    scratch.product[..activations.len()].copy_from_slice(activations);
+    scratch.input_shift = match shape.precision {
+        Precision::Rows => {
+            let sum = activations.iter().map(|value| u64::from(value.unsigned_abs())).sum();
+            fixed::narrowing_shift(largest_magnitude(activations), sum)
+        }
+        Precision::Blocks | Precision::Nibbles => {
+            fixed::length_shift(activations.iter().copied().map(fixed::coarse_square).sum())
+        }
+        Precision::ByteInputs => return code_input(activations, columns, scratch),
     };
-    for (i, &value) in activations.iter().enumerate() {
-        scratch.product[i] = value;
-        scratch.input[i] = fixed::narrow(value, scratch.input_shift);
+    for (input, &value) in scratch.input.iter_mut().zip(activations) {
+        *input = fixed::narrow(value, scratch.input_shift);
     }
+}
+
+fn code_input(activations: &[i32], columns: usize, scratch: &mut Scratch) {
+    let headroom = byte_inputs::headroom_shift(largest_magnitude(activations));
+    let mut transformed = Vec::from_iter(activations.iter().map(|value| value >> headroom));
+    byte_inputs::hadamard(&mut transformed, byte_inputs::span(columns));
+    let step = Step::new(largest_magnitude(&transformed));
+    scratch.input_shift = headroom + step.shift;
+    for (input, value) in scratch.input.iter_mut().zip(transformed) {
+        *input = step.input(step.code(value));
+    }
+}
+
+fn largest_magnitude(values: &[i32]) -> u32 {
+    values.iter().map(|value| value.unsigned_abs()).fold(0, u32::max)
 }
 
 /// The wrapping sum of the products of pairs.
@@ -150,7 +171,8 @@ fn rms_norm(values: &[i32], gains: &[i32], width: usize, epsilon_q32: u32) -> Ve
 }
 
 fn normalise(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
-    set_input(shape, &rms_norm(&scratch.residual, gains, shape.width, shape.epsilon_q32), scratch);
+    let normalised = rms_norm(&scratch.residual, gains, shape.width, shape.epsilon_q32);
+    set_input(shape, &normalised, normalised.len(), scratch);
 }
 
 fn add_normalised(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
@@ -181,8 +203,11 @@ fn rotate(
 ) {
     let shape = weights.shape();
     let (head, kv_width) = (shape.padded_head(), shape.kv_width());
-    let rotation =
-        if shape.precision.has_blocks() { fixed::fine_rotation } else { fixed::rotation };
+    let rotation = if shape.precision.allows_long_attention() {
+        fixed::fine_rotation
+    } else {
+        fixed::rotation
+    };
     let rotate_heads = |from: &[i32], to: &mut [i16], bits| {
         for (from, to) in from.chunks(head).zip(to.chunks_mut(head)) {
             for (i, &frequency) in weights.frequencies(shape.rope(layer)).iter().enumerate() {
@@ -217,7 +242,7 @@ fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], first: usize, scratch
             means.push(fixed::attention_mean(sum, reciprocal));
         }
     }
-    set_input(shape, &means, scratch);
+    set_input(shape, &means, means.len(), scratch);
 }
 
 /// Weights in proportion to `2^score`, not yet divided by their sum.
@@ -237,5 +262,6 @@ fn softmax(shape: &Shape, scores: &[i32], first_position: usize) -> Vec<i16> {
 fn activate(shape: &Shape, scratch: &mut Scratch) {
     let (gates, ups) = scratch.product.split_at(shape.active_hidden());
     let activated = |i| fixed::swiglu(Tables::of(shape.architecture.activation), gates[i], ups[i]);
-    set_input(shape, &(0..gates.len()).map(activated).collect::<Vec<_>>(), scratch);
+    let activations = Vec::from_iter((0..gates.len()).map(activated));
+    set_input(shape, &activations, shape.padded_hidden(), scratch);
 }

@@ -223,6 +223,11 @@ impl Shape {
         self.group() * self.padded_head()
     }
 
+    /// Whether one stored matrix is both the embedding and the output.
+    pub fn shares_embedding(&self) -> bool {
+        self.tied_output && self.precision.of_embedding() == self.precision.of_sensitive_matrices()
+    }
+
     /// A token outside the vocabulary counts as the last one in it, so that no prompt can trap a run.
     pub fn embedding_row(&self, token: Token) -> usize {
         (token as usize).min(self.vocabulary - 1)

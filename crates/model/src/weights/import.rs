@@ -43,13 +43,14 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         let (tokens, width) = (Axis::padded(shape.vocabulary), Axis::padded(shape.width));
         let stream = width.times(scales.stream).times_q32(blueprint.embedding_factor_q32);
         let output_columns = width.over_each(&scales.output_input);
-        if shape.tied_output {
+        if shape.shares_embedding() {
             self.write_sensitive(Tensor::Embedding, &tokens, &output_columns)?;
             let gains = stream.times_each(&scales.output_input);
             let ones = vec![1 << SOURCE_BITS; shape.width];
             self.write(cast_slice(&fixed_point(&ones, &gains, GAIN_BITS)))?;
         } else {
-            self.write_sensitive(Tensor::Embedding, &tokens, &stream)?;
+            let precision = shape.precision.of_embedding();
+            self.write_quantised(&[(Tensor::Embedding, &tokens)], &stream, precision)?;
         }
         for layer in 0..shape.layers {
             (self.progress)(self.written as u64, total as u64);
@@ -57,8 +58,9 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
             self.write_feed_forward(layer)?;
         }
         self.write_gains(Tensor::OutputNorm, &width.times_each(&scales.output_input))?;
-        if !shape.tied_output {
-            self.write_sensitive(Tensor::Output, &tokens, &output_columns)?;
+        if !shape.shares_embedding() {
+            let output = if shape.tied_output { Tensor::Embedding } else { Tensor::Output };
+            self.write_sensitive(output, &tokens, &output_columns)?;
         }
         let (by_token, trie) = spellings::tabulate(&blueprint.spellings, shape.vocabulary);
         self.write(cast_slice(&by_token))?;

@@ -30,7 +30,9 @@ impl Matrix<'_> {
     #[inline(always)]
     pub fn weight(&self, row: usize, column: usize) -> i16 {
         let code = match self.precision {
-            Precision::Rows => return self.panels[panel_index(self.columns, row, column)].into(),
+            Precision::Rows | Precision::ByteInputs => {
+                return self.panels[panel_index(self.columns, row, column)].into();
+            }
             Precision::Blocks => self.panels[panel_index(self.columns, row, column)],
             Precision::Nibbles => {
                 let nibble = nibble_index(self.columns, row, column);

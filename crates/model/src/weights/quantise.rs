@@ -3,6 +3,7 @@
 use tollgate_kernels::MAX_NIBBLE_MULTIPLIER;
 
 use super::source::SOURCE_BITS;
+use crate::spec::byte_inputs::{MAX_SPAN, hadamard, span};
 use crate::spec::fixed::{MAX_ROW_LENGTH, SCALE_BITS, bit_length, round_shift};
 use crate::spec::layout::{PANEL_ROWS, multiplier_index, nibble_index, panel_index};
 use crate::spec::precision::{BLOCK_COLUMNS, Precision};
@@ -39,6 +40,7 @@ impl Panel {
         };
         self.scales[row] = match self.precision {
             Precision::Rows => quantise(values),
+            Precision::ByteInputs => quantise(undo_hadamard(values)),
             Precision::Blocks => BYTES.quantise(values, keep),
             Precision::Nibbles => NIBBLES.quantise(values, keep),
         };
@@ -134,6 +136,16 @@ fn length(values: &[i64], largest: u64) -> u64 {
     let shift = bit_length(largest).saturating_sub(20);
     let square = |value: &i64| ((value.unsigned_abs() >> shift) + 1).pow(2);
     (values.iter().map(square).sum::<u64>().isqrt() + 1).saturating_mul(1 << shift)
+}
+
+/// Makes a row give the same product with a [transformed](crate::spec::byte_inputs) input as it gave before.
+fn undo_hadamard(values: &mut [i64]) -> &mut [i64] {
+    const LIMIT: i64 = (1 << 61) / MAX_SPAN as i64;
+    let span = span(values.len());
+    values.iter_mut().for_each(|value| *value = (*value).clamp(-LIMIT, LIMIT));
+    hadamard(values, span);
+    values.iter_mut().for_each(|value| *value = round_shift(*value, span.ilog2()));
+    values
 }
 
 /// Turns a row into multiples of a scale, from -127 to 127, and returns the scale.

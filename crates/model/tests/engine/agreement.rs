@@ -87,7 +87,9 @@ fn wide_hostile_models_agree_with_the_reference_in_large_batches() {
         experts: Some(Experts { count: 3, active: 2 }),
         ..shape
     };
-    for (shape, seed, hostile) in [shape, other, blocks, mixture]
+    let bytes = Shape { precision: Precision::ByteInputs, width: 512, hidden: 384, ..shape };
+    let mixed_bytes = Shape { precision: Precision::ByteInputs, ..mixture };
+    for (shape, seed, hostile) in [shape, other, blocks, mixture, bytes, mixed_bytes]
         .into_iter()
         .flat_map(|shape| [(shape, 0, false), (shape, 1, true)])
     {

@@ -47,16 +47,17 @@ impl Source for Outlying {
 
 #[test]
 fn an_outlying_weight_coarsens_only_its_own_block() {
-    let [rows, blocks, nibbles] = Precision::ALL.map(|precision| {
-        let weights = import(2048, precision, &Outlying);
-        let matrix = weights.matrix(&weights.layout().layers[0].down);
-        let miss = |row: usize, column| {
-            let kept = f64::from(matrix.weight(row, column)) * f64::from(matrix.scales[row])
-                / f64::from(1 << SCALE_BITS);
-            (kept - Outlying::weight(row, column) as f64 / 2_f64.powi(32)).powi(2)
-        };
-        ((32..2048).map(|column| miss(column % 31, column)).sum::<f64>() / 2016.0).sqrt()
-    });
+    let [rows, blocks, nibbles] =
+        [Precision::Rows, Precision::Blocks, Precision::Nibbles].map(|precision| {
+            let weights = import(2048, precision, &Outlying);
+            let matrix = weights.matrix(&weights.layout().layers[0].down);
+            let miss = |row: usize, column| {
+                let kept = f64::from(matrix.weight(row, column)) * f64::from(matrix.scales[row])
+                    / f64::from(1 << SCALE_BITS);
+                (kept - Outlying::weight(row, column) as f64 / 2_f64.powi(32)).powi(2)
+            };
+            ((32..2048).map(|column| miss(column % 31, column)).sum::<f64>() / 2016.0).sqrt()
+        });
     // Rounding to steps of 1 is off by this much.
     let rounding = 12_f64.sqrt().recip();
     assert!(rows > 9.0 * rounding / 127.0 && blocks < 1.05 * rounding / 127.0, "{rows} {blocks}");
@@ -108,7 +109,7 @@ proptest! {
     #[test]
     fn no_row_in_blocks_times_any_input_passes_32_bits(
         columns in prop_oneof![4 => 1_usize..3000, 1 => Just(1 << 16)],
-        precision in prop::sample::select(&Precision::ALL[1..]),
+        precision in prop::sample::select(&[Precision::Blocks, Precision::Nibbles]),
         seed: u64,
     ) {
         let length = |numbers: Vec<i16>| numbers.iter().map(|&it| f64::from(it).powi(2)).sum::<f64>().sqrt();

@@ -222,7 +222,7 @@ pub fn mixed_recipes(precisions: &'static [Precision]) -> impl Strategy<Value = 
     parts.prop_map(|(recipe, precision, experts, is_long)| {
         let mut shape = Shape { precision, experts, ..recipe.shape };
         shape.architecture.post_norms &= experts.is_none();
-        if is_long && precision.has_blocks() {
+        if is_long && precision.allows_long_attention() {
             shape.context = MAX_ATTENDED + 1;
         }
         Recipe { shape, ..recipe }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tollgate_model::LayerTensor::{self, *};
+use tollgate_model::Precision;
 use tollgate_model::fixed::ACTIVATION_BITS;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{
@@ -280,6 +281,16 @@ fn logits_are_a_llamas_with_long_heads_tied_output_and_stretched_partial_rope() 
     let factors = (0..32).map(|pair| 1.0 + f64::from(pair)).collect();
     let error = Transformer { rotated: 64, factors, ..Transformer::new(shape) }.worst_error(70);
     assert!(error < TOLERANCE, "{error}");
+}
+
+/// Rounding both operands to 8 bits costs about 1% in each product. A wrong transform would cost 100%.
+#[test]
+fn logits_are_a_llamas_with_inputs_of_8_bits() {
+    for (width, hidden, tied_output) in [(72, 100, true), (256, 512, false)] {
+        let shape = Shape { precision: Precision::ByteInputs, width, hidden, tied_output, ..ODD };
+        let error = Transformer::new(shape).worst_error(40);
+        assert!(error < 10.0 * TOLERANCE, "{error}");
+    }
 }
 
 fn with_everything() -> Transformer {

@@ -3,6 +3,7 @@
 mod agreement;
 mod arithmetic;
 mod blocks;
+mod byte_inputs;
 mod cases;
 mod devices;
 mod faulty;

@@ -240,7 +240,9 @@ fn every_instruction_of_every_kind_of_node_can_be_proved_and_a_whole_run_agrees(
 fn every_instruction_of_a_mixture_in_blocks_can_be_proved_at_the_longest_context() {
     let experts = Some(Experts { count: 5, active: 2 });
     let shape = Shape { experts, layers: 1, heads: 1, width: 64, hidden: 64, ..Shape::TINY };
-    for (precision, context) in [(Precision::Blocks, MAX_TOKENS), (Precision::Nibbles, 256)] {
+    for (precision, context) in
+        [(Precision::Blocks, MAX_TOKENS), (Precision::Nibbles, 256), (Precision::ByteInputs, 256)]
+    {
         let model = || {
             Model::new(Weights::seeded(Shape { precision, context, ..shape }, 0).unwrap()).unwrap()
         };

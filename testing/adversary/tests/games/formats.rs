@@ -90,3 +90,28 @@ fn a_dispute_over_attention_to_the_longest_context_is_settled_either_way() {
     let game = table.attack(&mut sale, node, step);
     assert_eq!((game.end, game.verdict), (Interval::of_step(node, step), UPHELD));
 }
+
+/// The lies are spread evenly over each node's steps, so every loop of the transform and the rounding has some.
+#[test]
+fn a_lie_anywhere_in_the_making_of_an_8_bit_input_is_overturned_and_an_attack_there_fails() {
+    const LIES: u32 = 48;
+    let shape = Shape { precision: Precision::ByteInputs, hidden: 512, ..Shape::TINY };
+    let engine = engine(shape, 1);
+    let mut table = Table::on(engine, 32, &[72, 105], Sampling::GREEDY, 2);
+    let mut rng = Rng::new(2, &[]);
+    let truth = table.assignment().truth();
+    let mut honest = table.sell_truth();
+    for kind in [NodeKind::AttentionNorm, NodeKind::Attend, NodeKind::Activate] {
+        let node = first(&shape, kind, 1);
+        for part in 0..LIES {
+            let step = StepIndex(engine.model().graph().steps(node) / LIES * part);
+            let mut sale =
+                table.sell(table.assignment().corrupt(&truth, node, step, &mut rng)).unwrap();
+            let game = table.watch(&mut sale);
+            assert_eq!((game.end.lone_step().unwrap().0, game.verdict), (node, OVERTURNED));
+
+            let game = table.attack(&mut honest, node, step);
+            assert_eq!((game.end, game.verdict), (Interval::of_step(node, step), UPHELD));
+        }
+    }
+}

@@ -7,10 +7,10 @@ use std::cell::Cell;
 use tollgate_kernels::{product_cycles, vectorised};
 
 use super::projection::Projection;
-use super::scratch::INPUT_PADDING;
 use super::{Batch, Grids};
 use crate::processor::elementwise::Effect;
-use crate::processor::grid::{Block, Grid, cut};
+use crate::processor::grid::{Block, cut};
+use crate::processor::inputs::Inputs;
 use crate::spec::experts;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Spread;
@@ -41,10 +41,10 @@ impl Batch<'_, '_> {
 
     /// A piece of work is some of one expert's rows, for some of the routes that lead to it.
     pub(super) fn project_experts(&mut self, matrix: Matrix, spread: &Spread) {
-        thread_local!(static GATHERED: Cell<Grid<i16>> = Cell::default());
+        thread_local!(static GATHERED: Cell<Inputs> = Cell::default());
         let (isa, shape) = (self.isa, self.weights.shape());
         let (count, active) = (shape.expert_count(), shape.active_experts());
-        let Grids { input, input_shift, product, routes, .. } = &mut self.grids;
+        let Grids { inputs, product, routes, .. } = &mut self.grids;
 
         let mut visitors = Vec::from_iter((0..count).map(|_| Vec::new()));
         let results = product
@@ -79,15 +79,9 @@ impl Batch<'_, '_> {
 
         self.pass.for_each(cycles, &mut pieces, |(numbers, block)| {
             let mut gathered = GATHERED.take();
-            gathered.reshape(numbers.len(), matrix.columns + INPUT_PADDING);
-            for (row, number) in gathered.rows_mut(0..numbers.len()).zip(&*numbers) {
-                let own = &input.row(number / active)[number % active * spread.input_stride..];
-                row[..matrix.columns].copy_from_slice(&own[..matrix.columns]);
-            }
-            let input_shift =
-                &Vec::from_iter(numbers.iter().map(|number| input_shift[number / active]));
-            Projection { isa, matrix, input: &gathered, input_shift, effect: Effect::Replace }
-                .fill(block);
+            let place = |number: &usize| (number / active, number % active * spread.input_stride);
+            gathered.gather(inputs, numbers.iter().map(place), matrix.columns);
+            Projection { isa, matrix, inputs: &gathered, effect: Effect::Replace }.fill(block);
             GATHERED.set(gathered);
         });
     }

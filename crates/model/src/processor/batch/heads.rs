@@ -85,18 +85,18 @@ impl Batch<'_, '_> {
             let queries = Queries { isa, shape, layer, slots: &slots[block.rows.clone()] };
             queries.attend(groups, head, &mut block.parts);
         });
-        self.set_inputs(shape.query_width(), |_, _| {});
+        self.set_inputs(shape.query_width(), shape.query_width(), |_, _| {});
     }
 
     /// Where every run decodes one position and there are enough to go round, a piece of work is a
     /// run. The threads then meet once, where the two nodes would make them meet three times.
     fn rotate_and_attend_run_by_run(&mut self, layer: usize) {
         let (isa, shape, slots) = (self.isa, self.weights.shape(), self.slots);
-        let Grids { input, input_shift, product, rotations, .. } = &mut self.grids;
-        let rows = product.rows_mut(0..slots.len()).zip(input.rows_mut(0..slots.len()));
-        let runs = self.caches.iter_mut().zip(rows.zip(input_shift)).enumerate();
+        let Grids { inputs, product, rotations, .. } = &mut self.grids;
+        let rows = product.rows_mut(0..slots.len()).zip(inputs.rows_mut(slots.len()));
+        let runs = self.caches.iter_mut().zip(rows).enumerate();
         self.pass.for_each(cycles(shape, layer, slots), runs, |(index, (cache, row))| {
-            let ((product, input), shift) = row;
+            let (product, input) = row;
             let (means, projected) = product.split_at_mut(shape.query_width());
             let (slot, rotations) = (slots[index], rotations.row(index));
             let newest = Newest { isa, shape, layer, slot, rotations, projected };
@@ -106,7 +106,7 @@ impl Batch<'_, '_> {
             {
                 newest.attend(number, head, group);
             }
-            *shift = vectorised!(isa, elementwise::narrow(shape, means, input));
+            vectorised!(isa, input.set(shape, means, means.len()));
         });
     }
 }

@@ -3,11 +3,12 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use tollgate_kernels::{Isa, Vectors, product_cycles, vectorised};
+use tollgate_kernels::{Isa, product_cycles, vectorised};
 
 use super::{Batch, Grids};
 use crate::processor::elementwise::{self, Effect};
 use crate::processor::grid::{Block, Grid, cut};
+use crate::processor::inputs::Inputs;
 use crate::processor::product;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
@@ -44,7 +45,7 @@ impl Batch<'_, '_> {
         if slots == 0 {
             return;
         }
-        let Grids { residual, input, input_shift, product, logits, .. } = &mut self.grids;
+        let Grids { residual, inputs, product, logits, .. } = &mut self.grids;
         let (results, effect) = match target {
             Target::Product => (product, Effect::Replace),
             Target::Residual => (residual, Effect::Add),
@@ -67,7 +68,7 @@ impl Batch<'_, '_> {
         let across = across.next_multiple_of(PANEL_ROWS);
         let band = slots.div_ceil(bands).next_multiple_of(BAND_STEP);
         let mut blocks = results.blocks(cut(0..slots, band), rows, across);
-        let projection = Projection { isa: self.isa, matrix, input, input_shift, effect };
+        let projection = Projection { isa: self.isa, matrix, inputs, effect };
         self.pass.for_each(cycles, &mut blocks, |block| projection.fill(block));
     }
 }
@@ -76,8 +77,7 @@ impl Batch<'_, '_> {
 pub(super) struct Projection<'a> {
     pub isa: Isa,
     pub matrix: Matrix<'a>,
-    pub input: &'a Grid<i16>,
-    pub input_shift: &'a [u32],
+    pub inputs: &'a Inputs,
     pub effect: Effect,
 }
 
@@ -86,20 +86,16 @@ impl Projection<'_> {
     pub fn fill(&self, block: &mut Block<i32>) {
         thread_local!(static SUMS: Cell<Grid<i32>> = Cell::default());
         let mut sums = SUMS.take();
-        let vectors = Vectors {
-            values: self.input.rows_from(block.rows.start),
-            stride: self.input.width(),
-            count: block.rows.len(),
-            columns: self.matrix.columns,
-        };
-        let shifts = &self.input_shift[block.rows.clone()];
+        let vectors = self.inputs.vectors(block.rows.clone(), 0..self.matrix.columns);
+        let codes = self.inputs.codes(block.rows.clone());
+        let shifts = &self.inputs.shifts()[block.rows.clone()];
         // So few sums at a time that they are scaled before they leave the cache.
         let (best, panels) = (self.isa.blocking(), block.columns.len() / PANEL_ROWS);
         let pieces = panels.div_ceil(best.panels * best.vectors / vectors.count);
         for rows in cut(block.columns.clone(), panels.div_ceil(pieces) * PANEL_ROWS) {
             let (start, matrix) = (rows.start - block.columns.start, self.matrix.slice(rows));
             sums.reshape(1, vectors.count * matrix.rows());
-            product::multiply(self.isa, matrix, vectors, sums.row_mut(0));
+            product::multiply(self.isa, matrix, vectors, codes, sums.row_mut(0));
             let sums = sums.row(0).chunks_exact(matrix.rows());
             vectorised!(self.isa, {
                 for ((sums, &shift), part) in sums.zip(shifts).zip(&mut block.parts) {

@@ -4,20 +4,16 @@ use std::cell::Cell;
 
 use crate::model::Model;
 use crate::processor::grid::Grid;
+use crate::processor::inputs::Inputs;
 use crate::processor::{Slot, elementwise};
 use crate::spec::experts::Route;
 use crate::spec::memory::Scratch;
-
-/// One cache line between two slots' inputs. Many models' widths are powers of two, and the inputs that a
-/// kernel reads together would then all compete for the same few sets of the processor's caches.
-pub const INPUT_PADDING: usize = 32;
 
 /// Each slot's [`Scratch`], and what saves it work.
 #[derive(Default)]
 pub struct Grids {
     pub residual: Grid<i32>,
-    pub input: Grid<i16>,
-    pub input_shift: Vec<u32>,
+    pub inputs: Inputs,
     pub query: Grid<i16>,
     pub product: Grid<i32>,
     pub logits: Grid<i32>,
@@ -37,8 +33,7 @@ impl Grids {
         let (shape, layout, count) = (model.shape(), model.scratch_layout(), slots.len());
         let mut grids = KEPT.take();
         grids.residual.reshape(count, shape.padded_width());
-        grids.input.reshape(count, layout.input.len() / size_of::<i16>() + INPUT_PADDING);
-        grids.input_shift.resize(count, 0);
+        grids.inputs.reshape(count, shape.input_width(), shape.precision);
         grids.query.reshape(count, shape.query_width());
         grids.product.reshape(count, layout.product.len() / size_of::<i32>());
         grids.logits.reshape(samplers, shape.padded_vocabulary());
@@ -59,8 +54,7 @@ impl Grids {
     /// Sets the scratch of the first slot, which must be one that samples.
     pub fn load(&mut self, scratch: &Scratch) {
         self.residual.row_mut(0).copy_from_slice(&scratch.residual);
-        self.input.row_mut(0)[..scratch.input.len()].copy_from_slice(&scratch.input);
-        self.input_shift[0] = scratch.input_shift;
+        self.inputs.load(&scratch.input, scratch.input_shift);
         self.query.row_mut(0).copy_from_slice(&scratch.query);
         self.product.row_mut(0).copy_from_slice(&scratch.product);
         self.logits.row_mut(0).copy_from_slice(&scratch.logits);
@@ -70,9 +64,9 @@ impl Grids {
     /// The inverse of [`Self::load`].
     pub fn store(&self, scratch: &mut Scratch) {
         scratch.residual.copy_from_slice(self.residual.row(0));
-        let input = &self.input.row(0)[..scratch.input.len()];
-        scratch.input.copy_from_slice(input);
-        scratch.input_shift = self.input_shift[0];
+        let width = scratch.input.len();
+        scratch.input.copy_from_slice(&self.inputs.vectors(0..1, 0..width).values[..width]);
+        scratch.input_shift = self.inputs.shifts()[0];
         scratch.query.copy_from_slice(self.query.row(0));
         scratch.product.copy_from_slice(self.product.row(0));
         scratch.logits.copy_from_slice(self.logits.row(0));

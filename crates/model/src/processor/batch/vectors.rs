@@ -20,6 +20,7 @@ impl Batch<'_, '_> {
         let shape = self.weights.shape();
         self.set_inputs(
             gains.len(),
+            gains.len(),
             #[inline(always)]
             |residual, product| elementwise::normalise(shape, residual, gains, product),
         );
@@ -41,6 +42,7 @@ impl Batch<'_, '_> {
         let (hidden, tables) = (self.weights.shape().active_hidden(), self.weights.tables());
         self.set_inputs(
             hidden,
+            self.weights.shape().padded_hidden(),
             #[inline(always)]
             |_, product| {
                 let (gates, ups) = product.split_at_mut(hidden);
@@ -50,17 +52,22 @@ impl Batch<'_, '_> {
     }
 
     /// For each live slot, lets `make` turn its residual stream and product into `length`
-    /// activations at the start of the product, and narrows those into its input.
+    /// activations at the start of the product, and narrows those into its input for matrices of so many
+    /// `columns`.
     #[inline(always)]
-    pub(super) fn set_inputs(&mut self, length: usize, make: impl Fn(&[i32], &mut [i32]) + Sync) {
+    pub(super) fn set_inputs(
+        &mut self,
+        length: usize,
+        columns: usize,
+        make: impl Fn(&[i32], &mut [i32]) + Sync,
+    ) {
         let (isa, shape, live) = (self.isa, self.weights.shape(), self.live);
-        let Grids { residual, input, input_shift, product, .. } = &mut self.grids;
-        let rows = product.rows_mut(0..live).zip(input.rows_mut(0..live)).zip(input_shift);
-        self.pass.for_each(live * length * 2, rows.enumerate(), |(slot, row)| {
-            let ((product, input), shift) = row;
-            *shift = vectorised!(isa, {
+        let Grids { residual, inputs, product, .. } = &mut self.grids;
+        let rows = product.rows_mut(0..live).zip(inputs.rows_mut(live));
+        self.pass.for_each(live * length * 2, rows.enumerate(), |(slot, (product, input))| {
+            vectorised!(isa, {
                 make(residual.row(slot), product);
-                elementwise::narrow(shape, &product[..length], input)
+                input.set(shape, &product[..length], columns);
             });
         });
     }

@@ -6,7 +6,7 @@ use tollgate_kernels::{Isa, Vectors, vectorised};
 
 use super::exchange::Member;
 use crate::processor::elementwise::{self, Effect};
-use crate::processor::grid::Grid;
+use crate::processor::inputs::Inputs;
 use crate::processor::product;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
@@ -20,16 +20,15 @@ const PIECES_PER_THREAD: usize = 4;
 const MAX_PANELS: usize = 8;
 
 #[derive(Default)]
-pub struct Input {
-    values: Grid<i16>,
-    shift: u32,
-}
+pub struct Input(Inputs);
 
 impl Input {
-    pub fn set(&mut self, isa: Isa, shape: &Shape, activations: &[i32]) {
-        self.values.reshape(1, activations.len());
-        self.shift =
-            vectorised!(isa, elementwise::narrow(shape, activations, self.values.row_mut(0)));
+    /// Narrows `activations`, for matrices of so many `columns`.
+    pub fn set(&mut self, isa: Isa, shape: &Shape, activations: &[i32], columns: usize) {
+        self.0.reshape(1, activations.len(), shape.precision);
+        for row in self.0.rows_mut(1) {
+            vectorised!(isa, row.set(shape, activations, columns));
+        }
     }
 
     /// Contributes to the product with `matrix`, a few panels at a time if there are plenty.
@@ -69,8 +68,8 @@ impl Input {
         results: &mut [i32],
     ) {
         let sums = &mut [0; MAX_PANELS * PANEL_ROWS][..results.len()];
-        product::multiply(isa, piece, self.vector(first_column, piece.columns), sums);
-        vectorised!(isa, elementwise::scale(sums, piece.scales, self.shift, effect, results));
+        product::multiply(isa, piece, self.vector(first_column, piece.columns), None, sums);
+        vectorised!(isa, elementwise::scale(sums, piece.scales, self.shift(), effect, results));
     }
 
     /// Leaves in `gates` the activation of a panel of gates and the panel of their operands.
@@ -83,15 +82,18 @@ impl Input {
             [&mut gate_sums, &mut up_sums],
         );
         vectorised!(isa, {
-            elementwise::scale(&gate_sums, gate.scales, self.shift, Effect::Replace, gates);
-            elementwise::scale(&up_sums, up.scales, self.shift, Effect::Replace, &mut ups);
+            elementwise::scale(&gate_sums, gate.scales, self.shift(), Effect::Replace, gates);
+            elementwise::scale(&up_sums, up.scales, self.shift(), Effect::Replace, &mut ups);
             elementwise::activate(tables, gates, &ups);
         });
     }
 
     fn vector(&self, first: usize, columns: usize) -> Vectors<'_> {
-        let values = &self.values.row(0)[first..][..columns];
-        Vectors { values, stride: values.len(), count: 1, columns: values.len() }
+        self.0.vectors(0..1, first..first + columns)
+    }
+
+    fn shift(&self) -> u32 {
+        self.0.shifts()[0]
     }
 }
 

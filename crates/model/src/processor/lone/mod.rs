@@ -128,7 +128,7 @@ impl Walk<'_> {
         let Rows { residual, input, product, .. } = &mut self.rows;
         let (shape, normalised) = (self.weights.shape(), &mut product.row_mut(0)[..gains.len()]);
         vectorised!(self.isa, elementwise::normalise(shape, residual.row(0), gains, normalised));
-        input.set(self.isa, shape, normalised);
+        input.set(self.isa, shape, normalised, gains.len());
     }
 
     fn adjust_heads(&mut self, biases: &[i32], gains: &[i32]) {
@@ -183,7 +183,7 @@ impl Walk<'_> {
             newest.attend(number, &mut head, means);
         });
         self.member.collect(means, ahead)?;
-        self.rows.input.set(isa, shape, means);
+        self.rows.input.set(isa, shape, means, means.len());
         Some(())
     }
 
@@ -224,7 +224,7 @@ impl Walk<'_> {
             input.activate(isa, tables, gate, up, activations);
         });
         self.member.collect(activations, ahead)?;
-        input.set(isa, self.weights.shape(), activations);
+        input.set(isa, self.weights.shape(), activations, gates[0].rows());
         Some(())
     }
 }
