@@ -15,6 +15,7 @@ and [rejoining](rejoining.md).
 | [number-formats](number-formats.md) | Which integers stand for what, and what each choice costs in perplexity |
 | [fitting](fitting.md) | Rescaling each model to suit those formats, and weights that survive outlying columns |
 | [blocks](blocks.md) | Scales for blocks, 4 bits, mixtures of experts, and attention to 131,072 positions |
+| [byte-inputs](byte-inputs.md) | Inputs of 8 bits: their accuracy beside FP8, and products at twice the rate |
 | [architectures](architectures.md) | Qwen, Gemma and Mistral as entries in a table, held against llama.cpp |
 | [hub-models](hub-models.md) | Safetensors and Hugging Face through the one importer, old markets' models, and `micro` |
 | [steering](steering.md) | Penalties, biases and structured output as words after the prompt; an automaton over bytes, against one over tokens |

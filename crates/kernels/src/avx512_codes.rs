@@ -115,31 +115,20 @@ unsafe fn run<const COUNT: usize>(tile: &CodeTile) {
     // SAFETY: the panel and each vector's codes have so many steps, and each vector has sums for all of the
     // panel's rows. A prefetch may name any address. Offsets within a slice cannot wrap.
     unsafe {
-        for step in 0..tile.steps {
-            _mm_prefetch::<_MM_HINT_T1>(
-                tile.ahead.wrapping_add(step.wrapping_mul(tile.ahead_step)),
-            );
-            for four in 0..COLUMN_STEP / 4 {
-                let column = step.wrapping_mul(COLUMN_STEP).wrapping_add(4 * four);
-                let pairs = tile.panel.add(column.wrapping_mul(PANEL_ROWS));
-                let [left, right] = [pairs, pairs.add(LINE_BYTES)];
-                _mm_prefetch::<_MM_HINT_T0>(left.wrapping_add(PREFETCH_BYTES));
-                _mm_prefetch::<_MM_HINT_T0>(right.wrapping_add(PREFETCH_BYTES));
-                let left =
-                    _mm512_xor_si512(_mm512_loadu_si512(left.cast()), _mm512_set1_epi8(-128));
-                let right =
-                    _mm512_xor_si512(_mm512_loadu_si512(right.cast()), _mm512_set1_epi8(-128));
-                // Rows 0 to 3 go to the first, 4 to 7 to the second, and so on.
-                let weights =
-                    [_mm512_unpacklo_epi16(left, right), _mm512_unpackhi_epi16(left, right)];
-                for vector in 0..COUNT {
-                    let codes = tile.codes.add(vector.wrapping_mul(tile.code_stride)).add(column);
-                    let codes = _mm512_set1_epi32(codes.cast::<i32>().read_unaligned());
-                    for half in 0..2 {
-                        sums[vector][half] = add_products(sums[vector][half], weights[half], codes);
-                    }
-                }
-            }
+        let mut trios = [tile.codes; TOGETHER / 3];
+        for trio in 0..COUNT.div_ceil(3) {
+            trios[trio] = tile.codes.add(tile.code_stride.wrapping_mul(3 * trio));
+        }
+        let (mut pairs, mut ahead) = (tile.panel, tile.ahead);
+        for _ in 0..tile.steps {
+            // Two lines are all of its share, unless the panel has only one tile.
+            _mm_prefetch::<_MM_HINT_T1>(ahead);
+            _mm_prefetch::<_MM_HINT_T1>(ahead.wrapping_add(LINE_BYTES));
+            add_four_columns::<COUNT, 0>(pairs, trios, tile.code_stride, &mut sums);
+            add_four_columns::<COUNT, 4>(pairs, trios, tile.code_stride, &mut sums);
+            pairs = pairs.add(STEP_BYTES);
+            ahead = ahead.wrapping_add(tile.ahead_step);
+            trios = trios.map(|codes| codes.add(COLUMN_STEP));
         }
         let orders: [__m512i; 2] =
             cast([[0_i64, 1, 8, 9, 2, 3, 10, 11], [4, 5, 12, 13, 6, 7, 14, 15]]);
@@ -155,17 +144,58 @@ unsafe fn run<const COUNT: usize>(tile: &CodeTile) {
     }
 }
 
-/// `vpdpbusd`, which the compiler may neither split nor regroup.
+/// Adds four columns of a step to the sums, from its column number `FIRST` on. `trios` point to that step of
+/// every third vector's codes.
+///
+/// Each vector's load and products are one piece of assembly. Left to itself, LLVM loads all the codes first,
+/// and keeps the sums in memory.
+///
+/// # Safety
+/// The processor has the features. The panel and all `COUNT` vectors have the step.
 #[inline]
-#[target_feature(enable = "avx512f,avx512vnni")]
-fn add_products(mut sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
-    // SAFETY: the instruction is enabled, and touches only its three registers.
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+unsafe fn add_four_columns<const COUNT: usize, const FIRST: usize>(
+    step: *const i8,
+    trios: [*const i8; TOGETHER / 3],
+    stride: usize,
+    sums: &mut [[__m512i; 2]; COUNT],
+) {
+    // SAFETY: the caller's promise. A prefetch may name any address.
     unsafe {
-        asm!(
-            "vpdpbusd {}, {}, {}",
-            inout(zmm_reg) sums, in(zmm_reg) unsigned, in(zmm_reg) signed,
-            options(pure, nomem, nostack, preserves_flags),
-        );
+        let unsigned = |line: usize| {
+            let pair = step.add(FIRST * PANEL_ROWS + line * LINE_BYTES);
+            _mm_prefetch::<_MM_HINT_T0>(pair.wrapping_add(PREFETCH_BYTES));
+            _mm512_xor_si512(_mm512_loadu_si512(pair.cast()), _mm512_set1_epi8(-128))
+        };
+        let (left, right) = (unsigned(0), unsigned(1));
+        // Rows 0 to 3 go to the first, 4 to 7 to the second, and so on.
+        let weights = [_mm512_unpacklo_epi16(left, right), _mm512_unpackhi_epi16(left, right)];
+        // LLVM would not unroll a loop of assembly, and its sums would then live in memory.
+        macro_rules! add_products {
+            ($trio:literal, $place:literal, $offset:literal $(, $stride:expr)?) => {
+                if let Some([first, second]) = sums.get_mut(3 * $trio + $place) {
+                    let _codes: __m512i;
+                    asm!(
+                        concat!("vpbroadcastd {codes}, dword ptr [{trio} + ", $offset, " + {column}]"),
+                        "vpdpbusd {first}, {first_weights}, {codes}",
+                        "vpdpbusd {second}, {second_weights}, {codes}",
+                        $(in(reg) $stride,)?
+                        trio = in(reg) trios[$trio], column = const FIRST,
+                        codes = out(zmm_reg) _codes,
+                        first = inout(zmm_reg) *first, first_weights = in(zmm_reg) weights[0],
+                        second = inout(zmm_reg) *second, second_weights = in(zmm_reg) weights[1],
+                        options(readonly, nostack, preserves_flags),
+                    )
+                }
+            };
+        }
+        macro_rules! add_trios {
+            ($($trio:literal),+) => {$(
+                add_products!($trio, 0, "0");
+                add_products!($trio, 1, "{0}", stride);
+                add_products!($trio, 2, "2 * {0}", stride);
+            )+};
+        }
+        add_trios!(0, 1, 2, 3);
     }
-    sums
 }

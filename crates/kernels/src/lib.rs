@@ -1,4 +1,5 @@
 //! The processor-specific part of the engine: one integer product, and a way to vectorise the rest.
+//! Two loops that no compiler vectorises well are here too: exponentials and the Hadamard transform.
 //!
 //! Projections, attention scores and attention's weighted sums are all the same product, of panels
 //! and `i16` vectors. Its sums wrap, so every order of addition gives the same bits.
@@ -11,10 +12,14 @@ mod avx2;
 mod avx512;
 #[cfg(target_arch = "x86_64")]
 mod avx512_codes;
+#[cfg(target_arch = "x86_64")]
+mod avx512_lanes;
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 mod block_tile;
 mod blocks;
 mod codes;
+mod exponentials;
+mod hadamard;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod scalar;
@@ -30,6 +35,7 @@ use bytemuck::Pod;
 
 pub use self::blocks::{BLOCK_COLUMNS, Blocks, MAX_NIBBLE_MULTIPLIER};
 pub use self::codes::Codes;
+pub use self::exponentials::Exponentials;
 
 /// The rows of a matrix that are stored together, two columns at a time.
 pub const PANEL_ROWS: usize = 32;
@@ -176,6 +182,17 @@ impl Isa {
             #[cfg(target_arch = "aarch64")]
             Kernels::NeonI8mm => neon::I8mm::detect().map(Self::NeonI8mm),
             _ => None,
+        }
+    }
+
+    /// AVX-512, if it is among these kernels.
+    #[cfg(target_arch = "x86_64")]
+    fn avx512(self) -> Option<avx512::Avx512> {
+        match self {
+            Self::Avx512(isa) => Some(isa),
+            #[cfg(target_os = "linux")]
+            Self::Amx(isa) => Some(isa.avx512),
+            Self::Scalar | Self::Avx2(_) => None,
         }
     }
 

@@ -9,7 +9,6 @@ use super::grid::Grid;
 use super::{Slot, elementwise};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
-use crate::spec::tables::Tables;
 
 /// What one thread needs for one head. All but the last have a row for each query.
 #[derive(Default)]
@@ -62,7 +61,7 @@ impl Queries<'_> {
 
         weights.reshape(count, padded);
         reciprocals.clear();
-        let (tables, group) = (Tables::get(), self.shape.group());
+        let group = self.shape.group();
         let window = self.shape.window(self.layer);
         let bits = self.shape.score_bits;
         let dithered_from = self.shape.dithers().then_some(start);
@@ -72,7 +71,7 @@ impl Queries<'_> {
             let visible = (position + 1).saturating_sub(window) - start..position + 1 - start;
             vectorised!(
                 self.isa,
-                elementwise::softmax(tables, scores, bits, visible, dithered_from, weights)
+                elementwise::softmax(self.isa, scores, bits, visible, dithered_from, weights)
             )
         }));
     }

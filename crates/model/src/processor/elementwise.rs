@@ -3,14 +3,16 @@
 //! Everything here is inlined into [`vectorised`](tollgate_kernels::vectorised).
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
-use tollgate_kernels::ColumnPair;
+use tollgate_kernels::{ColumnPair, Exponentials, Isa};
 
 use crate::spec::fixed::{
-    self, ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
+    self, ACTIVATION_BITS, EXPONENT_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
 };
 use crate::spec::layout::PANEL_ROWS;
-use crate::spec::shape::{MAX_ATTENDED, MAX_COLUMNS, Shape};
+use crate::spec::precise;
+use crate::spec::shape::{MAX_COLUMNS, Shape};
 use crate::spec::tables::Tables;
 use crate::weights::{Matrix, Weights};
 
@@ -21,7 +23,7 @@ pub enum Effect {
     Add,
 }
 
-/// The sum of up to 2^16 numbers, which is as many as a vector or a rounded softmax has. It is kept as the sums
+/// The sum of up to 2^16 numbers, which is as many as a vector has. It is kept as the sums
 /// of their halves, since one 64-bit sum would halve the lanes of the whole loop that it is in.
 #[derive(Default)]
 struct Total {
@@ -29,7 +31,7 @@ struct Total {
     high: u32,
 }
 
-const _: () = assert!(MAX_COLUMNS <= 1 << 16 && MAX_ATTENDED <= 1 << 16);
+const _: () = assert!(MAX_COLUMNS <= 1 << 16);
 
 impl Total {
     #[inline(always)]
@@ -214,13 +216,24 @@ fn rotate_heads(rotations: &[i32], from: &[i32], to: &mut [i16], bits: u32) {
     }
 }
 
+/// The table of [`fixed::exp2_minus`], whose entries lie in the middle of their steps.
+static EXPONENTIALS: LazyLock<Exponentials> = LazyLock::new(|| {
+    let factor = |half_steps: usize, bits: u32| {
+        let exponent = (half_steps as i64) << (precise::BITS - EXPONENT_BITS - 1);
+        precise::round_shift(precise::exp2_minus(exponent), precise::BITS - bits) as u32
+    };
+    let coarse = std::array::from_fn(|i| factor(64 * i + 1, 32));
+    let fine = std::array::from_fn(|j| factor(2 * j, 31));
+    Exponentials::new(Tables::get().exp2, coarse, fine).expect("the factors are exact enough")
+});
+
 /// Turns `scores` into narrowed `weights`, and returns the reciprocal of their sum.
 ///
 /// Only the `visible` ones count; the others' weights are zero. Both slices are whole panels
 /// long, so no loop has a scalar tail. A model that dithers gives the position of the first score.
 #[inline(always)]
 pub fn softmax(
-    tables: &Tables,
+    isa: Isa,
     scores: &mut [i32],
     bits: u32,
     visible: Range<usize>,
@@ -234,15 +247,11 @@ pub fn softmax(
     // The distance from the best wraps, so this is as far behind as can be, and weighs nothing.
     scores[..visible.start].fill(best.wrapping_add(1));
     scores[visible.end..].fill(best.wrapping_add(1));
-    let mut sum = Total::default();
-    for score in scores.iter_mut() {
-        *score = fixed::attention_weight(tables, *score, best, bits);
-        sum.add(*score as u32);
-    }
+    let total = isa.exponentials(&EXPONENTIALS, scores, best, bits - EXPONENT_BITS);
+    let (shift, mut sum) = (fixed::attention_shift(total), 0_u32);
     if let Some(first) = dithered_from {
-        return dither(scores, first, weights);
+        return dither(scores, first, shift, weights);
     }
-    let (shift, mut sum) = (fixed::attention_shift(sum.get()), 0_u32);
     for (weight, &wide) in weights.iter_mut().zip(&*scores) {
         *weight = fixed::narrow(wide, shift);
         sum = sum.wrapping_add(*weight as u32);
@@ -250,11 +259,10 @@ pub fn softmax(
     fixed::attention_reciprocal(sum)
 }
 
-/// The end of [`softmax`], for more `wide` weights than a [`Total`] holds.
+/// The end of [`softmax`], in a model that dithers.
 #[inline(always)]
-fn dither(wide: &[i32], first_position: usize, weights: &mut [i16]) -> i32 {
-    let total = wide.iter().fold(0_u64, |total, &weight| total.wrapping_add(weight as u64));
-    let (shift, mut sum) = (fixed::attention_shift(total), 0_u32);
+fn dither(wide: &[i32], first_position: usize, shift: u32, weights: &mut [i16]) -> i32 {
+    let mut sum = 0_u32;
     for (index, (weight, &wide)) in weights.iter_mut().zip(wide).enumerate() {
         *weight = fixed::dither(wide, first_position.wrapping_add(index), shift);
         sum = sum.wrapping_add(*weight as u32);
@@ -277,5 +285,28 @@ pub fn means(sums: &[i32; PANEL_ROWS], reciprocal: i32) -> [i32; PANEL_ROWS] {
 pub fn activate(tables: &Tables, gates: &mut [i32], ups: &[i32]) {
     for (gate, &up) in gates.iter_mut().zip(ups) {
         *gate = fixed::swiglu(tables, *gate, up);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_kernels::Kernels;
+
+    use super::*;
+
+    #[test]
+    fn every_kernel_gives_the_specifications_weight_for_every_exponent() {
+        for (kernels, bits) in Kernels::available().flat_map(|set| [(set, 11), (set, 18)]) {
+            let (best, shift) = (12_345_i32, bits - EXPONENT_BITS);
+            let behind = (0..40 << EXPONENT_BITS).map(|exponent| exponent << shift);
+            let far = [i32::MAX, i32::MIN, -1, 1].repeat(PANEL_ROWS / 4);
+            let mut scores = Vec::from_iter(behind.chain(far).map(|it| best.wrapping_sub(it)));
+            let weight = |&score: &i32| fixed::attention_weight(Tables::get(), score, best, bits);
+            let expected = Vec::from_iter(scores.iter().map(weight));
+            let isa = Isa::detect(kernels).unwrap();
+            let total = isa.exponentials(&EXPONENTIALS, &mut scores, best, shift);
+            assert!(scores == expected, "{kernels}");
+            assert_eq!(total, expected.iter().map(|&it| it as u64).sum(), "{kernels}");
+        }
     }
 }

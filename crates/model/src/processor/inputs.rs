@@ -3,20 +3,18 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use tollgate_kernels::{Codes, Vectors};
+use tollgate_kernels::{Codes, Isa, Vectors};
 
 use super::elementwise;
 use super::grid::Grid;
 use crate::spec::byte_inputs::{self, Step};
+use crate::spec::layout::PANEL_ROWS;
 use crate::spec::precision::Precision;
 use crate::spec::shape::Shape;
 
 /// At least a cache line between two slots' inputs. Many models' widths are powers of two, and the inputs that
 /// a kernel reads together would then all compete for the same few sets of the processor's caches.
 const PADDING: usize = 64;
-
-/// The numbers that the widest register holds.
-const LANES: usize = 16;
 
 /// Each slot's input, and its [codes](byte_inputs) too if the model has those.
 #[derive(Default)]
@@ -114,7 +112,7 @@ impl Inputs {
 impl InputRow<'_> {
     /// Narrows `activations`, for matrices of so many `columns`.
     #[inline(always)]
-    pub fn set(self, shape: &Shape, activations: &[i32], columns: usize) {
+    pub fn set(self, isa: Isa, shape: &Shape, activations: &[i32], columns: usize) {
         thread_local!(static TRANSFORMED: Cell<Grid<i32>> = Cell::default());
         if shape.precision != Precision::ByteInputs {
             *self.shift = elementwise::narrow(shape, activations, self.values);
@@ -124,14 +122,14 @@ impl InputRow<'_> {
         buffer.reshape(1, activations.len());
         let transformed = buffer.row_mut(0);
         let headroom = byte_inputs::headroom_shift(largest_magnitude(activations));
-        hadamard(activations, headroom, byte_inputs::span(columns), transformed);
+        isa.hadamard(activations, headroom, byte_inputs::span(columns), transformed);
         let step = Step::new(largest_magnitude(transformed));
         // The loop needs a length of its own, or a short vector would be left to its scalar tail.
         let results = self.codes.as_chunks_mut().0.iter_mut().zip(self.values.as_chunks_mut().0);
-        for ((codes, values), numbers) in results.zip(transformed.as_chunks::<{ 2 * LANES }>().0) {
-            let mut found = [0; 2 * LANES];
-            let mut inputs = [0; 2 * LANES];
-            for lane in 0..2 * LANES {
+        for ((codes, values), numbers) in results.zip(transformed.as_chunks::<PANEL_ROWS>().0) {
+            let mut found = [0; PANEL_ROWS];
+            let mut inputs = [0; PANEL_ROWS];
+            for lane in 0..PANEL_ROWS {
                 found[lane] = step.code(numbers[lane]);
                 inputs[lane] = step.input(found[lane]);
             }
@@ -145,39 +143,4 @@ impl InputRow<'_> {
 #[inline(always)]
 fn largest_magnitude(values: &[i32]) -> u32 {
     values.iter().fold(0, |largest, value| value.unsigned_abs().max(largest))
-}
-
-/// [`byte_inputs::hadamard`] of `values` after their `shift`, a register at a time.
-#[inline(always)]
-fn hadamard(values: &[i32], shift: u32, span: usize, results: &mut [i32]) {
-    let results = results.as_chunks_mut::<LANES>().0;
-    for (results, values) in results.iter_mut().zip(values.as_chunks::<LANES>().0) {
-        let mut lanes = *values;
-        lanes.iter_mut().for_each(|lane| *lane = lane.wrapping_shr(shift));
-        *results = butterflies::<8>(butterflies::<4>(butterflies::<2>(butterflies::<1>(lanes))));
-    }
-    for half in (0..(span / LANES).ilog2()).map(|stage| 1 << stage) {
-        for both in results.chunks_exact_mut(2 * half) {
-            let (lows, highs) = both.split_at_mut(half);
-            for (low, high) in lows.iter_mut().zip(highs) {
-                let (mut sums, mut differences) = ([0; LANES], [0; LANES]);
-                for lane in 0..LANES {
-                    sums[lane] = low[lane].wrapping_add(high[lane]);
-                    differences[lane] = low[lane].wrapping_sub(high[lane]);
-                }
-                (*low, *high) = (sums, differences);
-            }
-        }
-    }
-}
-
-/// One stage of the transform, whose pairs are `HALF` lanes apart.
-#[inline(always)]
-fn butterflies<const HALF: usize>(lanes: [i32; LANES]) -> [i32; LANES] {
-    let mut results = [0; LANES];
-    for lane in 0..LANES {
-        let sign = if lane & HALF == 0 { 1 } else { -1 };
-        results[lane] = lanes[lane ^ HALF].wrapping_add(lanes[lane].wrapping_mul(sign));
-    }
-    results
 }

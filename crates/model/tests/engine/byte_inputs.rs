@@ -25,7 +25,10 @@ fn the_transform_shares_a_lone_outlier_evenly_within_its_span() {
 fn the_root_of_a_model_with_byte_inputs_never_changes() {
     let shape = Shape { precision: Precision::ByteInputs, tied_output: true, ..Shape::TINY };
     let model = Model::new(Weights::seeded(shape, 0).unwrap()).unwrap();
-    assert_eq!(model.root().to_string(), "ROOT");
+    assert_eq!(
+        model.root().to_string(),
+        "c7435d6cfa30083a6052cb8292764efa505a1056ad8c03bc6ac7e351eeede58b"
+    );
 }
 
 proptest! {

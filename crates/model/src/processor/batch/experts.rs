@@ -81,7 +81,8 @@ impl Batch<'_, '_> {
             let mut gathered = GATHERED.take();
             let place = |number: &usize| (number / active, number % active * spread.input_stride);
             gathered.gather(inputs, numbers.iter().map(place), matrix.columns);
-            Projection { isa, matrix, inputs: &gathered, effect: Effect::Replace }.fill(block);
+            Projection { isa, matrix, operands: None, inputs: &gathered, effect: Effect::Replace }
+                .fill(block);
             GATHERED.set(gathered);
         });
     }

@@ -106,7 +106,7 @@ impl Batch<'_, '_> {
             {
                 newest.attend(number, head, group);
             }
-            vectorised!(isa, input.set(shape, means, means.len()));
+            vectorised!(isa, input.set(isa, shape, means, means.len()));
         });
     }
 }

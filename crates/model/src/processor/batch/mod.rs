@@ -75,6 +75,10 @@ impl<'a, 'b> Batch<'a, 'b> {
                     self.project_qkv(weights.matrix(matrix));
                     1
                 }
+                [Op::Project { matrix, .. }, Op::Activate, ..] => {
+                    self.project_and_activate(weights.matrix(matrix));
+                    2
+                }
                 [Op::Rotate { layer }, Op::Attend { layer: read }, ..] if read == layer => {
                     self.rotate_and_attend(*layer);
                     2

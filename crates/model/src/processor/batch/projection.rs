@@ -12,6 +12,7 @@ use crate::processor::inputs::Inputs;
 use crate::processor::product;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
+use crate::spec::tables::Tables;
 use crate::weights::Matrix;
 
 /// A band is the positions that share one reading of the weights. If every thread can have one this
@@ -27,7 +28,15 @@ const BLOCKS_PER_THREAD: usize = 8;
 impl Batch<'_, '_> {
     pub(super) fn project(&mut self, matrix: Matrix, into: Target) {
         let slots = if into == Target::Logits { self.samplers } else { self.live };
-        self.multiply(matrix, 0..matrix.rows(), slots, into);
+        self.multiply(matrix, None, 0..matrix.rows(), slots, into);
+    }
+
+    /// Gates and their operands are multiplied together, so only their activations leave the cache.
+    pub(super) fn project_and_activate(&mut self, both: Matrix) {
+        let hidden = both.rows() / 2;
+        let operands = (both.slice(hidden..both.rows()), self.weights.tables());
+        self.multiply(both, Some(operands), 0..hidden, self.live, Target::Product);
+        self.set_inputs(hidden, hidden, |_, _| {});
     }
 
     /// Only live slots need queries, but the cache needs every slot's keys and values.
@@ -36,12 +45,19 @@ impl Batch<'_, '_> {
         if self.live == all {
             return self.project(qkv, Target::Product);
         }
-        self.multiply(qkv, 0..queries, self.live, Target::Product);
-        self.multiply(qkv, queries..qkv.rows(), all, Target::Product);
+        self.multiply(qkv, None, 0..queries, self.live, Target::Product);
+        self.multiply(qkv, None, queries..qkv.rows(), all, Target::Product);
     }
 
     /// Some `rows` of `matrix`, times the inputs of so many `slots` from the first.
-    fn multiply(&mut self, matrix: Matrix, rows: Range<usize>, slots: usize, target: Target) {
+    fn multiply(
+        &mut self,
+        matrix: Matrix,
+        operands: Option<Operands>,
+        rows: Range<usize>,
+        slots: usize,
+        target: Target,
+    ) {
         if slots == 0 {
             return;
         }
@@ -51,7 +67,8 @@ impl Batch<'_, '_> {
             Target::Residual => (residual, Effect::Add),
             Target::Logits => (logits, Effect::Replace),
         };
-        let cycles = product_cycles(rows.len() * matrix.columns, slots);
+        let cycles =
+            product_cycles(rows.len() * matrix.columns, slots) << u32::from(operands.is_some());
         let (threads, best) = (self.pass.threads_for(cycles), self.isa.blocking());
         let bands = match slots.div_ceil(best.vectors) {
             bands if slots >= threads * MIN_OWN_BAND => bands.next_multiple_of(threads),
@@ -68,15 +85,19 @@ impl Batch<'_, '_> {
         let across = across.next_multiple_of(PANEL_ROWS);
         let band = slots.div_ceil(bands).next_multiple_of(BAND_STEP);
         let mut blocks = results.blocks(cut(0..slots, band), rows, across);
-        let projection = Projection { isa: self.isa, matrix, inputs, effect };
+        let projection = Projection { isa: self.isa, matrix, operands, inputs, effect };
         self.pass.for_each(cycles, &mut blocks, |block| projection.fill(block));
     }
 }
+
+/// The rows that a matrix of gates has its operands from, and the tables of its activation.
+type Operands<'a> = (Matrix<'a>, &'a Tables);
 
 /// What all the blocks of one product have in common.
 pub(super) struct Projection<'a> {
     pub isa: Isa,
     pub matrix: Matrix<'a>,
+    pub operands: Option<Operands<'a>>,
     pub inputs: &'a Inputs,
     pub effect: Effect,
 }
@@ -93,13 +114,26 @@ impl Projection<'_> {
         let (best, panels) = (self.isa.blocking(), block.columns.len() / PANEL_ROWS);
         let pieces = panels.div_ceil(best.panels * best.vectors / vectors.count);
         for rows in cut(block.columns.clone(), panels.div_ceil(pieces) * PANEL_ROWS) {
-            let (start, matrix) = (rows.start - block.columns.start, self.matrix.slice(rows));
+            let (start, matrix) =
+                (rows.start - block.columns.start, self.matrix.slice(rows.clone()));
             sums.reshape(1, vectors.count * matrix.rows());
             product::multiply(self.isa, matrix, vectors, codes, sums.row_mut(0));
-            let sums = sums.row(0).chunks_exact(matrix.rows());
             vectorised!(self.isa, {
+                let sums = sums.row(0).chunks_exact(matrix.rows());
                 for ((sums, &shift), part) in sums.zip(shifts).zip(&mut block.parts) {
                     elementwise::scale(sums, matrix.scales, shift, self.effect, &mut part[start..]);
+                }
+            });
+            let Some((operands, tables)) = self.operands else { continue };
+            let matrix = operands.slice(rows);
+            sums.reshape(1, (1 + vectors.count) * matrix.rows());
+            let (ups, sums) = sums.row_mut(0).split_at_mut(matrix.rows());
+            product::multiply(self.isa, matrix, vectors, codes, sums);
+            let sums = sums.chunks_exact(matrix.rows());
+            vectorised!(self.isa, {
+                for ((sums, &shift), part) in sums.zip(shifts).zip(&mut block.parts) {
+                    elementwise::scale(sums, matrix.scales, shift, Effect::Replace, ups);
+                    elementwise::activate(tables, &mut part[start..], ups);
                 }
             });
         }

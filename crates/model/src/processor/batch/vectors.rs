@@ -67,7 +67,7 @@ impl Batch<'_, '_> {
         self.pass.for_each(live * length * 2, rows.enumerate(), |(slot, (product, input))| {
             vectorised!(isa, {
                 make(residual.row(slot), product);
-                input.set(shape, &product[..length], columns);
+                input.set(isa, shape, &product[..length], columns);
             });
         });
     }

@@ -27,7 +27,7 @@ impl Input {
     pub fn set(&mut self, isa: Isa, shape: &Shape, activations: &[i32], columns: usize) {
         self.0.reshape(1, activations.len(), shape.precision);
         for row in self.0.rows_mut(1) {
-            vectorised!(isa, row.set(shape, activations, columns));
+            vectorised!(isa, row.set(isa, shape, activations, columns));
         }
     }
 
