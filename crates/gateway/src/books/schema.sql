@@ -112,8 +112,9 @@ INSERT INTO history SELECT NULL WHERE NOT EXISTS (SELECT 1 FROM history);
 -- The latest commits to an SQLite file. No two commits have one `mark`. Only format 2 gave `id` a value.
 CREATE TABLE IF NOT EXISTS changes (revision INTEGER PRIMARY KEY, id BLOB NOT NULL, mark INTEGER NOT NULL);
 
--- Whose books these are. Copies and backups keep the random `origin`.
-CREATE TABLE IF NOT EXISTS identity (market TEXT NOT NULL, origin INTEGER NOT NULL);
+-- The books' ancestry: a random `origin` for their beginning, and one more for each restore, copy or move, with the
+-- revision from which that went its own way.
+CREATE TABLE IF NOT EXISTS identity (market TEXT NOT NULL, origin INTEGER NOT NULL, since INTEGER NOT NULL);
 
 -- The lease of each gateway. Those that started later have a higher `start`.
 CREATE TABLE IF NOT EXISTS gateways (

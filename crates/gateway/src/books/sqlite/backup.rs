@@ -14,20 +14,32 @@ use super::progress::{self, Progress};
 use crate::books::schema::FORMAT;
 use crate::disk;
 
+/// Books begin a branch when they are made, and each time that they are restored, copied or moved.
+#[derive(PartialEq)]
+struct Branch {
+    market: String,
+    origin: i64,
+    /// The last revision that it shares with the branch before it.
+    since: i64,
+}
+
 /// What tells one backup from another.
 struct Contents {
-    /// The market, and the books' random origin. Format 2 has neither.
-    identity: Option<(String, i64)>,
+    /// Oldest first. Format 2 has none.
+    ancestry: Vec<Branch>,
     revision: i64,
     purchases: i64,
 }
 
 impl Contents {
     fn of(db: &Connection) -> Result<Self> {
-        let identity =
-            || db.query_row("SELECT market, origin FROM identity", [], |row| row.try_into());
+        let read = |row: &rusqlite::Row| {
+            Ok(Branch { market: row.get(0)?, origin: row.get(1)?, since: row.get(2)? })
+        };
+        let select = "SELECT market, origin, since FROM identity ORDER BY rowid";
+        let ancestry = || db.prepare(select)?.query_map([], read)?.collect();
         Ok(Self {
-            identity: (damage::format(db)? == FORMAT).then(identity).transpose()?,
+            ancestry: if damage::format(db)? == FORMAT { ancestry() } else { Ok(vec![]) }?,
             revision: progress::revision(db)?,
             purchases: db.query_row("SELECT count(*) FROM purchases", [], |row| row.get(0))?,
         })
@@ -35,8 +47,10 @@ impl Contents {
 
     /// Whether these contents are a later state of the books that the `earlier` ones are of.
     fn follow(&self, earlier: &Self) -> bool {
-        (earlier.identity.is_none() || earlier.identity == self.identity)
-            && self.revision >= earlier.revision
+        let next_branch = self.ancestry.get(earlier.ancestry.len());
+        let last_shared = next_branch.map_or(self.revision, |it| it.since);
+        self.ancestry.starts_with(&earlier.ancestry)
+            && last_shared >= earlier.revision
             && (self.purchases > 0 || earlier.purchases == 0)
     }
 }
@@ -66,7 +80,13 @@ pub fn make(data: &Path, cluster: Option<ClusterId>, file: &Path) -> Result<i64>
     damage::copy(&source, &draft.0).context("cannot copy the books")?;
     written.sync_all()?;
     let copy = Contents::of(&damage::open(&draft.0).context("the copy is not sound")?)?;
-    if let Ok(last) = damage::open(file).and_then(|db| Contents::of(&db)) {
+    if generations::unless_gone(file.metadata())?.is_some_and(|it| it.len() > 0) {
+        let Ok(last) = damage::open(file).and_then(|db| Contents::of(&db)) else {
+            bail!(
+                "{} exists, and is no backup that this release can read; name another file",
+                file.display()
+            );
+        };
         ensure!(
             copy.follow(&last),
             "{} is a backup of other books, or of a later state of these; name another file",
@@ -82,9 +102,9 @@ pub fn make(data: &Path, cluster: Option<ClusterId>, file: &Path) -> Result<i64>
 /// The `cluster` is needed only for a backup of format 2.
 pub fn restore(file: &Path, cluster: Option<ClusterId>, data: &Path) -> Result<i64> {
     let backup = damage::open(file)?;
-    let Contents { identity, purchases, .. } = Contents::of(&backup)?;
+    let Contents { ancestry, purchases, .. } = Contents::of(&backup)?;
     let named = cluster.map(generations::market);
-    let market = identity.map(|(market, _)| market).or(named.clone());
+    let market = ancestry.into_iter().next().map(|it| it.market).or(named.clone());
     let market =
         market.context("an earlier release wrote this backup; name its market with --cluster")?;
     ensure!(named.is_none_or(|it| it == market), "this is a backup of another market's books");

@@ -180,9 +180,9 @@ impl Store {
         let address = self.folders.address.map(|it| it.to_string());
         let ((), commit) = file.commit(true, |db| {
             schema::create(db)?;
-            let identify =
-                "INSERT INTO identity SELECT ?, random() WHERE NOT EXISTS (SELECT 1 FROM identity)";
-            db.execute(identify, [&self.books.market])?;
+            let identify = "INSERT INTO identity SELECT ?, random(), ?
+                WHERE ? OR NOT EXISTS (SELECT 1 FROM identity)";
+            db.execute(identify, (&self.books.market, revision, is_copy))?;
             format_1::take_over(db, earlier)?;
             if is_copy {
                 schema::upon_copy(db)?;

@@ -549,3 +549,37 @@ fn a_good_backup_is_not_replaced_by_missing_other_older_or_damaged_books() {
         assert!(fs::read(&file).unwrap() == good);
     }
 }
+
+#[test]
+fn a_backup_replaces_no_file_that_is_not_a_backup() {
+    let (folder, location) = location();
+    let file = folder.path().join("user.key");
+    sell(&mut location.store(), 1);
+    fs::write(&file, "a secret").unwrap();
+    let refusal = backup::make(&location.0.data, None, &file).unwrap_err().to_string();
+    assert!(refusal.contains("is no backup"), "{refusal}");
+    assert_eq!(fs::read_to_string(&file).unwrap(), "a secret");
+    fs::write(&file, "").unwrap();
+    assert_eq!(backup::make(&location.0.data, None, &file).unwrap(), 1);
+}
+
+#[test]
+fn restored_books_replace_the_backup_that_they_came_from_and_never_a_later_one() {
+    let (folder, location) = location();
+    let [weekly, nightly] = ["weekly", "nightly"].map(|name| folder.path().join(name));
+    let mut store = location.store();
+    sell(&mut store, 1);
+    backup::make(&location.0.data, None, &weekly).unwrap();
+    sell(&mut store, 2);
+    backup::make(&location.0.data, None, &nightly).unwrap();
+
+    let restored = Location(Folders { data: folder.path().join("restored"), ..Folders::default() });
+    backup::restore(&weekly, None, &restored.0.data).unwrap();
+    let mut branch = restored.store();
+    (3..=9).for_each(|byte| sell(&mut branch, byte));
+    assert!(backup::make(&restored.0.data, None, &nightly).is_err());
+    assert_eq!(backup::make(&restored.0.data, None, &weekly).unwrap(), 8);
+
+    (10..=30).for_each(|byte| sell(&mut store, byte));
+    assert!(backup::make(&location.0.data, None, &weekly).is_err());
+}
