@@ -99,6 +99,8 @@ and [rejoining](rejoining.md).
 | [upgrade-onto-the-tree](upgrade-onto-the-tree.md) | Old games as dead assertions, open ones started again through the rules, and old parties refused |
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
 | [storm-pipeline](storm-pipeline.md) | A wider pipeline, why receipts queued in a storm, and why the rules now bind |
+| [sets-of-answers](sets-of-answers.md) | One game for all of a server's lies: six times as quick, and why it is rejected |
+| [where-the-time-goes](where-the-time-goes.md) | The storm on 60 machines, phase by phase, beside its limit |
 | [real-traffic](real-traffic.md) | The goals at realistic sizes and rates, with every run |
 | [real-fleet](real-fleet.md) | The whole target on separate machines, a region cut off, and a power cut: nothing lost, and the rate missed |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |

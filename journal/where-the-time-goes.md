@@ -1,7 +1,56 @@
 # Where the time goes
 
-**Current.**
+**Current.** One table is added after each big change. The report of `tollgate load` has the phases, and [`time_spent.py`](../testing/bench/time_spent.py) samples every process's kernel stack 997 times a second, and each replica's threads every 20 ms.
 
 ## The question for separate machines
 
-On one machine, fifty watchers share one process, one replay of each answer and one connection. Unshared, their checks alone need about 625 processor-seconds, and their games about 50, so 32 cores cannot show the whole storm. With a machine for each watcher, which machines bind: the leader, the cheater, or the slowest watcher?
+On one machine, fifty watchers share one process, one replay of each answer and one connection. Unshared, their checks alone were calculated to need 625 processor-seconds, so 32 cores cannot show the whole storm. With a machine for each watcher, which machines bind: the leader, the cheater, or the slowest watcher?
+
+## The storm on 60 machines, at `8e4de60a`
+
+`storm.json` at its full size on a fresh seed: 8,000 lies, 50 watchers, 400 servers, 30,000 users and two million pending answers, with `--watcher-shares 50 --server-shares 2 --cache-mib 4000`. Each replica had two cores of four, the cheater eight, and each watcher two. They were virtual EPYC machines about 3 ms apart, there and back. The build had no link-time optimisation. The target's 4,000 servers and 2,300 purchases a second were not part of it.
+
+**This is one run,** with the profiler on. A second never began, since its judge was not founded. Every lie fell, and the driver found no broken promise; no history was checked.
+
+| | Half | 90% | Last | Why the last was last |
+|---|--:|--:|--:|---|
+| **Seconds from the first challenge falling due** | | | | |
+| Watchers have found all 8,000 lies | -14.85 | -14.70 | -5.95 | A slower machine. The hosts of the last two took 38% and 51% of their time in the storm. The last lie was sold at -15 |
+| Watchers have had all their challenges answered | 1.19 | 1.24 | 1.29 | Waiting for the judge, which served all fifty by turns |
+| The cheater has had its last move answered | | | 2.08 | Waiting for the judge |
+| Answers are overturned | 1.52 | 1.93 | 2.12 | The same. **The p99 is 2.10 s, and the limit 0.33** |
+| Watchers have heard their last verdict | 2.13 | 2.14 | 2.15 | All wait for the same last game |
+| **Single requests, ms** | **Typical** | | **Slowest 1%** | |
+| A batch of challenges, there and back | 112 | 178 | 356 | |
+| A batch of moves | 34 | 51 | 95 | |
+| A receipt, in the whole run | 23 | | 131 | |
+| A receipt in the storm | 51 | | 176 | |
+| **Shares of their cores until 90% of the verdicts** | **Computing** | **Sending, files, other kernel** | **Idle** | **Waiting for what** |
+| The leader, 2.9 processor-seconds | 59% | 5%, 3%, 9% | 24% | Some thread was on the disk in 46% of polls, and threads queued for a core in 49% |
+| Two followers on quiet hosts, 2.4 and 2.8 | 51 and 58% | 3 to 5%, 2 to 3%, 7% | 37 and 27% | The disk in 27 and 32%; a core in 40 and 36% |
+| Two on hosts that took 20 and 50%, 3.0 and 2.2 | 59 and 38% | 3 to 6%, 3%, 9 to 13% | 23 and 43%, with what the host took | The disk in 63 and 76%; a core in 57 and 75% |
+| The cheater, 4.5 | 23% | 1%, 0%, 5% | 71% | The judge had a batch of its moves for 98% of the time |
+| The watchers, 64 in all | 29% | 1%, 0%, 3% | 67% | The same, for 92% of the median one's time |
+
+The long tail is short: 0.19 s of 2.12. The parties mostly wait, and they wait for a judge that is busy. So the judge must be given less to do.
+
+- **The rules' one thread** took 1.0 to 1.2 s of the 1.93 at each replica but the most starved.
+- **Taking the challenges in** lasted until 1.2 s, while games were already being played.
+- **Parties' connections** took 0.6 to 0.9 s at those replicas, more than Raft's 0.3 to 0.7. One shared connection hides that.
+- **Each watcher computed for 1.3 s,** though it leads only a fiftieth of the games. That is five times the work of all the parties on one machine, and would bind next, at 0.65 s on two cores.
+- **Only 376,054 of the 400,000 games opened,** since answers fell before the last challenges came. The benchmarks fail such a run.
+
+The checks cost 1,231 processor-seconds with those of ordinary trade, twice the guess. They are off the storm's clock. A watcher found a lie 0.06 s after its sale at the median, and 5.9 s after at p99.
+
+### The limit
+
+Every lie keeps its own game, so the counts are fixed: 400,000 challenges, 41,000 moves of 17 MB and 8,000 proofs of 8 MB. These are calculated from figures that were measured apart.
+
+| Resource | Least work | Time |
+|---|---|--:|
+| The cheater's 8 cores | About 45% of the 5.7 s that both sides take to play the games one at a time: 2.6 s | 0.33 s |
+| The leader's 2 cores | The rules in flat memory, 0.12 s; 28 MB hashed once, and sent to four peers and to the parties at about 1 GB/s, 0.17 s | 0.15 s |
+| The chain of one game | Nine commits, each of two round trips and a flush | 0.06 s |
+| A disk | 28 MB | 0.03 s |
+
+They overlap, so the limit is the cheater's 0.33 s, with today's game code. The run took 6.4 times that.
