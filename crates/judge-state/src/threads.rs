@@ -26,7 +26,7 @@ pub struct Threads {
     waiting: Vec<Receiver<Job>>,
 }
 
-/// One for each [`Pool`], in order.
+/// One for each set of threads.
 #[derive(Clone)]
 pub struct Queues {
     senders: Vec<Sender<Job>>,
@@ -39,13 +39,11 @@ impl Threads {
     pub fn start(times_checks: bool) -> io::Result<Self> {
         let (running, stopped) = unbounded();
         let pools = [
-            ("signatures", cores(), Some(Reserve::SMALL)),
-            ("entries", cores(), Some(Reserve::SMALL)),
+            ("checks", cores(), Some(Reserve::SMALL)),
             ("rules", 1, Some(Reserve::LARGE)),
             // Two, so that sending a snapshot never holds up a checkpoint.
             ("disk", 2, None),
             ("log", 1, None),
-            ("payloads", cores(), Some(Reserve::SMALL)),
             ("flush", 1, None),
             // Two for parties' reads, and one each for upkeep, a refill and peers.
             ("segments", 5, None),
@@ -103,8 +101,17 @@ impl Drop for Threads {
 
 impl Cpu for Queues {
     fn spawn(&self, pool: Pool, job: Job) {
+        let threads = match pool {
+            // Each kind has few and short jobs waiting, so they take turns by sharing a queue.
+            Pool::Signatures | Pool::Entries | Pool::Payloads => 0,
+            Pool::Rules => 1,
+            Pool::Disk => 2,
+            Pool::Log => 3,
+            Pool::Flush => 4,
+            Pool::Segments => 5,
+        };
         // Once the threads have stopped the job is dropped, which tells whoever waits for it.
-        let _ = self.senders[pool as usize].send(job);
+        let _ = self.senders[threads].send(job);
     }
 
     fn times_checks(&self) -> bool {

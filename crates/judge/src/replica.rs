@@ -157,16 +157,15 @@ impl Replica {
         let undone_entries =
             UndoneEntries::new(id, &host, raft.clone(), &payloads, in_flight_ms, &halt);
         let clock = ClockDriver::start(id, host.boot, machine.clone(), leadership.clone(), &halt);
-        let admission = Arc::new(Admission::new(
+        let admission = Admission::start(
             &config,
             &host,
             state,
             rejoin.clone(),
-            leadership.clone(),
+            (raft.clone(), monitor.clone(), leadership.clone()),
             clock.clone(),
-            halt.clone(),
-        ));
-        admission.start(raft.clone(), peers.clone(), monitor.clone());
+            &halt,
+        );
         let (reads, reading) = Reads::new(
             id,
             config.identity.clone(),

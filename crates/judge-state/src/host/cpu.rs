@@ -8,12 +8,12 @@ use tokio::sync::oneshot;
 /// A piece of work that may compute or block.
 pub type Job = Box<dyn FnOnce() + Send>;
 
-/// A set of threads with one queue.
+/// A kind of work. The three kinds of checks share a thread for each core, and each other kind has its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
-    /// Checks and makes signatures, on every core.
+    /// Checks parties' batches, and makes signatures.
     Signatures,
-    /// Checks a leader's entries, on every core. No flood of parties' batches can be ahead of them.
+    /// Checks a leader's entries.
     Entries,
     /// Applies entries and answers queries. Its jobs must run one at a time, so that a query never
     /// sees half an entry.
@@ -22,7 +22,7 @@ pub enum Pool {
     Disk,
     /// Reads old entries.
     Log,
-    /// Checks the payloads that peers send, on every core. No entry's check waits behind them.
+    /// Checks the payloads that peers send.
     Payloads,
     /// Writes and flushes payloads. Its jobs should run one at a time, so that many share a flush.
     Flush,

@@ -91,7 +91,7 @@ meters! {
     checkpoints, true, "Checkpoints written";
     snapshots_installed, true, "Snapshots taken over from a leader";
     payload_flushes, true, "Flushes of new payloads";
-    pushed_bytes, true, "Bytes of long payloads that this replica has had for each of its peers";
+    pushed_bytes, true, "Bytes of payloads that this replica has had for each of its peers";
     payloads_fetched, true, "Payloads that this replica has had to ask a peer for";
     payloads_refilled, true, "Answers whose missing or damaged payloads it has replaced";
     payloads_lost, false, "Live answers whose payloads no replica has";

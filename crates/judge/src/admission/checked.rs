@@ -1,17 +1,19 @@
 //! What a follower forwards to the leader after checking a batch, and what comes back.
 
-use std::time::Duration;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::sync::mpsc;
 use tollgate_protocol::{Batch, Effect, Refusal, Root, SignedDigest};
 use tollgate_rules::Entry;
 use tollgate_segments::Id;
 
+use super::guarantee::Hold;
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::Flow;
-use crate::Position;
-use crate::payloads::Held;
+use super::request::Whereabouts;
 use crate::state::{Command, Effects, Machine};
+use crate::{Position, ReplicaId};
 
 /// Transactions that have passed every check that needs no state, ready to be copied into an entry.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -24,9 +26,6 @@ pub(crate) struct Checked {
     pub command: Vec<u8>,
     /// What the batch was sent with, to show the leader that it was not copied from the log.
     pub secret: [u8; 16],
-    /// Those of its claims. They are forwarded beside it.
-    #[borsh(skip)]
-    pub payloads: Held,
 }
 
 impl Checked {
@@ -68,8 +67,61 @@ impl Checked {
 
     /// What is left of its cost once its signatures are checked, in units of roughly 5 ns.
     pub fn weight(&self) -> u64 {
-        BATCH_WEIGHT
-            + (self.command.len() + self.payloads.rider_bytes() + 100 * self.transactions) as u64
+        BATCH_WEIGHT + (self.command.len() + 100 * self.transactions.min(1 << 32)) as u64
+    }
+
+    /// Its cost before the leader has checked that. It only decides the batch's place in a queue.
+    pub fn stated_cost(&self) -> u64 {
+        self.full_cost.min(u32::MAX.into())
+    }
+}
+
+/// A checked batch at the leader, on its way to an entry.
+pub(crate) struct Proposable {
+    pub batch: Checked,
+    pub fate: FateSender,
+    pub whereabouts: Whereabouts,
+    pub hold: Option<Hold>,
+}
+
+/// What one entry did with one replica's batches, each by its place in that replica's stream of bundles.
+/// An error ends the stream.
+pub(crate) type Fates = io::Result<Vec<(u64, ApplyResult)>>;
+
+/// The way back to the replica that took a batch. Dropping it says that the batch's fate is unknown.
+pub(crate) struct FateSender {
+    pub source: ReplicaId,
+    place: u64,
+    channel: Option<mpsc::UnboundedSender<Fates>>,
+}
+
+impl FateSender {
+    pub fn new(source: ReplicaId, place: u64, channel: mpsc::UnboundedSender<Fates>) -> Self {
+        Self { source, place, channel: Some(channel) }
+    }
+
+    /// Sends each stream of bundles one message.
+    pub fn send_all(fates: impl Iterator<Item = (Self, Applied)>) {
+        let mut messages = Vec::<(mpsc::UnboundedSender<Fates>, Vec<_>)>::new();
+        for (mut sender, applied) in fates {
+            let Some(channel) = sender.channel.take() else { continue };
+            let fate = (sender.place, Some(applied));
+            match messages.iter_mut().find(|(it, _)| it.same_channel(&channel)) {
+                Some((_, fates)) => fates.push(fate),
+                None => messages.push((channel, vec![fate])),
+            }
+        }
+        messages.into_iter().for_each(|(channel, fates)| _ = channel.send(Ok(fates)));
+    }
+
+    pub fn end_call(mut self, why: io::Error) {
+        self.channel.take().map(|channel| channel.send(Err(why)));
+    }
+}
+
+impl Drop for FateSender {
+    fn drop(&mut self) {
+        self.channel.take().map(|channel| channel.send(Ok(vec![(self.place, None)])));
     }
 }
 
@@ -82,15 +134,6 @@ pub(crate) struct Applied {
     pub entry: Position,
     /// From being proposed until it was committed. All its other waits were for a processor.
     pub trip_us: u64,
-}
-
-/// Where a batch is in the log, how long its replication took, and what is left of its payer's quota.
-#[derive(Clone, Copy)]
-pub(crate) struct Logged {
-    pub entry: Position,
-    pub trip: Duration,
-    /// How much more cost its payer's quota has room for, in batches like this one.
-    pub room: u64,
 }
 
 /// None if the leader changed or could not be reached. The batch may yet be applied.

@@ -11,7 +11,7 @@ use tollgate_wire::PayloadList;
 
 use super::checked::Checked;
 use super::queue::Flow;
-use crate::payloads::{Held, Verified};
+use crate::payloads::Verified;
 use crate::state::{Command, Machine};
 
 /// The transactions of a batch that were refused before the log, each with its index in the batch.
@@ -39,6 +39,8 @@ pub struct Prechecked {
     pub rest: Option<Checked>,
     /// The payloads of the claims among those.
     pub payloads: Vec<Verified>,
+    /// Whether the batch had any claim, refused or not.
+    pub has_claims: bool,
 }
 
 /// A batch that has been decoded, and not yet checked.
@@ -103,13 +105,13 @@ fn outdated() -> Refusal {
 
 /// Refuses a batch whose transactions are all about answers that are already settled. Verdicts are
 /// public, so its signature need not be checked.
-pub fn moot(machine: &Machine, batch: &Batch) -> Option<Prechecked> {
+pub fn moot(machine: &Machine, batch: &Batch) -> Option<Refusals> {
     let transactions = batch.transactions.iter().enumerate();
     let moot = transactions
         .map(|(index, transaction)| Some((index, machine.hints.moot(transaction)?)))
         .collect::<Option<_>>()?;
     machine.meters.moot_acts.add(batch.transactions.len() as u64);
-    Some(Prechecked { refusals: Refusals(moot), rest: None, payloads: vec![] })
+    Some(Refusals(moot))
 }
 
 /// Marks the transactions that are refused. They go to the log with the others, since one signature
@@ -132,6 +134,7 @@ pub fn check(
         }
     }
     let payloads = check_payloads(machine, &batch, &mut refusals);
+    let has_claims = !batch.payloads.is_empty();
     let batch = batch.signed;
     let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
     machine.meters.moot_acts.add(moot.count() as u64);
@@ -143,13 +146,12 @@ pub fn check(
         full_cost,
         transactions,
         secret: batch.secret,
-        payloads: Held::default(),
         command: encode_exactly(&Command::Rules(Entry::Transactions {
             batch: batch.for_the_log(),
             skipped,
         })),
     });
-    Ok(Prechecked { refusals: Refusals(refusals), rest, payloads })
+    Ok(Prechecked { refusals: Refusals(refusals), rest, payloads, has_claims })
 }
 
 /// Checks the payloads of the claims that are not among `refusals` yet, and adds those that fail.

@@ -139,6 +139,13 @@ impl<T> BatchQueue<T> {
         self.0.lock().queue.is_empty()
     }
 
+    /// Whether anything waits in `lane`.
+    pub fn has(&self, lane: Lane) -> bool {
+        let queue = &self.0.lock().queue;
+        let mut classes = (0..POLICY.weights.len()).filter(|&class| Lane::of(class) == lane);
+        classes.any(|class| queue.heads(class).next().is_some())
+    }
+
     /// How many items wait, and how long the oldest has.
     pub fn depth_and_age(&self) -> (usize, Duration) {
         let state = self.0.lock();

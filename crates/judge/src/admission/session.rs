@@ -1,22 +1,27 @@
 //! One stream of submissions, and the credit that bounds it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::channel::mpsc;
 use futures::stream::{self, BoxStream, Fuse};
 use futures::{Stream, StreamExt};
-use tokio::task::{JoinSet, coop};
+use tokio::task::coop;
 use tokio::time::Instant;
 use tollgate_protocol::{TrafficClass, Transaction};
 use tollgate_wire::{Ack, MAX_CREDIT, Response, Submission};
 
-use super::checked::Logged;
 use super::credit::Credit;
 use super::origin::Origin;
 use super::precheck::Received;
-use super::stages::Admission;
+use super::request::{Answer, Reply, Withdrawal, is_stale};
+use super::stages::{Admission, Submitted};
 
+/// Its batches go on whether or not it is polled. Otherwise a party that stopped reading
+/// acknowledgements would hold the clock for ever.
 pub(crate) struct Session {
     admission: Arc<Admission>,
     origin: Arc<Origin>,
@@ -24,10 +29,13 @@ pub(crate) struct Session {
     credits: [Credit; TrafficClass::ALL.len()],
     /// A batch that was sent without credit. Nothing more is read until there is some.
     overdrawn: Option<Job>,
-    /// Each batch is a task. Were it driven by the stream of acknowledgements, a party that stopped
-    /// reading those would hold the clock for ever. The tasks end with the session, and their
-    /// batches leave the queues, so hanging up is no way to leave work behind.
-    jobs: JoinSet<(Charge, Response, Option<Logged>, Duration)>,
+    /// What has been read in this poll, and goes to admission together.
+    started: Vec<Submitted>,
+    /// In the order of their serials. They leave their queues when the session ends.
+    unanswered: VecDeque<Unanswered>,
+    serials: u64,
+    mailbox: mpsc::UnboundedSender<Answer>,
+    answers: mpsc::UnboundedReceiver<Answer>,
     held_bytes: Arc<AtomicUsize>,
 }
 
@@ -46,19 +54,31 @@ struct Charge {
     bytes: usize,
 }
 
+struct Unanswered {
+    serial: u64,
+    charge: Charge,
+    started_at: Instant,
+    _withdrawal: Withdrawal,
+}
+
 impl Session {
     pub fn new(
         admission: Arc<Admission>,
         origin: Arc<Origin>,
         submissions: BoxStream<'static, Submission>,
     ) -> Self {
+        let (mailbox, answers) = mpsc::unbounded();
         Self {
             admission,
             origin,
             submissions: submissions.fuse(),
             credits: Default::default(),
             overdrawn: None,
-            jobs: JoinSet::new(),
+            started: vec![],
+            unanswered: VecDeque::new(),
+            serials: 0,
+            mailbox,
+            answers,
             held_bytes: Arc::default(),
         }
     }
@@ -71,34 +91,43 @@ impl Session {
     }
 
     /// One acknowledgement for each submission, in any order.
-    pub fn acks(self) -> impl Stream<Item = Ack> {
-        stream::unfold(self, |mut session| async { Some((session.next_ack().await?, session)) })
+    pub fn acks(mut self) -> impl Stream<Item = Ack> {
+        stream::poll_fn(move |context| {
+            let ack = self.poll_ack(context);
+            if !self.started.is_empty() {
+                self.admission.submit(std::mem::take(&mut self.started));
+            }
+            ack
+        })
     }
 
-    async fn next_ack(&mut self) -> Option<Ack> {
+    fn poll_ack(&mut self, context: &mut Context) -> Poll<Option<Ack>> {
         loop {
             // Refusals wait for nothing, so one poll could otherwise make thousands.
-            coop::consume_budget().await;
+            let budget = ready!(coop::poll_proceed(context));
             let credits = &self.credits;
             if let Some(job) =
                 self.overdrawn.take_if(|it| credits[it.charge.class as usize].is_left())
             {
                 self.start(job);
             }
-            tokio::select! {
-                biased;
-                Some(ended) = self.jobs.join_next() => {
-                    let (charge, response, logged, waited) = ended.ok()?;
-                    return Some(self.finish(charge, response, logged, waited));
+            if let Poll::Ready(Some(answer)) = self.answers.poll_next_unpin(context) {
+                budget.made_progress();
+                return Poll::Ready(self.finish(answer));
+            }
+            if self.overdrawn.is_some() {
+                return Poll::Pending;
+            }
+            let Some(submission) = ready!(self.submissions.poll_next_unpin(context)) else {
+                return if self.unanswered.is_empty() { Poll::Ready(None) } else { Poll::Pending };
+            };
+            budget.made_progress();
+            let id = submission.id;
+            match self.read(submission) {
+                Ok(job) => self.overdrawn = Some(job),
+                Err(response) => {
+                    return Poll::Ready(Some(Ack { id, credit: None, response, entry: None }));
                 }
-                Some(submission) = self.submissions.next(), if self.overdrawn.is_none() => {
-                    let id = submission.id;
-                    match self.read(submission) {
-                        Ok(job) => self.overdrawn = Some(job),
-                        Err(response) => return Some(Ack { id, credit: None, response, entry: None }),
-                    }
-                }
-                else => return None,
             }
         }
     }
@@ -107,14 +136,14 @@ impl Session {
         let Submission { id, term, batch, payloads, rules_version } = submission;
         self.admission.machine.meters.batches.add(1);
         let term = term.unwrap_or_else(|| self.admission.term());
-        if self.admission.is_stale(term) {
+        if is_stale(term, self.admission.term()) {
             return Err(self.admission.elsewhere());
         }
         let (length, payloads_cost) = (batch.len() + payloads.0.len(), payloads.cost());
         let batch = Received::decode(&batch, payloads, rules_version).map_err(Response::Refused)?;
         let body = &batch.signed.body;
-        // The batch's task, its transactions and payloads both as received and as stored, and an
-        // index and an outcome for each.
+        // The batch's records in each stage, its transactions and payloads both as received and as
+        // stored, and an index and an outcome for each.
         let each = |transaction: &Transaction| 112 * transaction.checks() + list_bytes(transaction);
         let bytes = 2048 + 2 * length + body.transactions.iter().map(each).sum::<usize>();
         self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
@@ -124,24 +153,29 @@ impl Session {
 
     fn start(&mut self, Job { batch, term, charge }: Job) {
         self.credits[charge.class as usize].handle_batch(charge.cost);
-        let (admission, origin, read_at) =
-            (self.admission.clone(), self.origin.clone(), Instant::now());
-        self.jobs.spawn(async move {
-            let (response, logged) = admission.answer(batch, charge.cost, term, &origin).await;
-            let took = read_at.elapsed();
-            let waited = took.saturating_sub(logged.map_or(Duration::ZERO, |it| it.trip));
-            admission.latencies.observe(charge.class, waited, took);
-            (charge, response, logged, waited)
+        self.serials += 1;
+        let serial = self.serials;
+        let _withdrawal = Withdrawal::default();
+        self.started.push(Submitted {
+            batch,
+            cost: charge.cost,
+            term,
+            origin: self.origin.clone(),
+            reply: Reply::new(self.mailbox.clone(), serial),
+            whereabouts: _withdrawal.whereabouts(),
         });
+        let started_at = Instant::now();
+        self.unanswered.push_back(Unanswered { serial, charge, started_at, _withdrawal });
     }
 
-    fn finish(
-        &mut self,
-        charge: Charge,
-        response: Response,
-        logged: Option<Logged>,
-        waited: Duration,
-    ) -> Ack {
+    fn finish(&mut self, Answer { serial, response }: Answer) -> Option<Ack> {
+        let place = self.unanswered.binary_search_by_key(&serial, |it| it.serial).ok()?;
+        let Unanswered { charge, started_at, .. } = self.unanswered.remove(place)?;
+        let response = response.filter(|_| self.admission.is_running());
+        let (response, logged) = response.unwrap_or_else(|| (self.admission.elsewhere(), None));
+        let took = started_at.elapsed();
+        let waited = took.saturating_sub(logged.map_or(Duration::ZERO, |it| it.trip));
+        self.admission.latencies.observe(charge.class, waited, took);
         // A redirect is quick, but is no sign of spare capacity. If it counted as one, every
         // session would have full credit after an election.
         let waited =
@@ -149,12 +183,8 @@ impl Session {
         let credit = &mut self.credits[charge.class as usize];
         credit.handle_answer(charge.cost, waited, logged.map_or(MAX_CREDIT, |it| it.room));
         self.held_bytes.fetch_sub(charge.bytes, Ordering::Relaxed);
-        Ack {
-            id: charge.id,
-            credit: Some(credit.granted()),
-            response,
-            entry: logged.map(|it| it.entry),
-        }
+        let entry = logged.map(|it| it.entry);
+        Some(Ack { id: charge.id, credit: Some(credit.granted()), response, entry })
     }
 }
 

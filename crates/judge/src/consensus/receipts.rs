@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_protocol::{
     AnswerNo, Certificate, Genesis, Identity, RECEIPT_SIGNERS, REPLICAS, ReceiptRoot, ReceiptTree,
@@ -44,8 +44,6 @@ pub(crate) struct Receipts {
     heard: watch::Sender<[VecDeque<SignedRoot>; REPLICAS]>,
     /// How many roots this replica has signed.
     signed: watch::Sender<usize>,
-    /// Batches of one entry share the work of gathering.
-    certificates: Mutex<VecDeque<(ReceiptRoot, Arc<OnceCell<Certificate>>)>>,
 }
 
 /// The trees of the latest entries, in the order of the log.
@@ -69,7 +67,6 @@ impl Receipts {
             trees: Mutex::default(),
             heard: watch::Sender::default(),
             signed: watch::Sender::default(),
-            certificates: Mutex::default(),
         })
     }
 
@@ -135,23 +132,10 @@ impl Receipts {
     }
 
     /// Waits until three replicas have signed `root`. Its entry took `trip` to commit.
-    pub async fn certificate(&self, root: ReceiptRoot, trip: Duration) -> Certificate {
-        let shared = {
-            let mut certificates = self.certificates.lock();
-            let recent = certificates.iter().rev().take_while(|(it, _)| it.entry >= root.entry);
-            let found = recent.into_iter().find(|(it, _)| *it == root).map(|(_, it)| it.clone());
-            found.unwrap_or_else(|| {
-                let new = Arc::<OnceCell<_>>::default();
-                push_bounded(&mut certificates, (root, new.clone()));
-                new
-            })
-        };
-        *shared.get_or_init(|| self.gather(root, trip)).await
-    }
-
+    ///
     /// Signatures that are late are asked for. A peer also passes on the others' that it has, so a
     /// replica that reaches only the leader still gets three.
-    async fn gather(&self, root: ReceiptRoot, trip: Duration) -> Certificate {
+    pub async fn certificate(&self, root: ReceiptRoot, trip: Duration) -> Certificate {
         let mut tally = Tally::default();
         // A peer that keeps changing its signature has only the first one checked.
         let mut is_seen = [false; REPLICAS];

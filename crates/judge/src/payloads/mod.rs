@@ -8,10 +8,10 @@
 //! |---|---|
 //! | [`verified`] | Checks a payload, in timed steps |
 //! | [`disk`] | Writes payloads in groups, and keeps them until their entries are in the log |
-//! | [`carrier`] | Chooses how a payload travels, and sees that it has arrived |
-//! | [`push`] | Sends long payloads straight from the replica that took them to the others |
+//! | [`carrier`] | Sends a payload on its way, and sees that it has arrived |
+//! | [`push`] | Sends a bundle's payloads straight from the replica that took them to the others |
 //! | [`prefixes`] | Leaves out of those what their buyer has sent before |
-//! | [`riders`] | Keeps short ones at the leader, to go with its appends |
+//! | [`inbox`] | Gathers a beat's payloads from all replicas, for one check and one flush |
 //! | [`fetch`] | Asks peers for payloads, and answers them |
 //! | [`commit_check`] | Finds out whether an entry is committed, without trusting the leader |
 //! | [`repair`] | Refills and scrubs the store, and deletes what is dead |
@@ -20,7 +20,7 @@
 //! | [`export`] | Sends them to a backup |
 //! | [`transcripts`] | Joins the rules' headers with payloads, for readers |
 //!
-//! Pushes and riders may be lost. Whoever then lacks a payload fetches it, so they only save time.
+//! Pushes may be lost. Whoever then lacks a payload fetches it, so they only save time.
 
 mod carrier;
 mod commit_check;
@@ -28,11 +28,11 @@ mod disk;
 mod dropped_entries;
 mod export;
 mod fetch;
+mod inbox;
 mod misses;
 mod prefixes;
 mod push;
 mod repair;
-mod riders;
 mod room;
 mod transcripts;
 mod verified;
@@ -41,6 +41,7 @@ pub(crate) use self::carrier::{Appended, Payloads};
 pub(crate) use self::commit_check::CommitMark;
 pub(crate) use self::disk::{Flushes, Held};
 pub(crate) use self::dropped_entries::DroppedEntries;
+pub(crate) use self::inbox::BEAT;
 pub(crate) use self::prefixes::expanded_len;
 pub(crate) use self::push::PUSHES_AT_ONCE;
 pub(crate) use self::repair::Repair;

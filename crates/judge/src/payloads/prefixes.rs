@@ -17,7 +17,7 @@ use crate::proto::{self, Base};
 /// With a few marks for each payload, this remembers about 50,000 long ones, in 6 MiB.
 const SLOTS: usize = 1 << 17;
 /// Fewer shared bytes than this are not worth a read on every replica.
-const FIRST_MARK_BYTES: usize = 4 << 10;
+const FIRST_MARK_BYTES: usize = 32 << 10;
 /// A mark is made from the bytes just before it.
 const SAMPLE_BYTES: usize = 256;
 /// The most that the payloads of one message may come to, with their bases' bytes.
@@ -25,7 +25,7 @@ const MAX_EXPANDED_BYTES: usize = 4 << 20;
 
 /// Finds an earlier payload that begins like a new one. It is only a guess, and forgets at random.
 ///
-/// A payload has a *mark* after 4 KiB of its tokens, after 8, after 16, and so on. Each mark leads to the last
+/// A payload has a *mark* after 32 KiB of its tokens, after 64, after 128, and so on. Each mark leads to the last
 /// payload that had it, so two conversations that share only their opening are still told apart.
 #[derive(Default)]
 pub struct Prefixes(Vec<(u64, Id)>);
@@ -95,6 +95,13 @@ pub fn expand(store: &Store, payloads: Vec<proto::Payload>) -> io::Result<Vec<pr
         }
     }
     Ok(whole)
+}
+
+impl proto::Payload {
+    /// What its sender says that its check gives.
+    pub(super) fn stated_id(&self) -> Id {
+        Id::try_from(&self.id[..]).unwrap_or_default()
+    }
 }
 
 /// The length of `payload` once it is expanded.

@@ -282,10 +282,12 @@ impl Processor {
         *self.stalled.lock() = Some((pool, vec![]));
     }
 
-    /// Runs the first `count` jobs of a pool that stays stalled.
+    /// Runs up to `count` jobs of a pool that stays stalled. One job may queue the next.
     pub fn run_stalled(&self, count: usize) {
-        let jobs = Vec::from_iter(self.stalled.lock().as_mut().unwrap().1.drain(..count));
-        jobs.into_iter().for_each(|job| job());
+        for _ in 0..count {
+            let job = self.stalled.lock().as_mut().unwrap().1.extract_if(.., |_| true).next();
+            job.into_iter().for_each(|job| job());
+        }
     }
 
     pub fn resume(&self) {

@@ -382,16 +382,16 @@ impl Scenario {
         }
     }
 
-    /// Half of the claims are too long to ride with their entries, and begin alike. It is their steering
+    /// Half of the claims begin alike, for so long that a push leaves that out. It is their steering
     /// that makes them long, since that takes the model no time.
     pub(super) fn endanger_tokens(&mut self, rng: &SharedRng) {
         self.log_retention_bytes = rng.choose(&[16 << 10, 16 << 10, 256 << 10]);
         self.trouble_ms *= 2;
-        let words = Vec::from_iter((0..3000).map(|_| rng.number() as u32));
+        let words = Vec::from_iter((0..9500).map(|_| rng.number() as u32));
         for errand in self.errands.iter_mut().filter(|_| rng.one_in(2)) {
             errand.at_ms *= 2;
             errand.purchase.prompt = vec![1, 2, 3];
-            errand.purchase.steering = words[..rng.within(2200..=3000) as usize].to_vec();
+            errand.purchase.steering = words[..rng.within(8700..=9500) as usize].to_vec();
         }
     }
 

@@ -132,13 +132,8 @@ impl Wire for EntryOf<Types> {
 impl Wire for AppendEntriesRequest<Types> {
     type Message = proto::Append;
 
-    fn encode(mut self) -> proto::Append {
+    fn encode(self) -> proto::Append {
         proto::Append {
-            riders: self
-                .entries
-                .iter_mut()
-                .flat_map(|it| swap_payloads(it, Held::default()).riders)
-                .collect(),
             vote: Some(self.vote.encode()),
             previous: self.prev_log_id.map(Wire::encode),
             entries: self.entries.into_iter().map(Wire::encode).collect(),

@@ -27,7 +27,7 @@ openraft::declare_raft_types!(
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Commands {
     pub bytes: Bytes,
-    /// Its claims' payloads, on its way into the log or to a follower. They are no part of the entry.
+    /// Its claims' payloads, on its way into the log. They are no part of the entry.
     pub payloads: Held,
 }
 

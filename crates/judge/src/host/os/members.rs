@@ -14,7 +14,7 @@ use tollgate_listener::{Framing, Usage};
 use tonic::Status;
 use tonic::body::Body;
 
-use crate::admission::MOST_FORWARDED;
+use crate::admission::MOST_FORWARDED_WEIGHT;
 use crate::payloads::{PUSHES_AT_ONCE, expanded_len};
 use crate::proto::Request;
 use crate::proto::request::Kind;
@@ -33,8 +33,6 @@ const FETCHED_BYTES: usize = 1 << 20;
 const APPENDS_HELD: usize = 100;
 /// What an entry or a row takes beyond its bytes.
 const ITEM_BYTES: usize = 160;
-/// What a forwarded batch takes beyond its bytes.
-const FORWARD_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Allowance {
@@ -88,11 +86,9 @@ impl Call {
     pub fn hold(&self, request: &Request) -> Result<(), Status> {
         let longest = self.longest_message.load(Relaxed);
         self.raise(match &request.kind {
-            Some(Kind::Append(it)) => {
-                APPENDS_HELD * (longest + (it.entries.len() + it.riders.len()) * ITEM_BYTES)
-            }
-            Some(Kind::Forward(it)) => {
-                MOST_FORWARDED * (longest + FORWARD_BYTES + it.riders.len() * ITEM_BYTES)
+            Some(Kind::Append(it)) => APPENDS_HELD * (longest + it.entries.len() * ITEM_BYTES),
+            Some(Kind::Bundle(it)) => {
+                longest + it.batches.len() * ITEM_BYTES + MOST_FORWARDED_WEIGHT as usize
             }
             Some(Kind::Snapshot(part)) => longest + part.rows.len() * ITEM_BYTES,
             Some(Kind::Push(it)) => {

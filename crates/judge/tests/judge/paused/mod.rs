@@ -27,6 +27,7 @@ use crate::test_market::{TestMarket, identity};
 mod admission;
 mod backups;
 mod boasting;
+mod bundles;
 mod catch_up;
 mod clock;
 mod comparison;

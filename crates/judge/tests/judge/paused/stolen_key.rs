@@ -5,7 +5,7 @@ use futures::TryFutureExt;
 use tollgate_client::News;
 use tollgate_judge::host::{Caller, LogDisk, LogEntry, StateDisk};
 use tollgate_judge::proto::request::Kind;
-use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession, Vote};
+use tollgate_judge::proto::{self, Append, Bundle, Campaign, Nothing, Succession, Vote};
 use tollgate_judge::{Position, Request, Stopped};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CertifiedReceipt, Credits, Effect, LoggedBatch, Query, Receipt,
@@ -49,7 +49,7 @@ fn forgeries(bench: &Bench) -> [SignedBatch; 2] {
 fn forward(batch: &SignedBatch, command: Vec<u8>) -> Kind {
     let (flow, transactions) = ((1u8, 0u64), batch.body.transactions.len() as u64);
     let checked = (flow, batch.body.full_cost(), transactions, command, batch.secret);
-    Kind::Forward(Forward { id: 0, batch: encode(&checked).into(), riders: vec![] })
+    Kind::Bundle(Bundle { batches: vec![encode(&checked).into()] })
 }
 
 fn forward_whole(batch: &SignedBatch) -> Kind {
@@ -76,7 +76,6 @@ impl Node {
             previous: wire(last),
             entries: vec![proto::Entry { position, commands: commands.into() }],
             committed: position,
-            riders: vec![],
         }
     }
 }

@@ -14,7 +14,7 @@ mod restarts;
 mod skipped;
 mod slow_flushes;
 
-/// Too long to ride with its claim.
+/// About the mean length of a real prompt.
 const LONG: usize = 6000;
 
 type Sales = Vec<(AnswerNo, Filing)>;

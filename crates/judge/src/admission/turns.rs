@@ -1,0 +1,182 @@
+//! The stage in which batches wait to be checked: this replica's parties', and at the leader the followers'.
+//!
+//! A thread takes a *turn*: it checks all that is waiting together, so that signatures fill the verifier's
+//! lanes. After a turn that has emptied the queue, the next waits for a [beat](BEAT). So an idle judge
+//! checks a batch at once, and a busy one has few turns with many batches in each. A batch that has a
+//! deadline waits for no beat, and for no later batch.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+use tollgate_protocol::{Refusal, all_valid};
+use tollgate_segments::Id;
+
+use super::checked::Proposable;
+use super::precheck::{self, Prechecked, Received};
+use super::queue::{BatchQueue, Flow, Lane};
+use super::request::{Request, is_stale};
+use crate::consensus::raft::Leadership;
+use crate::host::{Cpu, Job, Pool};
+use crate::payloads::BEAT;
+use crate::state::Machine;
+
+/// A turn is closed once it has this much [cost](tollgate_protocol::Batch::cost): about a millisecond of
+/// claims. A move may have to wait for one turn.
+const TURN_COST: u64 = 512 << 10;
+
+pub enum Unchecked {
+    /// A party's batch, and the places of those of its transactions that are put off.
+    Own(Box<Request>, Received, Vec<usize>),
+    /// One that a follower says that it has checked.
+    Forwarded(Proposable),
+}
+
+pub enum Verdict {
+    /// None if a later term than the batch's has begun.
+    Own(Box<Request>, Option<Result<Prechecked, Refusal>>),
+    /// With the ids of the payloads that it needs.
+    Forwarded(Proposable, Result<Vec<Id>, Refusal>),
+}
+
+pub struct Turns {
+    pub queue: BatchQueue<Unchecked>,
+    beat: Mutex<Beat>,
+    alarm: Notify,
+    verdicts: mpsc::UnboundedSender<Vec<Verdict>>,
+    machine: Arc<Machine>,
+    cpu: Arc<dyn Cpu>,
+    leadership: watch::Receiver<Leadership>,
+}
+
+struct Beat {
+    next_at: Instant,
+    /// Only one turn waits for a thread at a time, so no flood of batches is ahead of an entry's check.
+    is_turn_waiting: bool,
+    is_alarm_set: bool,
+}
+
+impl Unchecked {
+    fn flow_and_cost(&self) -> (Flow, u64) {
+        match self {
+            Self::Own(request, ..) => (request.flow, request.cost),
+            Self::Forwarded(forwarded) => (forwarded.batch.flow, forwarded.batch.stated_cost()),
+        }
+    }
+}
+
+impl Turns {
+    /// Also returns the way by which each turn's verdicts come.
+    pub fn new(
+        machine: Arc<Machine>,
+        cpu: Arc<dyn Cpu>,
+        leadership: watch::Receiver<Leadership>,
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Vec<Verdict>>) {
+        let beat = Beat { next_at: Instant::now(), is_turn_waiting: false, is_alarm_set: false };
+        let (verdicts, received) = mpsc::unbounded_channel();
+        let (queue, alarm) = Default::default();
+        let turns = Self { queue, beat: beat.into(), alarm, verdicts, machine, cpu, leadership };
+        (Arc::new(turns), received)
+    }
+
+    /// Queues `batches`, and sees that they get a turn.
+    pub fn push(self: &Arc<Self>, batches: impl IntoIterator<Item = Unchecked>) {
+        for batch in batches {
+            let whereabouts = match &batch {
+                Unchecked::Own(request, ..) => request.whereabouts.clone(),
+                Unchecked::Forwarded(forwarded) => forwarded.whereabouts.clone(),
+            };
+            let (flow, cost) = batch.flow_and_cost();
+            whereabouts.note(|| self.queue.push(flow, cost, batch));
+        }
+        self.start_turn_if_due();
+    }
+
+    /// Starts the turns that wait for a beat. It never returns.
+    pub async fn keep_beat(self: Arc<Self>) {
+        loop {
+            self.alarm.notified().await;
+            let next_at = self.beat.lock().next_at;
+            sleep_until(next_at).await;
+            self.beat.lock().is_alarm_set = false;
+            self.start_turn_if_due();
+        }
+    }
+
+    fn start_turn_if_due(self: &Arc<Self>) {
+        let mut beat = self.beat.lock();
+        if beat.is_turn_waiting || self.queue.is_empty() {
+            return;
+        }
+        if Instant::now() >= beat.next_at
+            || self.queue.cost() >= TURN_COST
+            || self.queue.has(Lane::Timed)
+        {
+            beat.is_turn_waiting = true;
+            drop(beat);
+            let turns = self.clone();
+            self.cpu.spawn_with_result(Pool::Signatures, Box::new(move || turns.take_turn()));
+        } else if !std::mem::replace(&mut beat.is_alarm_set, true) {
+            self.alarm.notify_one();
+        }
+    }
+
+    fn take_turn(self: Arc<Self>) -> Job {
+        let (mut batches, mut taken) = (vec![], 0);
+        let mut has_untimed = false;
+        while taken < TURN_COST
+            && let Some(batch) = self.queue.pop()
+        {
+            let (flow, cost) = batch.flow_and_cost();
+            batches.push(batch);
+            // A follower may have stated any cost.
+            taken += cost.max(tollgate_protocol::Batch::SIGNATURE_COST);
+            if flow.is_timed() {
+                break;
+            }
+            has_untimed = true;
+        }
+        let mut beat = self.beat.lock();
+        beat.is_turn_waiting = false;
+        if has_untimed && !self.queue.has(Lane::Untimed) {
+            beat.next_at = Instant::now() + BEAT;
+        }
+        drop(beat);
+        self.start_turn_if_due();
+        let verdicts = self.check(batches);
+        Box::new(move || drop(self.verdicts.send(verdicts)))
+    }
+
+    fn check(&self, batches: Vec<Unchecked>) -> Vec<Verdict> {
+        let machine = &*self.machine;
+        let term = self.leadership.borrow().term;
+        let mut signatures = vec![];
+        let gather = |batch: Unchecked| {
+            let first = signatures.len();
+            let ids = match &batch {
+                Unchecked::Own(request, ..) if is_stale(request.term, term) => Ok(vec![]),
+                Unchecked::Own(_, batch, _) => {
+                    precheck::gather_signatures(machine, &batch.signed, &mut signatures);
+                    Ok(vec![])
+                }
+                Unchecked::Forwarded(it) => it.batch.check_again(machine, &mut signatures),
+            };
+            (batch, ids, first..signatures.len())
+        };
+        let gathered = Vec::from_iter(batches.into_iter().map(gather));
+        let are_valid = machine.verify(&signatures);
+        let verdicts = gathered.into_iter().map(|(batch, ids, own)| match batch {
+            Unchecked::Own(request, ..) if is_stale(request.term, term) => {
+                Verdict::Own(request, None)
+            }
+            Unchecked::Own(request, batch, barred) => {
+                let checked =
+                    precheck::check(machine, batch, &barred, request.flow, &are_valid[own]);
+                Verdict::Own(request, Some(checked))
+            }
+            Unchecked::Forwarded(it) => Verdict::Forwarded(it, all_valid(&are_valid[own]).and(ids)),
+        });
+        verdicts.collect()
+    }
+}

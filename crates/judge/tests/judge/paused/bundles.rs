@@ -1,0 +1,109 @@
+//! Batches that come close together share their checks, messages and flushes.
+
+use tokio::time::Instant;
+use tollgate_judge::Request;
+use tollgate_judge::host::Caller;
+use tollgate_judge::proto::{Bundle, request};
+use tollgate_protocol::{Effect, Refusal, SignedBatch};
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+fn is_claimed(ack: &Ack) -> bool {
+    matches!(&ack.response, Response::Outcomes(it) if matches!(it[..], [Ok(Effect::Claimed(_))]))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_at_an_idle_judge_and_a_move_at_a_busy_one_wait_for_no_beat() {
+    let bench = Bench::new().await;
+    let [_, follower, ..] = bench.roles();
+    sleep(MOMENT).await;
+    let began_at = Instant::now();
+    let send = |transactions| follower.submit(bench.server.identity(), transactions, 1);
+    assert!(is_claimed(&send(bench.claim(0)).next().await.unwrap()));
+    let (mut second, mut moved) = (send(bench.claim(1)), send(picks()));
+    assert!(second.next().now_or_never().is_none());
+    assert!(moved.next().await.unwrap().entry.is_some());
+    assert!(began_at.elapsed() <= MS, "{:?}", began_at.elapsed());
+    assert!(is_claimed(&second.next().await.unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_replica_flushes_payloads_about_once_a_beat_whoever_took_them() {
+    const BUSY_MS: u64 = 200;
+    let bench = Bench::new().await;
+    let [_, followers @ ..] = bench.roles();
+    let flushes = || Vec::from_iter(bench.nodes.iter().map(|it| it.reading("payload_flushes")));
+    let before = flushes();
+    let claim = async |nonce: u64| {
+        sleep((nonce / 2) as u32 * MS).await;
+        let taker = followers[nonce as usize % followers.len()];
+        taker.submit(bench.server.identity(), bench.claim(nonce), 1).next().await.unwrap()
+    };
+    assert!(futures::future::join_all((0..2 * BUSY_MS).map(claim)).await.iter().all(is_claimed));
+    for (after, before) in flushes().into_iter().zip(before) {
+        assert!(after - before <= BUSY_MS / 2, "{} flushes", after - before);
+    }
+    assert!(bench.nodes.iter().all(|node| node.reading("payloads_fetched") == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_batch_of_a_turn_gets_the_verdicts_of_its_own_signatures() {
+    let bench = Bench::new().await;
+    let [_, follower, ..] = bench.roles();
+    let is_forged = |id| [1, 2, 5].contains(&id);
+    let submissions = Vec::from_iter((0..8).map(|id| {
+        let transactions = bench.claim(id);
+        let payloads = payloads_of(&transactions);
+        let signer = if is_forged(id) { &identity(99) } else { bench.server.identity() };
+        let batch = signer.sign_batch(genesis().cluster, Batch { transactions });
+        let batch = SignedBatch { signer: bench.server.key(), ..batch };
+        Submission::new(id, None, encode(&batch).into()).with_payloads(payloads)
+    }));
+    sleep(MOMENT).await;
+    follower.cpu.stall(Pool::Signatures);
+    let replica = follower.replica.as_party(bench.server.key());
+    let sessions = submissions.into_iter().map(|it| replica.submit(stream::iter([it]).boxed()));
+    let acks = tokio::spawn(stream::select_all(sessions).collect::<Vec<_>>());
+    sleep(MOMENT).await;
+    follower.cpu.run_stalled(1);
+    for ack in timeout(MOMENT, acks).await.expect("one turn checks them all").unwrap() {
+        assert_eq!(ack.response == Response::Refused(Refusal::BadSignature), is_forged(ack.id));
+        assert_eq!(is_claimed(&ack), !is_forged(ack.id));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_passes_the_claims_that_have_filled_their_followers_window() {
+    let bench = Bench::new().await;
+    let other = bench.test_market.party(&bench.client, 2).await;
+    let [leader, follower, ..] = bench.roles();
+    leader.cpu.stall(Pool::Payloads);
+    // Two owners, since one's quota is no larger than the window.
+    let claims = (0..48).map(|nonce| {
+        let server = [&bench.server, &other][nonce as usize % 2];
+        let prompt = &bench.filing(nonce, 120_000).payload.prompt;
+        let claim = header_of(bench.test_market.claim_on(server.key(), nonce, prompt));
+        follower.submit(server.identity(), vec![claim], 1)
+    });
+    tokio::spawn(stream::select_all(claims).count());
+    sleep(MOMENT).await;
+    assert!(follower.reading("queue_depth") > 0, "the window has room");
+    let mut moved = follower.submit(bench.server.identity(), picks(), 1);
+    assert!(timeout(MOMENT / 10, moved.next()).await.unwrap().unwrap().entry.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_sends_past_its_windows_loses_its_call_and_leaves_nothing_behind() {
+    let bench = Bench::new().await;
+    let [leader, thief, ..] = bench.roles();
+    leader.cpu.stall(Pool::Signatures);
+    // A stranger's flow, a cost, a count of transactions, a command and a secret.
+    let batch = Bytes::from(encode(&((1u8, 0u64), 0u64, 0u64, vec![0u8; 1], [0u8; 16])));
+    let kind = Some(request::Kind::Bundle(Bundle { batches: vec![batch; 1000] }));
+    let bundles = stream::repeat(Request { kind, ..Request::default() }).take(100);
+    let mut responses = leader.replica.exchange(Caller::Replica(thief.id), bundles.boxed());
+    assert!(timeout(MOMENT, responses.next()).await.unwrap().unwrap().is_err());
+    assert_eq!(leader.reading("queue_depth"), 0);
+}
