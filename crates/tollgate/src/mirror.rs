@@ -12,6 +12,7 @@ use axum::{Json, Router};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
+use tollgate_judge_state::store::create_private_directory;
 use tollgate_judge_state::{LocalHost, describe_footprint};
 use tollgate_mirror::{Config, History, Mirror, Status};
 use tollgate_protocol::Identity;
@@ -97,6 +98,10 @@ async fn configure(
     probes: &Probes,
 ) -> anyhow::Result<(Config, impl Send + use<>)> {
     let genesis = directory.cluster().genesis;
+    if reader.is_some() {
+        create_private_directory(&args.data)
+            .context("with --key, the mirror's account must own it")?;
+    }
     let (host, threads) = block_in_place(|| LocalHost::open(&args.data))?;
     // That has refused a second mirror. So a lock on the archive is a reader's, which rebuilds the
     // index of the write-ahead log while no mirror runs, and may be paused or starved meanwhile.

@@ -1,7 +1,8 @@
 //! The mark on a data directory, which says in which format all that is in it was written.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 /// Changes with the layout of the directory, with the encoding of the log or of its commands, and in every
@@ -57,6 +58,13 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// The same, for a directory that no other account may read. Step proofs show tokens of private answers, and the
+/// libraries that write the log, the tables and the archive choose their files' modes themselves.
+pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    create_directory(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o700))
+}
+
 /// Makes the names in a directory durable.
 pub fn flush_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()?;
@@ -86,6 +94,16 @@ mod tests {
 
     pub fn note_flush(directory: &Path) {
         DURABLE.with_borrow_mut(|durable| durable.extend(names_in(directory)));
+    }
+
+    #[test]
+    fn no_other_account_can_read_the_log_or_the_tables() {
+        let data = tempfile::tempdir().unwrap();
+        let [log, state] = ["log", "state"].map(|name| data.path().join(name));
+        fs::create_dir(&log).unwrap();
+        let _open = (FileLog::open(&log).unwrap(), FileState::open(&state).unwrap());
+        let modes = [log, state].map(|it| it.metadata().unwrap().permissions().mode() & 0o777);
+        assert_eq!(modes, [0o700; 2]);
     }
 
     #[test]

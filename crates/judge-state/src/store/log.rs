@@ -19,7 +19,7 @@ use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::Span;
 use raft_log::{ChunkId, Config, Dump, DumpApi, RaftLog, codeq};
 
-use super::directory::create_directory;
+use super::directory::create_private_directory;
 use super::footprint::files_under;
 use super::watermark::Watermark;
 use crate::Position;
@@ -43,7 +43,7 @@ pub struct FileLog {
 impl FileLog {
     /// Opens the log in `directory`, or creates an empty one.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        create_directory(directory)?;
+        create_private_directory(directory)?;
         let mut config = Config::new(directory.display());
         config.wal.chunk_max_size = Some(16 << 20);
         config.wal.read_buffer_size = Some(1 << 20);

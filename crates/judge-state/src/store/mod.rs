@@ -20,7 +20,8 @@ mod warming;
 pub mod watermark;
 
 pub use self::directory::{
-    FORMAT, claim_directory, create_directory, flush_directory, release_directory,
+    FORMAT, claim_directory, create_directory, create_private_directory, flush_directory,
+    release_directory,
 };
 pub use self::footprint::{describe_footprint, disk_bytes, report_footprint};
 pub use self::log::FileLog;

@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use tollgate_rules::Table;
 
 use super::digest::{Digests, FILLER, Kept, combine, damaged, explain, loses_rows};
-use super::directory::create_directory;
+use super::directory::create_private_directory;
 use super::generation::{CHOSEN, Generation, Seal};
 use super::scrub::{Doubt, FIRST_PAUSE, Scrub};
 use crate::Position;
@@ -59,7 +59,7 @@ impl FileState {
         small_table_bytes: u64,
         scrub_after: Duration,
     ) -> io::Result<Self> {
-        create_directory(directory)?;
+        create_private_directory(directory)?;
         let lock = Lock::take(directory)?;
         let deviant = directory.join(DEVIANT);
         if deviant.try_exists()? {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use tollgate_rules::Table;
 
 use super::digest::{Kept, damaged};
-use super::directory::{create_directory, flush_directory};
+use super::directory::{create_private_directory, flush_directory};
 use crate::host::{Key, TableNo};
 use crate::state::Change;
 
@@ -54,7 +54,7 @@ impl Undo {
     /// Begins the way back to the checkpoint at `index`, whose rows are `kept`.
     pub fn begin(&self, index: u64, kept: Kept) -> io::Result<UndoWriter> {
         if !self.exists()? {
-            create_directory(&self.0)?;
+            create_private_directory(&self.0)?;
         }
         let mut file = BufWriter::with_capacity(1 << 20, File::create(self.file(index))?);
         kept.serialize(&mut file)?;
