@@ -118,6 +118,7 @@ and [rejoining](rejoining.md).
 | [claim-notes](claim-notes.md) | A feed of under 40 bytes a claim, and watchers that fetch their sample |
 | [signatures](signatures.md) | Cofactored batches of six, each signature once, and the claims that the judge takes a second |
 | [cost-of-a-claim](cost-of-a-claim.md) | The profile of a claim, and eight signatures side by side |
+| [signatures-in-lanes](signatures-in-lanes.md) | A sum in each lane, on AVX2 too, and why every replica still accepts the same signatures |
 | [hung-flush](hung-flush.md) | A leader that cannot flush payloads hands over |
 | [audiences](audiences.md) | Sending a game's rounds only to those who play it, unless it is slow |
 | [backlog](backlog.md) | Fourteen million answers in level memory |

@@ -34,7 +34,7 @@ Microseconds for each signature, the median of 300, with no key remembered:
 | Sums of six | 51 | 43 | 37 | 29 | 32 | 30 |
 | **Lanes, from three up** | 51 | 43 | 30 | 16 | 12 | 13 |
 
-Each lane checks its own cofactored equation, so a bad signature costs its neighbours nothing. A random sum within each lane would share the doublings, and save about two fifths more in groups of 32 (*calculated*). It was not built.
+Each lane checks its own cofactored equation, so a bad signature costs its neighbours nothing. A random sum within each lane would share the doublings, and save about two fifths more in groups of 32 (*calculated*). It was [built later](signatures-in-lanes.md).
 
 The work meter charges what the sums would have cost, in the same steps. The simulator turns those charges into time, so otherwise a seed would run differently on another processor.
 

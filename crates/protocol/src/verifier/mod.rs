@@ -10,12 +10,14 @@
 //! does, but for a chance of 2^-128. Without the factor of 8 it would not, and replicas that cut their batches
 //! differently could disagree on a signature. Whatever passes the equation without the factor passes this one.
 //!
-//! A processor with AVX-512 IFMA checks eight equations side by side, and needs no sum. The work meter charges
-//! the same on every processor. `journal/signatures.md` and `journal/cost-of-a-claim.md` have the costs.
+//! So signatures are checked in sums, and a signature is refused only once it has failed alone. A processor with AVX2
+//! or AVX-512 IFMA makes several sums side by side. The work meter charges the same on every processor, in the same
+//! steps. `journal/signatures-in-lanes.md` has the costs.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 mod recent;
+mod steps;
 #[cfg(test)]
 mod tests;
 
@@ -27,14 +29,18 @@ use sha2::{Digest, Sha512};
 use tollgate_meter::{Unit, charge, charge_hashes};
 
 use self::recent::Recent;
+use self::steps::PaidSteps;
 use crate::{PartyKey, Refusal};
 
 /// A signature, with the short message that it covers. Holding one proves nothing until it has been verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedDigest {
-    pub(crate) signer: PartyKey,
-    pub(crate) message: Vec<u8>,
-    pub(crate) signature: [u8; 64],
+    /// The key that is said to have signed.
+    pub signer: PartyKey,
+    /// All the bytes that were signed.
+    pub message: Vec<u8>,
+    /// `R`, and then `s`.
+    pub signature: [u8; 64],
 }
 
 impl SignedDigest {
@@ -64,12 +70,22 @@ impl SignedDigest {
 
 /// Checks signatures in batches, and remembers the latest valid ones and their keys. Threads may share it.
 /// The default remembers nothing.
-#[derive(Default)]
 pub struct Verifier {
     valid: Recent<()>,
     /// To decompress a key takes a quarter of a batched signature's time.
     keys: Recent<EdwardsPoint>,
+    #[cfg(target_arch = "x86_64")]
+    lanes: Option<lanes::Lanes>,
 }
+
+impl Default for Verifier {
+    fn default() -> Self {
+        Self::remembering(0, 0)
+    }
+}
+
+/// Says of each signature of a group whether it is in a sum that has failed. The others are valid.
+type Suspects = Vec<bool>;
 
 /// A signature that is not remembered.
 struct Unknown<'a, 'v> {
@@ -79,14 +95,35 @@ struct Unknown<'a, 'v> {
 }
 
 impl Verifier {
-    /// The most signatures whose sum fits in one check of the judge's. A sum of more gains under a tenth.
-    pub const BATCH: usize = 6;
-    /// How many signatures are worth gathering for one call. They fill four sums, or the lanes three times.
-    pub const GROUP: usize = 24;
+    /// The most signatures in one sum.
+    pub const BATCH: usize = steps::BATCH;
+    /// How many signatures are checked together, and so are worth gathering for one call: a batch in each of four
+    /// lanes.
+    pub const GROUP: usize = 4 * Self::BATCH;
 
     /// One that remembers so many signatures, at about 100 bytes each, and so many keys, at about 350.
     pub fn remembering(signatures: usize, keys: usize) -> Self {
-        Self { valid: Recent::new(signatures), keys: Recent::new(keys) }
+        Self {
+            valid: Recent::new(signatures),
+            keys: Recent::new(keys),
+            #[cfg(target_arch = "x86_64")]
+            lanes: lanes::Lanes::detect().next().inspect(|it| {
+                if signatures > 0 {
+                    it.prepare();
+                }
+            }),
+        }
+    }
+
+    /// One for each arithmetic that this processor has, the library's first. Tests compare them.
+    pub fn of_each_arithmetic(signatures: usize, keys: usize) -> Vec<Self> {
+        let new = || Self::remembering(signatures, keys);
+        #[cfg(target_arch = "x86_64")]
+        let each = [None].into_iter().chain(lanes::Lanes::detect().map(Some));
+        #[cfg(target_arch = "x86_64")]
+        return each.map(|lanes| Self { lanes, ..new() }).collect();
+        #[cfg(not(target_arch = "x86_64"))]
+        vec![new()]
     }
 
     /// Says of each signature whether it is valid.
@@ -114,112 +151,68 @@ impl Verifier {
                 end_step();
             }
         }
-        let signatures = Vec::from_iter(unknown.iter().map(|it| it.signed));
-        let mut settled = settle_in_lanes(&signatures);
-        for batch in unknown.chunks_mut(Self::BATCH) {
-            self.verify_batch(batch, &mut settled, &mut end_step);
+        for group in unknown.chunks_mut(Self::GROUP) {
+            self.verify_group(group, &mut end_step);
         }
         verdicts
     }
 
-    /// If the sum fails, each is checked alone. So a bad signature costs its neighbours one lone check each.
-    /// No arithmetic is done here for as long as `settled` has verdicts.
-    fn verify_batch(
-        &self,
-        batch: &mut [Unknown],
-        settled: &mut impl Iterator<Item = Option<bool>>,
-        end_step: &mut impl FnMut(),
-    ) {
-        charge(Unit::SignatureDecoding, batch.len());
-        // The weights follow from every byte of the batch. So no signer can know them before it signs, and
-        // nothing here is random.
-        let mut weights = blake3::Hasher::new_derive_key("tollgate 1 weights of signatures");
-        let mut decoded = Vec::with_capacity(batch.len());
-        for unknown in batch {
-            weights.update(&unknown.hash);
-            let progress = match settled.next() {
-                Some(verdict) => verdict.map(Progress::Settled),
-                None => self.decode(unknown.signed).map(|it| Progress::Decoded(it.into())),
-            };
-            decoded.extend(progress.map(|progress| (progress, unknown)));
-        }
-        end_step();
+    /// A bad signature costs a batch of lone checks.
+    fn verify_group(&self, group: &mut [Unknown], end_step: &mut dyn FnMut()) {
+        let mut steps = PaidSteps::of(group.len(), &mut *end_step);
+        let suspects = self.suspects(group, &mut steps);
+        steps.keep_up_with(1, 1);
 
-        let do_all_hold = decoded.len() > 1 && {
-            charge(Unit::SignatureSum, 1);
-            charge(Unit::SignatureTerm, decoded.len());
-            let equations = decoded.iter().filter_map(|it| it.0.equation());
-            let holds = !decoded.iter().any(|it| matches!(it.0, Progress::Settled(false)))
-                && sum_holds(equations, weights.finalize_xof());
+        let mut end_lone_check = || {
+            charge(Unit::Signature, 1);
             end_step();
-            holds
         };
-        for (progress, unknown) in decoded {
-            *unknown.is_valid = do_all_hold || progress.holds();
-            if *unknown.is_valid {
-                charge(Unit::Row, 2);
-                self.valid.insert(unknown.hash, ());
-                if let Some(equation) = progress.equation() {
-                    self.keys.insert(unknown.signed.signer.0, equation.key);
-                }
-            }
-            if !do_all_hold {
-                charge(Unit::SignatureSum, 1);
-                charge(Unit::SignatureTerm, 1);
-                end_step();
+        let mut lone_checks = 0;
+        for (unknown, is_suspect) in group.iter_mut().zip(suspects) {
+            *unknown.is_valid =
+                !is_suspect || self.decode(unknown.signed).is_some_and(|it| it.holds());
+            if is_suspect {
+                lone_checks += 1;
+                end_lone_check();
             }
         }
+        // How many are suspect depends on the processor, and the charge must not.
+        let bad = group.iter().filter(|it| !*it.is_valid).count();
+        (lone_checks..group.len().min(bad * Self::BATCH)).for_each(|_| end_lone_check());
+        for valid in group.iter().filter(|it| *it.is_valid) {
+            charge(Unit::Row, 2);
+            self.valid.insert(valid.hash, ());
+        }
+    }
+
+    fn suspects(&self, group: &[Unknown], steps: &mut PaidSteps) -> Suspects {
+        // The weights follow from every byte of the group. So no signer can know them before it signs, and
+        // nothing here is random.
+        let mut hasher = blake3::Hasher::new_derive_key("tollgate 1 weights of signatures");
+        group.iter().for_each(|it| _ = hasher.update(&it.hash));
+        let mut weights = vec![0_u128; group.len()];
+        hasher.finalize_xof().fill(bytemuck::cast_slice_mut(&mut weights));
+        #[cfg(target_arch = "x86_64")]
+        if let Some(lanes) = self.lanes.filter(|it| group.len() >= it.fewest) {
+            let weighted = group.iter().map(|it| it.signed).zip(weights);
+            return lanes.suspects(weighted, &mut |done, all| steps.keep_up_with(done, all));
+        }
+        let mut suspects = vec![];
+        for (batch, weights) in group.chunks(Self::BATCH).zip(weights.chunks(Self::BATCH)) {
+            let equations: Option<Vec<_>> = batch.iter().map(|it| self.decode(it.signed)).collect();
+            steps.end_next();
+            let holds = equations.is_some_and(|equations| sum_holds(&equations, weights));
+            steps.end_next();
+            suspects.resize(suspects.len() + batch.len(), !holds);
+        }
+        suspects
     }
 
     fn decode(&self, signed: &SignedDigest) -> Option<Equation> {
         let signer = signed.signer.0;
-        Equation::of(signed, self.keys.get(&signer).or_else(|| point(signer))?)
+        let decompress = || point(signer).inspect(|&key| self.keys.insert(signer, key));
+        Equation::of(signed, self.keys.get(&signer).or_else(decompress)?)
     }
-}
-
-/// How far the check of a well-formed signature has come.
-enum Progress {
-    Decoded(Box<Equation>),
-    Settled(bool),
-}
-
-impl Progress {
-    fn equation(&self) -> Option<&Equation> {
-        if let Self::Decoded(equation) = self { Some(equation) } else { None }
-    }
-
-    fn holds(&self) -> bool {
-        match self {
-            Self::Decoded(equation) => equation.holds(),
-            Self::Settled(holds) => *holds,
-        }
-    }
-}
-
-/// The verdicts on as many of the first `signatures` as are quicker in lanes. None stands for a malformed one.
-///
-/// A row of eight is checked when its first verdict is taken, so a batch's step has at most one row.
-#[cfg(target_arch = "x86_64")]
-fn settle_in_lanes(signatures: &[&SignedDigest]) -> impl Iterator<Item = Option<bool>> {
-    /// A row takes as long however few of its lanes are used. It runs fewer instructions than the meter
-    /// charges for decoding this many.
-    const FEWEST: usize = 3;
-    let rows = signatures.chunks(lanes::LANES).take_while(|row| row.len() >= FEWEST);
-    rows.zip(std::iter::from_fn(lanes::detect)).flat_map(|(row, check)| {
-        // The default's points have small order, so it counts as malformed.
-        let mut compressed = [lanes::Compressed::default(); lanes::LANES];
-        for (lane, signed) in compressed.iter_mut().zip(row) {
-            if let Some((nonce, challenge, response)) = signed.parts() {
-                *lane = lanes::Compressed { nonce, challenge, key: signed.signer.0, response };
-            }
-        }
-        check(&compressed).into_iter().take(row.len())
-    })
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn settle_in_lanes(_: &[&SignedDigest]) -> impl Iterator<Item = Option<bool>> {
-    std::iter::empty()
 }
 
 /// Refuses something that has these `verdicts` on its signatures, unless every one is valid.
@@ -250,22 +243,17 @@ impl Equation {
     }
 }
 
-/// Whether the `equations` add up to zero, each times the next 128 bits of `weights`.
-fn sum_holds<'a>(
-    equations: impl Iterator<Item = &'a Equation>,
-    mut weights: blake3::OutputReader,
-) -> bool {
+/// Whether the `equations` add up to zero, each times its one of `weights`.
+fn sum_holds(equations: &[Equation], weights: &[u128]) -> bool {
+    if let [equation] = equations {
+        return equation.holds();
+    }
     let mut terms = Vec::with_capacity(2 * Verifier::BATCH + 1);
     let mut of_base = Scalar::ZERO;
-    for Equation { nonce, challenge, key, response } in equations {
-        let mut bytes = [0; 16];
-        weights.fill(&mut bytes);
-        let weight = Scalar::from(u128::from_le_bytes(bytes));
+    for (Equation { nonce, challenge, key, response }, &weight) in equations.iter().zip(weights) {
+        let weight = Scalar::from(weight);
         terms.extend([(weight, nonce), (weight * challenge, key)]);
         of_base -= weight * response;
-    }
-    if terms.is_empty() {
-        return true;
     }
     terms.push((of_base, &ED25519_BASEPOINT_POINT));
     let scalars = terms.iter().map(|term| term.0);

@@ -28,12 +28,6 @@ impl<V> Entries<V> {
     }
 }
 
-impl<V: Copy> Default for Recent<V> {
-    fn default() -> Self {
-        Self::new(0)
-    }
-}
-
 impl<V: Copy> Recent<V> {
     pub fn new(room: usize) -> Self {
         let shards = vec![BTreeMap::new(); 1 + room / NAMES_A_SHARD];

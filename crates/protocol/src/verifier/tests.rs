@@ -36,9 +36,10 @@ fn verdict(signed: &SignedDigest) -> bool {
         let mut batch = honest(0..(place as u64).next_multiple_of(2));
         batch.insert(place, signed.clone());
         let expected = Vec::from_iter((0..batch.len()).map(|at| at != place || is_valid));
-        let verifier = Verifier::remembering(64, 64);
-        assert_eq!(verifier.verify(&batch), expected);
-        assert_eq!(verifier.verify(&batch), expected);
+        for verifier in Verifier::of_each_arithmetic(64, 64) {
+            assert_eq!(verifier.verify(&batch), expected);
+            assert_eq!(verifier.verify(&batch), expected);
+        }
     }
     is_valid
 }
@@ -143,17 +144,38 @@ fn two_bad_signatures_whose_errors_cancel_are_both_refused() {
         let response = signed.signature.last_chunk_mut().unwrap();
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
     }
-    assert_eq!(Verifier::default().verify(&batch), [false, false, true]);
+    for verifier in Verifier::of_each_arithmetic(0, 0) {
+        assert_eq!(verifier.verify(&batch), [false, false, true]);
+    }
 }
 
-/// What the work meter charges for `signatures`. No step may pass its limit.
-fn cost_ns(verifier: &Verifier, signatures: &[SignedDigest]) -> u64 {
+#[test]
+fn errors_that_would_cancel_in_one_lane_are_refused_and_their_neighbours_are_not() {
+    for [first, second] in [[0, 8], [9, 17], [7, 23], [16, 20]] {
+        let mut group = honest(0..32);
+        for (place, error) in [(first, Scalar::ONE), (second, -Scalar::ONE)] {
+            let response = group[place].signature.last_chunk_mut().unwrap();
+            *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+        }
+        let expected = Vec::from_iter((0..32).map(|place| place != first && place != second));
+        for verifier in Verifier::of_each_arithmetic(0, 0) {
+            assert_eq!(verifier.verify(&group), expected);
+        }
+    }
+}
+
+/// What the work meter charges for each step of `signatures`. None may pass its limit.
+fn steps_ns(verifier: &Verifier, signatures: &[SignedDigest]) -> Vec<u64> {
     let mut meter = Meter::start();
     let mut steps = vec![];
     verifier.verify_in_steps(signatures, || steps.push(meter.lap()));
     steps.push(meter.lap());
     assert!(steps.iter().all(|&ns| ns < LIMIT_NS), "{steps:?}");
-    steps.iter().sum()
+    steps
+}
+
+fn cost_ns(verifier: &Verifier, signatures: &[SignedDigest]) -> u64 {
+    steps_ns(verifier, signatures).iter().sum()
 }
 
 #[test]
@@ -192,10 +214,15 @@ fn a_group_of_any_size_gets_the_verdicts_that_its_signatures_get_alone() {
     for size in 0..100 {
         let (group, expected): (Vec<_>, Vec<_>) = (0..size).map(|_| any_signature()).unzip();
         assert_eq!(Vec::from_iter(group.iter().map(|it| it.verify().is_ok())), expected);
-        assert_eq!(Verifier::default().verify(&group), expected);
-        // The meter charges less for a malformed one, and must charge alike on every processor.
-        for (settled, signed) in settle_in_lanes(&Vec::from_iter(&group)).zip(&group) {
-            assert_eq!(settled, Verifier::default().decode(signed).map(|it| it.holds()));
+        let valid = group.iter().zip(&expected).filter(|it| *it.1).map(|it| it.0.clone());
+        let valid = Vec::from_iter(valid);
+        for verifier in Verifier::of_each_arithmetic(0, 0) {
+            assert_eq!(verifier.verify(&group), expected);
+            // The simulator turns charges into time, so they must be alike on every processor.
+            assert_eq!(steps_ns(&verifier, &group), steps_ns(&Verifier::default(), &group));
+            // A sum that failed for nothing would add steps, and change no verdict.
+            let steps = 2 * valid.len().div_ceil(Verifier::BATCH) + valid.len() / 64 + 1;
+            assert_eq!(steps_ns(&verifier, &valid).len(), steps);
         }
     }
 }

@@ -130,6 +130,15 @@ impl WorstCases<'_> {
             let verdicts = verifier.verify_in_steps(&signatures, || inspector.checked());
             assert_eq!(verdicts.iter().position(|is_valid| !is_valid), Some(17));
         });
+        // Lanes cut their work differently for each size. Only the first 16 calls of a kind are all counted.
+        for size in [3, 4, 5, 6, 7, 9, 11, 13, 17, 19, 23, 24] {
+            let signatures = Vec::from_iter((100..100 + size).map(sign));
+            let verifier = tollgate_protocol::Verifier::remembering(8, 8);
+            (self.meter)("signatures in a sum", &mut |inspector| {
+                let verdicts = verifier.verify_in_steps(&signatures, || inspector.checked());
+                assert!(!verdicts.contains(&false));
+            });
+        }
     }
 
     /// Every kind of deferred work falls due: crowds are told and unwound, deadlines are missed,

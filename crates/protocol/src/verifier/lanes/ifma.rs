@@ -5,26 +5,27 @@
 
 use std::arch::x86_64::*;
 
-use super::LANES;
+use super::Mask;
 
+curve!("avx512ifma,avx512dq");
+sums!("avx512ifma,avx512dq");
+
+const LANES: usize = 8;
 const LIMB_MASK: i64 = (1 << 51) - 1;
-
-/// A set of lanes, with a bit for each.
-pub type Mask = __mmask8;
 
 /// Each limb is below `2^51 + 2^18`.
 #[derive(Clone, Copy)]
-pub struct Tight([__m512i; 5]);
+struct Tight([__m512i; 5]);
 
 /// A limb may fill its 64 bits. Those of a product are below `151 * 2^52`.
 #[derive(Clone, Copy)]
-pub struct Loose([__m512i; 5]);
+struct Loose([__m512i; 5]);
 
 impl Tight {
     /// The same number in every lane.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn splat(limbs: [i64; 5]) -> Self {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn splat(limbs: [i64; 5]) -> Self {
         let mut vectors = [_mm512_setzero_si512(); 5];
         for (vector, limb) in vectors.iter_mut().zip(limbs) {
             *vector = _mm512_set1_epi64(limb);
@@ -33,8 +34,8 @@ impl Tight {
     }
 
     /// The low 255 bits of each of `numbers`, which are little-endian.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn from_bytes(numbers: &[[u8; 32]; LANES]) -> Self {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn from_bytes(numbers: &[[u8; 32]; LANES]) -> Self {
         Self(std::array::from_fn(|limb| {
             let first_byte = (51 * limb / 8).min(24);
             let [a, b, c, d, e, f, g, h] = numbers.each_ref().map(|bytes| {
@@ -46,14 +47,14 @@ impl Tight {
     }
 
     #[inline]
-    pub fn loose(&self) -> Loose {
+    fn loose(&self) -> Loose {
         Loose(self.0)
     }
 
     /// `other` in these `lanes`, and `self` in the rest.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn or_in(&self, lanes: Mask, other: &Self) -> Self {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn or_in(&self, lanes: Mask, other: &Self) -> Self {
         let mut limbs = self.0;
         for (limb, other) in limbs.iter_mut().zip(&other.0) {
             *limb = _mm512_mask_blend_epi64(lanes, *limb, *other);
@@ -62,8 +63,8 @@ impl Tight {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn times(&self, other: &Self) -> Loose {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn times(&self, other: &Self) -> Loose {
         let mut columns = Columns::new();
         // Written out, so that the columns stay in registers however little the compiler unrolls.
         macro_rules! rows {
@@ -80,8 +81,8 @@ impl Tight {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn squared(&self) -> Loose {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn squared(&self) -> Loose {
         let mut columns = Columns::new();
         macro_rules! terms {
             ($($i:literal $j:literal),*) => {$(columns.add($i + $j, self.0[$i], self.0[$j]);)*};
@@ -91,28 +92,49 @@ impl Tight {
         terms!(0 0, 1 1, 2 2, 3 3, 4 4);
         columns.fold()
     }
+}
 
-    /// `self^(2^count) * factor`.
-    #[target_feature(enable = "avx512ifma")]
-    fn squared_then_times(mut self, count: u32, factor: &Self) -> Self {
-        for _ in 0..count {
-            self = self.squared().carried();
-        }
-        self.times(factor).carried()
-    }
+/// Four numbers of one lane, side by side. In a table of these, each lane can look up another entry.
+type Quartet = [__m512i; 3];
 
-    /// `self^((p - 5) / 8)`, from which a square root follows.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn root_power(&self) -> Self {
-        // `ones_n` is `self` to the power of `n` binary ones.
-        let ones_2 = self.squared_then_times(1, self);
-        let ones_5 = ones_2.squared_then_times(2, &ones_2).squared_then_times(1, self);
-        let ones_10 = ones_5.squared_then_times(5, &ones_5);
-        let ones_25 = ones_10.squared_then_times(10, &ones_10).squared_then_times(5, &ones_5);
-        let ones_50 = ones_25.squared_then_times(25, &ones_25);
-        let ones_125 = ones_50.squared_then_times(50, &ones_50).squared_then_times(25, &ones_25);
-        ones_125.squared_then_times(125, &ones_125).squared_then_times(2, self)
-    }
+/// Each lane's part of `numbers`.
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn split_lanes(numbers: [Tight; 4]) -> [Quartet; LANES] {
+    let [Tight(a), Tight(b), Tight(c), Tight(d)] = numbers;
+    let parts = [
+        transposed([a[0], a[1], a[2], a[3], b[0], b[1], b[2], b[3]]),
+        transposed([c[0], c[1], c[2], c[3], d[0], d[1], d[2], d[3]]),
+        transposed([a[4], b[4], c[4], d[4], a[4], b[4], c[4], d[4]]),
+    ];
+    std::array::from_fn(|lane| [parts[0][lane], parts[1][lane], parts[2][lane]])
+}
+
+/// Undoes [`split_lanes`].
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn join_lanes(lanes: [&Quartet; LANES]) -> [Tight; 4] {
+    let [a0, a1, a2, a3, b0, b1, b2, b3] = transposed(lanes.map(|lane| lane[0]));
+    let [c0, c1, c2, c3, d0, d1, d2, d3] = transposed(lanes.map(|lane| lane[1]));
+    let [a4, b4, c4, d4, ..] = transposed(lanes.map(|lane| lane[2]));
+    [
+        Tight([a0, a1, a2, a3, a4]),
+        Tight([b0, b1, b2, b3, b4]),
+        Tight([c0, c1, c2, c3, c4]),
+        Tight([d0, d1, d2, d3, d4]),
+    ]
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn transposed([a, b, c, d, e, f, g, h]: [__m512i; LANES]) -> [__m512i; LANES] {
+    // Each gives the even and then the odd parts of two vectors: words, or pairs of words.
+    let words = |x, y| (_mm512_unpacklo_epi64(x, y), _mm512_unpackhi_epi64(x, y));
+    let pairs = |x, y| (_mm512_shuffle_i64x2::<0x88>(x, y), _mm512_shuffle_i64x2::<0xdd>(x, y));
+    let ((a, b), (c, d), (e, f), (g, h)) = (words(a, b), words(c, d), words(e, f), words(g, h));
+    let ((a, c), (b, d), (e, g), (f, h)) = (pairs(a, c), pairs(b, d), pairs(e, g), pairs(f, h));
+    let ((a, e), (b, f), (c, g), (d, h)) = (pairs(a, e), pairs(b, f), pairs(c, g), pairs(d, h));
+    [a, b, c, d, e, f, g, h]
 }
 
 /// A product's partial sums: the low 52 bits of the limbs' products, and the rest.
@@ -124,21 +146,21 @@ struct Columns {
 
 impl Columns {
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn new() -> Self {
         let zeros = [_mm512_setzero_si512(); 10];
         Self { low: zeros, high: zeros }
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn add(&mut self, column: usize, a: __m512i, b: __m512i) {
         self.low[column] = _mm512_madd52lo_epu64(self.low[column], a, b);
         self.high[column + 1] = _mm512_madd52hi_epu64(self.high[column + 1], a, b);
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn double(&mut self) {
         for (low, high) in self.low.iter_mut().zip(&mut self.high) {
             *low = _mm512_add_epi64(*low, *low);
@@ -147,7 +169,7 @@ impl Columns {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn total(&self, column: usize) -> __m512i {
         _mm512_add_epi64(self.low[column], _mm512_add_epi64(self.high[column], self.high[column]))
     }
@@ -155,14 +177,12 @@ impl Columns {
     /// Folds the upper five columns into the lower, since `2^255 = 19`. A column is at most five low parts
     /// below `2^52`, and twice five high parts of barely over `2^50`.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn fold(&self) -> Loose {
         let mut limbs = [_mm512_setzero_si512(); 5];
         for (column, limb) in limbs.iter_mut().enumerate() {
-            let upper = self.total(column + 5);
-            let upper_18 =
-                _mm512_add_epi64(_mm512_slli_epi64::<4>(upper), _mm512_add_epi64(upper, upper));
-            *limb = _mm512_add_epi64(_mm512_add_epi64(self.total(column), upper), upper_18);
+            let wrapped = _mm512_mullo_epi64(self.total(column + 5), _mm512_set1_epi64(19));
+            *limb = _mm512_add_epi64(self.total(column), wrapped);
         }
         Loose(limbs)
     }
@@ -170,8 +190,8 @@ impl Columns {
 
 impl Loose {
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn plus(mut self, other: Self) -> Self {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn plus(mut self, other: Self) -> Self {
         for (limb, other) in self.0.iter_mut().zip(&other.0) {
             *limb = _mm512_add_epi64(*limb, *other);
         }
@@ -180,8 +200,8 @@ impl Loose {
 
     /// Adds `1024 p`, so that no limb goes below zero. `other` may be a sum of three products, but no difference.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn minus(self, other: Self) -> Self {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn minus(self, other: Self) -> Self {
         const LIMB: i64 = LIMB_MASK << 10;
         let mut sum = self.plus(Tight::splat([LIMB - (18 << 10), LIMB, LIMB, LIMB, LIMB]).loose());
         for (limb, other) in sum.0.iter_mut().zip(&other.0) {
@@ -193,8 +213,8 @@ impl Loose {
 
     /// Moves each limb's top 13 bits to the next, all at once.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn carried(self) -> Tight {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn carried(self) -> Tight {
         let mut limbs = self.0;
         for limb in &mut limbs {
             *limb = _mm512_and_si512(*limb, _mm512_set1_epi64(LIMB_MASK));
@@ -208,7 +228,7 @@ impl Loose {
     }
 
     /// The limbs of the remainder that is below `p`.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn canonical(self) -> [__m512i; 5] {
         let Tight(mut limbs) = self.carried();
         let nineteen = _mm512_set1_epi64(19);
@@ -226,13 +246,13 @@ impl Loose {
         limbs
     }
 
-    #[target_feature(enable = "avx512ifma")]
-    pub fn is_zero(self) -> Mask {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn is_zero(self) -> Mask {
         self.canonical().iter().fold(!0, |zero, &limb| zero & _mm512_testn_epi64_mask(limb, limb))
     }
 
-    #[target_feature(enable = "avx512ifma")]
-    pub fn is_odd(self) -> Mask {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn is_odd(self) -> Mask {
         _mm512_test_epi64_mask(self.canonical()[0], _mm512_set1_epi64(1))
     }
 }
