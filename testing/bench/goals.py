@@ -84,6 +84,8 @@ GOALS = {
     "saturate-4000": Goal("saturate-4000", MADE_UP),
     "limit-4000": Goal("saturate-4000", MADE_UP, (beyond_the_limit,)),
     "two-lost-4000": Goal("two-lost-4000", MADE_UP),
+    "leader-lost-4000": Goal("leader-lost-4000", MADE_UP),
+    "wiped-4000": Goal("wiped-4000", "--checked-share 0.001 --retention 60s"),
     "far-4000": Goal("far-4000", f"{MADE_UP} --round-trip 150ms"),
     "far-latch": Goal("far-latch", f"{MADE_UP} --round-trip 165ms --judge-cores 5"),
 }
