@@ -97,7 +97,7 @@ struct Shared {
 }
 
 impl Client {
-    /// A client that reaches `cluster` over gRPC, and follows its replicas when they move. It
+    /// A client that reaches `cluster` as a stranger, and follows its replicas when they move. It
     /// connects in the background.
     ///
     /// # Panics

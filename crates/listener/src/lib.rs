@@ -6,6 +6,7 @@
 //! listener's budget is used up, it hangs up on an idle connection of whoever holds the most. Work
 //! under way gives way only to other work, and idle connections time out. The [`Scheduler`]
 //! shares out the processor in the same spirit, and a [`FairSemaphore`] any work that goes on elsewhere.
+//! Connections that need no task of their own are served by one loop, in [`Rounds`].
 //! Where one connection carries many people's requests, a [`RequestBudget`] turns down those that do not fit.
 
 mod by_owner;
@@ -20,6 +21,7 @@ mod one_task;
 mod open_files;
 mod overflow;
 mod request_budget;
+mod rounds;
 mod scheduler;
 mod semaphore;
 mod sent;
@@ -27,6 +29,7 @@ mod tables;
 mod unreceived;
 mod usage;
 mod usage_table;
+mod wakes;
 
 pub use by_owner::{ByOwner, OfOwner};
 pub use connection::Connection;
@@ -37,9 +40,11 @@ pub use one_task::{Calls, Executor, in_one_task};
 pub use open_files::reserve_files;
 pub use overflow::{displaced_requests, evicted_connections};
 pub use request_budget::{Displaced, RequestBudget, Reservation};
+pub use rounds::{Quota, Rounds, Served};
 pub use scheduler::{Scheduler, Turn};
 pub use semaphore::{FairSemaphore, Place};
 pub use sent::{count_sent, sent_bytes};
 pub use tables::{Behind, OpenCalls, charge_tables};
-pub use usage::{Charge, Usage};
+pub use usage::{Charge, Usage, Work};
 pub use usage_table::Owner;
+pub use wakes::{PartWaker, Wakes};

@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 use crate::open_files::files;
 use crate::usage::{SharedUsageTable, evict};
 use crate::usage_table::UsageTable;
-use crate::{Connection, Owner, Usage};
+use crate::{Charge, Connection, Owner, Usage};
 
 /// The buffers of TLS and HTTP/2.
 pub const CONNECTION_BYTES: usize = 96 << 10;
@@ -44,6 +44,22 @@ impl MemoryBudget {
     /// How many idle connections fit.
     pub fn capacity(&self) -> usize {
         self.capacity
+    }
+
+    /// What a connection is charged as it is let in.
+    pub fn connection_bytes(&self) -> usize {
+        self.connection_bytes
+    }
+
+    /// That charge, for a connection which turns out to need less. Take it only once.
+    pub fn take_over_charge(&self, usage: &Usage) -> Charge {
+        usage.adjust(self.connection_bytes, 0);
+        usage.charge(self.connection_bytes)
+    }
+
+    /// Whether so many connections would take at most half of the process's files.
+    pub fn has_files_for(&self, connections: usize) -> bool {
+        connections <= files() / 2
     }
 
     pub(crate) fn bytes(&self) -> usize {

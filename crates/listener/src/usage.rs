@@ -138,7 +138,7 @@ impl Usage {
     }
 
     /// Until the result is dropped, the connection neither times out nor gives way to a waiting one.
-    pub(crate) fn begin_work(&self) -> Work {
+    pub fn begin_work(&self) -> Work {
         self.change(|table| table.begin_work(self.number));
         Work(self.clone())
     }
@@ -174,7 +174,7 @@ pub(crate) fn evict(evicted: Vec<Arc<Eviction>>) {
 }
 
 /// A request or a call that is being answered.
-pub(crate) struct Work(Usage);
+pub struct Work(Usage);
 
 impl Drop for Work {
     fn drop(&mut self) {

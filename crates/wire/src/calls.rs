@@ -23,11 +23,19 @@ const FRAME_BYTES: usize = 32 << 10;
 
 /// The meaning of one of the [`whole_messages`] of a request.
 pub fn decode<M: Message + Default>(message: &Bytes) -> Result<M, Status> {
+    parse(without_prefix(message)?)
+}
+
+/// The protobuf in one of the [`whole_messages`] of a request.
+pub fn without_prefix(message: &Bytes) -> Result<Bytes, Status> {
     if message[0] != 0 {
         return Err(Status::unimplemented("compressed messages are not supported"));
     }
-    M::decode(message.slice(PREFIX_BYTES..))
-        .map_err(|why| Status::invalid_argument(why.to_string()))
+    Ok(message.slice(PREFIX_BYTES..))
+}
+
+pub fn parse<M: Message + Default>(protobuf: Bytes) -> Result<M, Status> {
+    M::decode(protobuf).map_err(|why| Status::invalid_argument(why.to_string()))
 }
 
 /// The messages in `body`. One that is longer than `max_bytes` ends them.
@@ -49,6 +57,11 @@ pub async fn only<M>(messages: impl Stream<Item = Result<M, Status>>) -> Result<
 
 /// A response that sends `messages`, and then ends well.
 pub fn respond(messages: impl Stream<Item = impl Message> + Send + 'static) -> Response<Body> {
+    respond_encoded(messages.map(|message| message.encode_to_vec()))
+}
+
+/// The same for messages that are encoded already.
+pub fn respond_encoded(messages: impl Stream<Item = Vec<u8>> + Send + 'static) -> Response<Body> {
     let mut messages = Box::pin(messages.fuse());
     let frames = stream::poll_fn(move |context| {
         let mut batch = vec![];
@@ -56,9 +69,8 @@ pub fn respond(messages: impl Stream<Item = impl Message> + Send + 'static) -> R
         while bytes < FRAME_BYTES {
             match messages.poll_next_unpin(context) {
                 Poll::Ready(Some(message)) => {
-                    let length = message.encoded_len();
-                    bytes += PREFIX_BYTES + length;
-                    batch.push((length, message));
+                    bytes += PREFIX_BYTES + message.len();
+                    batch.push(message);
                 }
                 nothing if batch.is_empty() => return nothing.map(|_| None),
                 _ => break,
@@ -74,13 +86,13 @@ pub fn respond(messages: impl Stream<Item = impl Message> + Send + 'static) -> R
     response
 }
 
-/// Each message of `batch` comes after its length. With their prefixes they take `bytes`.
-fn encode(batch: &[(usize, impl Message)], bytes: usize) -> Result<Bytes, Status> {
+/// With their prefixes, the messages of `batch` take `bytes`.
+fn encode(batch: &[Vec<u8>], bytes: usize) -> Result<Bytes, Status> {
     let mut frame = Vec::with_capacity(bytes);
-    for (length, message) in batch {
+    for message in batch {
         frame.put_u8(0);
-        frame.put_u32(u32::try_from(*length).map_err(|why| Status::from_error(why.into()))?);
-        message.encode(&mut frame).map_err(|why| Status::from_error(why.into()))?;
+        frame.put_u32(u32::try_from(message.len()).map_err(|why| Status::from_error(why.into()))?);
+        frame.extend_from_slice(message);
     }
     Ok(frame.into())
 }

@@ -3,6 +3,7 @@
 //! [`Judge`] is all that a replica offers to parties, in the protocol's own types. [`service`] puts
 //! one on the network as the gRPC service in `proto/`, and a [`Cluster`] dials its other end,
 //! so no other crate sees a protobuf, and a simulator can join the two sides with no socket between.
+//! Between Tollgate's own programs the same calls travel on a [line](ReplicaEnd), which costs far less.
 //! A [`Directory`] dials it too, and follows the replicas when the operator moves them.
 
 mod backoff;
@@ -20,6 +21,7 @@ pub mod frames;
 pub mod fuzzing;
 mod history;
 mod judge;
+mod line;
 mod log;
 pub mod market;
 mod mirror;
@@ -47,14 +49,18 @@ pub use judge::{
     Ack, Cursor, Dial, EventBatch, Heartbeat, Judge, MAX_CREDIT, MIN_CREDIT, Pace, ReplicaId,
     Response, Submission, Unavailable,
 };
+pub use line::{LINE_PROTOCOL, ReplicaEnd};
 pub use log::{LogPart, LogRequest, Record, Row};
 pub use mirror::MirrorUrl;
 pub use padding::{Echo, End, PADDED_HTTP2, Padded, Sign};
 pub use payload_list::PayloadList;
 pub use relocation::{Addresses, Relocation};
-pub use remote::endpoint;
+pub use remote::{endpoint, over_line};
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
-pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, REQUESTS, http2_server, server, service};
+pub use service::{
+    Edge, MAX_QUERIES, MAX_REQUEST_BYTES, PING_INTERVAL, PING_TIMEOUT, REQUESTS, http2_server,
+    server, service,
+};
 pub use socket::{OTHER_RELEASE, mistakes_tickets, peer_channel};
 pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
 pub use tls::provider as tls_provider;

@@ -57,6 +57,20 @@ pub enum Sign {
 impl Sign {
     const ALL: [Self; 4] = [Self::FirstPadding, Self::Padding, Self::Deaf, Self::Goodbye];
 
+    /// Its frame's type. A [line](crate::ReplicaEnd) gives it the same.
+    pub(crate) fn kind(self) -> u8 {
+        self.frame()[3]
+    }
+
+    pub(crate) fn of_kind(kind: u8) -> Option<Self> {
+        Self::ALL.into_iter().find(|sign| sign.kind() == kind)
+    }
+
+    /// The length of its frame, header included.
+    pub(crate) fn bytes(self) -> usize {
+        self.frame().len()
+    }
+
     fn frame(self) -> &'static [u8] {
         match self {
             Self::FirstPadding => &const { frame::<9000>(0xf0) },
@@ -82,11 +96,24 @@ pub trait End: Unpin {
     /// Anything at all has arrived.
     fn handle_bytes(&mut self) {}
 
-    /// The whole of `sign` has.
+    /// The other end has reset the connection. A timeout is no such case.
+    fn handle_reset(&mut self) {}
+
+    /// The whole of `sign` has arrived.
     fn handle_sign(&mut self, sign: Sign);
 
     /// A sign to send now. This is asked whenever the connection is driven.
     fn poll_sign(&mut self) -> Option<Sign>;
+}
+
+/// Tells `end` if `outcome` shows that the other end has hung up.
+pub(crate) fn note_reset<T>(end: &mut Option<impl End>, outcome: io::Result<T>) -> io::Result<T> {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    outcome.inspect_err(|error| {
+        if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) {
+            end.iter_mut().for_each(End::handle_reset);
+        }
+    })
 }
 
 /// A party's end.
@@ -102,6 +129,11 @@ pub struct Echo {
 impl Echo {
     pub(crate) fn new(received: Received) -> Self {
         Self { owed: None, heard_at: None, has_complained: false, received }
+    }
+
+    /// When it will complain, if nothing has arrived by then.
+    pub(crate) fn deaf_at(&self) -> Option<Instant> {
+        self.heard_at.filter(|_| !self.has_complained).map(|at| at + DEAF_AFTER)
     }
 
     /// See [`Judge::is_unheard`](crate::Judge::is_unheard).
@@ -124,13 +156,13 @@ impl End for Echo {
             self.owed = Some(sign);
             self.heard_at = Some(Instant::now());
             // It must not pass for a long message that is on its way.
-            let without = |bytes: u64| Some(bytes.saturating_sub(sign.frame().len() as u64));
+            let without = |bytes: u64| Some(bytes.saturating_sub(sign.bytes() as u64));
             let _ = self.received.bytes.fetch_update(Relaxed, Relaxed, without);
         }
     }
 
     fn poll_sign(&mut self) -> Option<Sign> {
-        if !self.has_complained && self.heard_at.is_some_and(|at| at.elapsed() > DEAF_AFTER) {
+        if self.deaf_at().is_some_and(|at| at <= Instant::now()) {
             self.has_complained = true;
             return Some(Sign::Deaf);
         }
@@ -165,7 +197,8 @@ impl<S: AsyncWrite + Unpin, E: End> Padded<S, E> {
                 let Some(sign) = end.and_then(End::poll_sign) else { break };
                 self.unsent = sign.frame();
             }
-            match ready!(Pin::new(&mut self.socket).poll_write(context, self.unsent))? {
+            let written = ready!(Pin::new(&mut self.socket).poll_write(context, self.unsent));
+            match note_reset(&mut self.end, written)? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => self.unsent = &self.unsent[written..],
             }
@@ -189,12 +222,11 @@ impl<S: AsyncWrite + Unpin, E: End> Drop for Padded<S, E> {
 impl<S: AsyncRead + AsyncWrite + Unpin, E: End> AsyncRead for Padded<S, E> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
         let (Self { socket, end, incoming, .. }, before) = (&mut *self, into.filled().len());
-        ready!(Pin::new(socket).poll_read(cx, into))?;
+        note_reset(end, ready!(Pin::new(socket).poll_read(cx, into)))?;
         if let Some(end) = end {
             end.handle_bytes();
             incoming.follow(&into.filled()[before..], |kind| {
-                let sign = Sign::ALL.into_iter().find(|sign| sign.frame()[3] == kind);
-                sign.into_iter().for_each(|sign| end.handle_sign(sign));
+                Sign::of_kind(kind).into_iter().for_each(|sign| end.handle_sign(sign));
             });
         }
         Poll::Ready(Ok(()))
@@ -211,7 +243,8 @@ impl<S: AsyncWrite + Unpin, E: End> AsyncWrite for Padded<S, E> {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Polled<usize> {
-        let written = ready!(ready!(self.poll_signed(cx))?.poll_write_vectored(cx, slices))?;
+        let written = ready!(ready!(self.poll_signed(cx))?.poll_write_vectored(cx, slices));
+        let written = note_reset(&mut self.end, written)?;
         let mut left = written;
         for slice in slices {
             let sent = &slice[..left.min(slice.len())];
@@ -226,7 +259,8 @@ impl<S: AsyncWrite + Unpin, E: End> AsyncWrite for Padded<S, E> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        ready!(self.poll_signed(cx))?.poll_flush(cx)
+        let flushed = ready!(ready!(self.poll_signed(cx))?.poll_flush(cx));
+        Poll::Ready(note_reset(&mut self.end, flushed))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {

@@ -1,4 +1,4 @@
-//! The party's end of the gRPC service.
+//! The party's end of the judge's calls, whether gRPC or a line carries them.
 
 use std::error::Error;
 use std::future::{pending, ready};
@@ -12,18 +12,25 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
+use hyper::http::uri::PathAndQuery;
+use prost::Message;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tollgate_listener::grpc::{PREFIX_BYTES, whole_messages};
 use tollgate_protocol::{Identity, Query, Reply, Topics};
 use tonic::body::Body;
+use tonic::client::Grpc;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
-use tonic::{Response, Status};
+use tonic::{Request, Status};
+use tonic_prost::ProstCodec;
 use tower::Service;
 
+use crate::calls::{only, parse};
 use crate::convert::Convert;
 use crate::footprint::list_bytes;
-use crate::padding::Received;
-use crate::proto::judge_client::JudgeClient;
-use crate::socket::{channel, tuned};
+use crate::line::PartyEnd;
+use crate::padding::{Echo, Received};
+use crate::service::Method;
+use crate::socket::{Connected, connect_party, tuned};
 use crate::unread::Unread;
 use crate::{
     Ack, Cluster, Cursor, Dial, Directory, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace,
@@ -76,15 +83,15 @@ fn first_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
     error.source().map_or(error, first_cause)
 }
 
-/// A connection. If its other end may lie, each message is looked over before it is decoded.
+/// A gRPC connection. If its other end may lie, each message is looked over before it is decoded.
 #[derive(Clone)]
-struct Line {
+struct Guarded {
     channel: Channel,
     /// None if it is trusted.
     unread: Option<Unread>,
 }
 
-impl Service<hyper::Request<Body>> for Line {
+impl Service<hyper::Request<Body>> for Guarded {
     type Response = hyper::Response<Body>;
     type Error = tonic::transport::Error;
     type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
@@ -95,11 +102,11 @@ impl Service<hyper::Request<Body>> for Line {
 
     fn call(&mut self, request: hyper::Request<Body>) -> Self::Future {
         let Some(unread) = self.unread.clone() else { return self.channel.call(request).boxed() };
-        let list_bytes = match request.uri().path().rsplit('/').next() {
-            Some("Ask") => list_bytes::<proto::Reply>,
-            Some("Feed") => list_bytes::<proto::Bulletin>,
-            Some("Log") => list_bytes::<proto::LogPart>,
-            Some("Pulses") => list_bytes::<proto::Pulse>,
+        let list_bytes = match Method::at(request.uri().path()) {
+            Some(Method::Ask) => list_bytes::<proto::Reply>,
+            Some(Method::Feed) => list_bytes::<proto::Bulletin>,
+            Some(Method::Log) => list_bytes::<proto::LogPart>,
+            Some(Method::Pulses) => list_bytes::<proto::Pulse>,
             _ => list_bytes::<proto::Ack>,
         };
         let admit = move |message: Bytes| {
@@ -117,9 +124,68 @@ impl Service<hyper::Request<Body>> for Line {
     }
 }
 
+/// What carries the calls of one connection.
+enum Carrier {
+    Grpc(Grpc<Guarded>),
+    Line(PartyEnd),
+}
+
+type Replies<P> = BoxStream<'static, Result<P, Status>>;
+
+impl Carrier {
+    fn grpc(channel: Channel, unread: Option<Unread>, max_reply_bytes: usize) -> Self {
+        Self::Grpc(
+            Grpc::new(Guarded { channel, unread }).max_decoding_message_size(max_reply_bytes),
+        )
+    }
+
+    fn line<S>(socket: S, received: &Received) -> Self
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
+        Self::Line(PartyEnd::spawn(socket, Echo::new(received.clone()), MAX_REPLY_BYTES))
+    }
+
+    fn call<P>(&self, method: Method, request: impl Message + 'static) -> Replies<P>
+    where
+        P: Message + Default + 'static,
+    {
+        match self {
+            Self::Grpc(grpc) => call_grpc(grpc.clone(), method, stream::iter([request]).boxed()),
+            Self::Line(line) => {
+                line.call(method, request.encode_to_vec()).map(|it| parse(it?)).boxed()
+            }
+        }
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, proto::Submission>) -> Replies<proto::Ack> {
+        match self {
+            Self::Grpc(grpc) => call_grpc(grpc.clone(), Method::Submit, submissions),
+            Self::Line(line) => {
+                let acks = line.submit(submissions.map(|it| it.encode_to_vec()).boxed());
+                acks.map(|it| parse(it?)).boxed()
+            }
+        }
+    }
+}
+
+fn call_grpc<Q: Message + 'static, P: Message + Default + 'static>(
+    mut grpc: Grpc<Guarded>,
+    method: Method,
+    requests: BoxStream<'static, Q>,
+) -> Replies<P> {
+    let call = async move {
+        grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+        let path = PathAndQuery::from_static(method.path());
+        let response = grpc.streaming(Request::new(requests), path, ProstCodec::default()).boxed();
+        Ok::<_, Status>(response.await?.into_inner())
+    };
+    call.try_flatten_stream().boxed()
+}
+
 /// A replica at the other end of one connection.
 pub(crate) struct Remote {
-    client: JudgeClient<Line>,
+    carrier: Carrier,
     received: Received,
     /// Hears the relocations that come with heartbeats.
     directory: Option<Directory>,
@@ -127,32 +193,44 @@ pub(crate) struct Remote {
     superseded: Shared<BoxFuture<'static, ()>>,
 }
 
+/// The replica whose [end of a line](crate::ReplicaEnd) is at the other end of `socket`.
+pub fn over_line(socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Arc<dyn Judge> {
+    let received = Received::default();
+    Arc::new(Remote::new(Carrier::line(socket, &received), received))
+}
+
 impl Remote {
+    fn new(carrier: Carrier, received: Received) -> Self {
+        Self { carrier, received, directory: None, superseded: pending().boxed().shared() }
+    }
+
+    /// A party with a `key` gets a line, if the replica knows of those.
     pub(crate) fn connect(
         cluster: &Cluster,
         replica: ReplicaId,
         address: &str,
         key: Option<TicketKey>,
     ) -> impl Future<Output = Result<Self, Unavailable>> + use<> {
-        let (tls, address) = (cluster.connector(), address.to_owned());
+        let tls = cluster.connector(key.as_ref().is_some_and(TicketKey::asks_for_line));
+        let address = address.to_owned();
         async move {
             let received = Received::default();
-            let channel = async { channel(&address, tls?, replica, key, received.clone()).await };
-            let channel = channel.await.map_err(|error| {
+            let call =
+                async { connect_party(&address, tls?, replica, key, received.clone()).await };
+            let connected = call.await.map_err(|error| {
                 Unavailable(format!("cannot reach {address}: {}", first_cause(&*error)))
             })?;
-            let line = Line { channel, unread: None };
-            let client = JudgeClient::new(line).max_decoding_message_size(MAX_REPLY_BYTES);
-            Ok(Self { client, received, directory: None, superseded: pending().boxed().shared() })
+            let carrier = match connected {
+                Connected::Grpc(channel) => Carrier::grpc(channel, None, MAX_REPLY_BYTES),
+                Connected::Line(socket) => Carrier::line(socket, &received),
+            };
+            Ok(Self::new(carrier, received))
         }
     }
 
     /// A mirror at the other end of `channel`.
     pub(crate) fn untrusted(channel: Channel, unread: Unread) -> Self {
-        let line = Line { channel, unread: Some(unread) };
-        let client = JudgeClient::new(line).max_decoding_message_size(MAX_RELAYED_BYTES);
-        let received = Received::default();
-        Self { client, received, directory: None, superseded: pending().boxed().shared() }
+        Self::new(Carrier::grpc(channel, Some(unread), MAX_RELAYED_BYTES), Received::default())
     }
 
     /// The same connection, which tells `directory` what it hears until it is `superseded`.
@@ -165,66 +243,50 @@ impl Remote {
     }
 }
 
-/// The messages that `call` streams back, up to the first thing that goes wrong.
-fn receive<T: Convert<P> + Send + 'static, P: Send + 'static, S>(
-    call: impl Future<Output = Result<Response<S>, Status>> + Send + 'static,
-) -> BoxStream<'static, T>
-where
-    S: Stream<Item = Result<P, Status>> + Send + 'static,
-{
+/// The meanings of `replies`, up to the first thing that goes wrong.
+fn receive<T: Convert<P> + Send + 'static, P: Send + 'static>(
+    replies: impl Stream<Item = Result<P, Status>> + Send + 'static,
+) -> BoxStream<'static, T> {
     let decode = |message: Result<P, Status>| {
         let message =
             message.inspect_err(|error| tracing::debug!(%error, "a stream broke")).ok()?;
         T::from_proto(message).inspect_err(|error| tracing::warn!(%error, "from the judge")).ok()
     };
-    let messages = stream::once(call).flat_map(|response| match response {
-        Ok(response) => response.into_inner().left_stream(),
-        Err(status) => stream::iter([Err(status)]).right_stream(),
-    });
-    messages.scan((), move |(), message| ready(decode(message))).boxed()
+    replies.scan((), move |(), message| ready(decode(message))).boxed()
 }
 
 impl Judge for Remote {
     fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
-        let (mut client, directory) = (self.client.clone(), self.directory.clone());
+        let directory = self.directory.clone();
         let overhear = move |heartbeat: &proto::Pulse| {
             directory.iter().for_each(|directory| directory.hear(&heartbeat.relocations));
             crate::version::hear(heartbeat.rules_version);
         };
         let request = proto::PulsesRequest { resting: pace == Pace::Resting };
-        let call = async move { client.pulses(request).await };
-        let call =
-            call.map_ok(|response| response.map(|heartbeats| heartbeats.inspect_ok(overhear)));
-        receive(call).take_until(self.superseded.clone()).boxed()
+        let heartbeats = self.carrier.call(Method::Pulses, request).inspect_ok(overhear);
+        receive(heartbeats).take_until(self.superseded.clone()).boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let mut client = self.client.clone();
-        let submissions: BoxStream<'static, proto::Submission> =
-            submissions.map(|submission| submission.to_proto()).boxed();
-        receive(async move { client.submit(submissions).boxed().await })
+        receive(self.carrier.submit(submissions.map(|submission| submission.to_proto()).boxed()))
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
-        let mut client = self.client.clone();
-        let ask = async move {
-            let query: proto::Query = query.to_proto();
-            Ok(Reply::from_proto(client.ask(query).await?.into_inner())?)
-        };
+        let query: proto::Query = query.to_proto();
+        let reply = only::<proto::Reply>(self.carrier.call(Method::Ask, query));
+        let ask = async move { Ok(Reply::from_proto(reply.await?)?) };
         ask.map_err(|status: Status| Unavailable(status.message().to_owned())).boxed()
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
-        let mut client = self.client.clone();
         let (after, after_seal) = (after.map(|it| it.index), after.map_or(0, |it| it.seal));
         let request = proto::FeedRequest { after, after_seal, topics: topics.to_proto() };
-        receive(async move { client.feed(request).await })
+        receive::<_, proto::Bulletin>(self.carrier.call(Method::Feed, request))
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
-        let mut client = self.client.clone();
         let request: proto::LogRequest = request.to_proto();
-        receive(async move { client.log(request).await })
+        receive::<_, proto::LogPart>(self.carrier.call(Method::Log, request))
     }
 
     fn received_bytes(&self) -> u64 {
@@ -232,8 +294,8 @@ impl Judge for Remote {
     }
 
     fn introduce(&self, process: u64) -> BoxFuture<'static, ()> {
-        let mut client = self.client.clone();
-        async move { _ = client.introduce(proto::Introduction { process }).await }.boxed()
+        let replies = self.carrier.call(Method::Introduce, proto::Introduction { process });
+        only::<proto::Introduction>(replies).map(drop).boxed()
     }
 
     fn is_unheard(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The replica's end of the gRPC service.
+//! The replica's end of the judge's calls, whether gRPC or a line carries them.
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -6,21 +6,24 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, stream};
+use http_body_util::BodyExt;
 use hyper::server::conn::http2;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioTimer;
 use prost::Message;
-use tollgate_listener::grpc::Requests;
+use tollgate_listener::grpc::{Requests, whole_messages};
 use tollgate_protocol::Topics;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::server::NamedService;
 use tonic::transport::Server;
 
-use crate::calls::{messages, only, respond};
-use crate::convert::{BadMessage, Convert};
+use crate::calls::{only, parse, respond_encoded, without_prefix};
+use crate::convert::{BadMessage, Convert, to_packed_proto};
 use crate::footprint::list_bytes;
 use crate::{Cursor, Directory, Encodings, Heartbeat, Judge, Pace, STREAM_WINDOW_BYTES, proto};
 
@@ -33,22 +36,60 @@ pub const MAX_REQUEST_BYTES: usize = 1152 << 10;
 /// What a listener must know of the requests to a [`service`].
 pub const REQUESTS: Requests = Requests {
     max_bytes: MAX_REQUEST_BYTES,
-    list_bytes: |path, message| match path.rsplit('/').next() {
-        Some("Ask") => list_bytes::<proto::Query>(message),
-        Some("Feed") => list_bytes::<proto::FeedRequest>(message),
-        Some("Introduce") => list_bytes::<proto::Introduction>(message),
-        Some("Log") => list_bytes::<proto::LogRequest>(message),
-        Some("Pulses") => list_bytes::<proto::PulsesRequest>(message),
-        _ => list_bytes::<proto::Submission>(message),
-    },
+    list_bytes: |path, message| Method::at(path).unwrap_or(Method::Submit).list_bytes(message),
 };
+
+/// The service's calls. A [line](crate::ReplicaEnd) names them by these numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Method {
+    Pulses = 0,
+    Submit = 1,
+    Ask = 2,
+    Feed = 3,
+    Log = 4,
+    Introduce = 5,
+}
+
+impl Method {
+    pub const ALL: [Self; 6] =
+        [Self::Pulses, Self::Submit, Self::Ask, Self::Feed, Self::Log, Self::Introduce];
+
+    pub fn path(self) -> &'static str {
+        match self {
+            Self::Pulses => "/tollgate.v1.Judge/Pulses",
+            Self::Submit => "/tollgate.v1.Judge/Submit",
+            Self::Ask => "/tollgate.v1.Judge/Ask",
+            Self::Feed => "/tollgate.v1.Judge/Feed",
+            Self::Log => "/tollgate.v1.Judge/Log",
+            Self::Introduce => "/tollgate.v1.Judge/Introduce",
+        }
+    }
+
+    pub fn at(path: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|method| method.path() == path)
+    }
+
+    /// What the lists in one of its requests take once they are decoded. None if that is garbled.
+    pub fn list_bytes(self, request: &[u8]) -> Option<usize> {
+        match self {
+            Self::Pulses => list_bytes::<proto::PulsesRequest>(request),
+            Self::Submit => list_bytes::<proto::Submission>(request),
+            Self::Ask => list_bytes::<proto::Query>(request),
+            Self::Feed => list_bytes::<proto::FeedRequest>(request),
+            Self::Log => list_bytes::<proto::LogRequest>(request),
+            Self::Introduce => list_bytes::<proto::Introduction>(request),
+        }
+    }
+}
 
 /// The most queries that a client has under way. It may give up on them all at once, at a failover,
 /// and a replica must not take that for an attack and drop the connection, moves and all.
 pub const MAX_QUERIES: usize = 1024;
 
 /// A party that vanishes without closing its connection is forgotten after twice this long.
-const PING_INTERVAL: Duration = Duration::from_secs(30);
+pub const PING_INTERVAL: Duration = Duration::from_secs(30);
+/// A party that is pinged more often keeps its connections through a pause of less than this.
+pub const PING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A gRPC server set up for long streams of small messages.
 pub fn server() -> Server {
@@ -79,7 +120,7 @@ pub fn http2_server<E>(executor: E) -> http2::Builder<E> {
 
 /// `judge` as a service to add to a [`server`]. Its heartbeats pass on what `directory` knows.
 pub fn service(judge: Arc<dyn Judge>, directory: Directory, encodings: Encodings) -> Edge {
-    Edge { judge, directory, encodings }
+    Edge { judge, directory, encodings, packs_tokens: false }
 }
 
 /// Translates between protobuf and a [`Judge`].
@@ -88,6 +129,8 @@ pub struct Edge {
     judge: Arc<dyn Judge>,
     directory: Directory,
     encodings: Encodings,
+    /// Only Tollgate's own parties can read transcripts in that form, which is far cheaper to make.
+    pub(crate) packs_tokens: bool,
 }
 
 impl From<BadMessage> for Status {
@@ -110,57 +153,72 @@ impl tower::Service<Request<Body>> for Edge {
     }
 
     fn call(&mut self, request: Request<Body>) -> Self::Future {
-        self.clone().answer(request).map(|it| Ok(it.unwrap_or_else(Status::into_http))).boxed()
+        let edge = self.clone();
+        let answer = async move {
+            let unknown = || Status::unimplemented("the judge has no such method");
+            let method = Method::at(request.uri().path()).ok_or_else(unknown)?;
+            let messages =
+                whole_messages(request.into_body().into_data_stream(), MAX_REQUEST_BYTES);
+            edge.answer(method, messages.map(|message| without_prefix(&message?)).boxed()).await
+        };
+        answer.map(|replies| Ok(replies.map_or_else(Status::into_http, respond_encoded))).boxed()
     }
 }
 
+/// A call's requests, each in protobuf.
+type Incoming = BoxStream<'static, Result<Bytes, Status>>;
+/// Its replies, each in protobuf.
+type Outgoing = BoxStream<'static, Vec<u8>>;
+
 impl Edge {
-    async fn answer(self, request: Request<Body>) -> Result<Response<Body>, Status> {
-        let uri = request.uri().clone();
-        let body = request.into_body();
-        Ok(match uri.path().strip_prefix("/tollgate.v1.Judge/") {
-            Some("Pulses") => self.pulses(read(body).await?),
-            Some("Submit") => self.submit(body),
-            Some("Feed") => self.feed(read(body).await?)?,
-            Some("Introduce") => {
-                let introduction: proto::Introduction = read(body).await?;
+    pub(crate) async fn answer(
+        self,
+        method: Method,
+        requests: Incoming,
+    ) -> Result<Outgoing, Status> {
+        Ok(match method {
+            Method::Pulses => self.pulses(read(requests).await?),
+            Method::Submit => self.submit(requests),
+            Method::Feed => self.feed(read(requests).await?)?,
+            Method::Introduce => {
+                let introduction: proto::Introduction = read(requests).await?;
                 self.judge.introduce(introduction.process).await;
-                respond(stream::iter([introduction]))
+                encode(stream::iter([introduction]))
             }
-            Some("Ask") => {
-                let query = Convert::from_proto(read::<proto::Query>(body).await?)?;
-                let reply = self.judge.query(query).await;
-                send::<proto::Reply>(stream::iter([
-                    reply.map_err(|why| Status::unavailable(why.0))?
-                ]))
+            Method::Ask => {
+                let query = Convert::from_proto(read::<proto::Query>(requests).await?)?;
+                let reply =
+                    self.judge.query(query).await.map_err(|why| Status::unavailable(why.0))?;
+                let reply =
+                    if self.packs_tokens { to_packed_proto(&reply) } else { reply.to_proto() };
+                encode(stream::iter([reply]))
             }
-            Some("Log") => {
-                let request = Convert::from_proto(read::<proto::LogRequest>(body).await?)?;
+            Method::Log => {
+                let request = Convert::from_proto(read::<proto::LogRequest>(requests).await?)?;
                 send::<proto::LogPart>(self.judge.log(request))
             }
-            _ => return Err(Status::unimplemented("the judge has no such method")),
         })
     }
 
-    fn pulses(&self, request: proto::PulsesRequest) -> Response<Body> {
+    fn pulses(&self, request: proto::PulsesRequest) -> Outgoing {
         let pace = if request.resting { Pace::Resting } else { Pace::Quick };
         let (directory, mut has_changed) = (self.directory.clone(), self.directory.changes());
         let with_news = move |heartbeat: Heartbeat| {
             let relocations = if has_changed() { directory.tell() } else { vec![] };
             proto::Pulse { relocations, ..heartbeat.to_proto() }
         };
-        respond(self.judge.heartbeats(pace).map(with_news))
+        encode(self.judge.heartbeats(pace).map(with_news))
     }
 
-    fn submit(&self, body: Body) -> Response<Body> {
-        let decode =
-            |message: Result<proto::Submission, _>| Convert::from_proto(message.ok()?).ok();
-        let submissions =
-            messages(body, MAX_REQUEST_BYTES).scan((), move |(), message| ready(decode(message)));
+    fn submit(&self, requests: Incoming) -> Outgoing {
+        let decode = |request: Result<Bytes, _>| {
+            Convert::from_proto(parse::<proto::Submission>(request.ok()?).ok()?).ok()
+        };
+        let submissions = requests.scan((), move |(), request| ready(decode(request)));
         send::<proto::Ack>(self.judge.submit(submissions.boxed()))
     }
 
-    fn feed(&self, request: proto::FeedRequest) -> Result<Response<Body>, Status> {
+    fn feed(&self, request: proto::FeedRequest) -> Result<Outgoing, Status> {
         let proto::FeedRequest { after, after_seal: seal, topics } = request;
         let topics: Topics = Convert::from_proto(topics)?;
         let is_shared = topics.only_server().is_none();
@@ -169,16 +227,20 @@ impl Edge {
             return Ok(send::<proto::Bulletin>(event_batches));
         }
         let encodings = self.encodings.clone();
-        Ok(respond(event_batches.map(move |event_batch| encodings.of(&event_batch))))
+        Ok(encode(event_batches.map(move |event_batch| encodings.of(&event_batch))))
     }
 }
 
-async fn read<P: Message + Default>(body: Body) -> Result<P, Status> {
-    only(messages(body, MAX_REQUEST_BYTES)).await
+async fn read<P: Message + Default>(requests: Incoming) -> Result<P, Status> {
+    only(requests.map(|request| parse(request?))).await
 }
 
 fn send<P: Message + 'static>(
     items: impl Stream<Item = impl Convert<P>> + Send + 'static,
-) -> Response<Body> {
-    respond(items.map(|item| item.to_proto()))
+) -> Outgoing {
+    encode(items.map(|item| item.to_proto()))
+}
+
+fn encode(messages: impl Stream<Item = impl Message> + Send + 'static) -> Outgoing {
+    messages.map(|message| message.encode_to_vec()).boxed()
 }

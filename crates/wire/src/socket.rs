@@ -1,6 +1,7 @@
-//! A party's connection to a replica: TCP, a ticket, TLS and HTTP/2.
+//! A party's connection to a replica: TCP, a ticket, TLS, and then a line or HTTP/2.
 
 use std::error::Error;
+use std::future::ready;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -9,8 +10,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
+use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -25,7 +26,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use crate::cluster::tls_name;
 use crate::padding::{Echo, PADDED_HTTP2, Padded, Received};
 use crate::ticket::MARK;
-use crate::{Cluster, ReplicaId, ReplicaSecrets, STREAM_WINDOW_BYTES, TicketKey};
+use crate::{Cluster, LINE_PROTOCOL, ReplicaId, ReplicaSecrets, STREAM_WINDOW_BYTES, TicketKey};
 
 /// So much more than one stream's that a feed which nobody reads can never hold up the others.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
@@ -55,16 +56,37 @@ pub const OTHER_RELEASE: &str = "it cannot read this release's ticket, so it see
 type Stream = Padded<TlsStream<Socket>, Echo>;
 type Failure = Box<dyn Error + Send + Sync>;
 
+/// What a party and a replica have agreed to speak.
+pub(crate) enum Connected {
+    Grpc(Channel),
+    Line(Box<TlsStream<Socket>>),
+}
+
 /// Connects to `replica` at `address`, and shows a ticket if there is a `key` to make one with.
-pub(crate) async fn channel(
+pub(crate) async fn connect_party(
     address: &str,
     tls: TlsConnector,
     replica: ReplicaId,
     key: Option<TicketKey>,
     received: Received,
-) -> Result<Channel, Failure> {
-    let connector = tower::service_fn(connect(address, tls, replica, key, Some(received)));
-    Ok(tuned(endpoint(address)?).connect_with_connector(connector).await?)
+) -> Result<Connected, Failure> {
+    let endpoint = tuned(endpoint(address)?);
+    let connect = connect(address, tls, replica, key, Some(received));
+    let stream = connect().await?;
+    if stream.get_ref().1.alpn_protocol() == Some(LINE_PROTOCOL) {
+        return Ok(Connected::Line(stream.into()));
+    }
+    let mut first = Some(stream);
+    let connector = tower::service_fn(move |_: Uri| {
+        first.take().map_or_else(&connect, |stream| ready(Ok(stream)).boxed()).map_ok(for_http2)
+    });
+    Ok(Connected::Grpc(endpoint.connect_with_connector(connector).await?))
+}
+
+fn for_http2(stream: TlsStream<Socket>) -> TokioIo<Stream> {
+    let (socket, tls) = stream.get_ref();
+    let received = socket.received.clone().filter(|_| tls.alpn_protocol() == Some(PADDED_HTTP2));
+    TokioIo::new(Padded::new(stream, received.map(Echo::new)))
 }
 
 /// A channel from the holder of `secrets` to the replica `to`, with the settings that `tune` gives it.
@@ -77,8 +99,8 @@ pub fn peer_channel(
     tune: impl FnOnce(Endpoint) -> Endpoint,
 ) -> io::Result<Channel> {
     let address = &cluster.replicas[to as usize].peers;
-    let connector =
-        tower::service_fn(connect(address, cluster.peer_connector(secrets)?, to, key, None));
+    let connect = connect(address, cluster.peer_connector(secrets)?, to, key, None);
+    let connector = tower::service_fn(move |_: Uri| connect().map_ok(for_http2));
     Ok(tune(endpoint(address).map_err(io::Error::other)?).connect_with_connector_lazy(connector))
 }
 
@@ -94,20 +116,19 @@ fn connect(
     replica: ReplicaId,
     key: Option<TicketKey>,
     received: Option<Received>,
-) -> impl Fn(Uri) -> BoxFuture<'static, io::Result<TokioIo<Stream>>> + use<> {
+) -> impl Fn() -> BoxFuture<'static, io::Result<TlsStream<Socket>>> + use<> {
     let address = Arc::<str>::from(address);
-    move |_| {
+    move || {
         first_attempt(|| {
             let socket = Socket::open(address.clone(), replica, key.clone(), received.clone());
-            let (tls, received) = (tls.clone(), received.clone());
+            let tls = tls.clone();
             let has_ticket = key.is_some();
             async move {
                 let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
                 let stream = tls.connect(name, socket.await?).await;
                 let mut stream = stream.map_err(|error| explain(error, has_ticket))?;
                 stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-                let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
-                Ok(Padded::new(stream, received.filter(|_| is_padded).map(Echo::new)))
+                Ok(stream)
             }
         })
     }
@@ -148,7 +169,7 @@ pub async fn mistakes_tickets(address: &str) -> bool {
 /// What comes of whichever attempt ends first.
 fn first_attempt<T: 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
     attempt: impl Fn() -> F,
-) -> BoxFuture<'static, io::Result<TokioIo<T>>> {
+) -> BoxFuture<'static, io::Result<T>> {
     let delayed = |at_ms| match at_ms {
         0 => attempt().boxed(),
         _ => {
@@ -156,11 +177,11 @@ fn first_attempt<T: 'static, F: Future<Output = io::Result<T>> + Send + 'static>
             sleep(Duration::from_millis(at_ms)).then(|()| attempt).boxed()
         }
     };
-    select_all(ATTEMPTS_AT_MS.map(delayed)).map(|(first, ..)| first.map(TokioIo::new)).boxed()
+    select_all(ATTEMPTS_AT_MS.map(delayed)).map(|(first, ..)| first).boxed()
 }
 
 /// Puts a ticket in front of the first thing written, which is the TLS hello.
-struct Socket {
+pub(crate) struct Socket {
     stream: TcpStream,
     replica: ReplicaId,
     /// Until it has been used.

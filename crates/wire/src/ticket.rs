@@ -39,6 +39,7 @@ pub struct TicketKey {
     secret: [u8; 32],
     /// Only the party has this.
     signer: Option<Arc<Identity>>,
+    asks_for_line: bool,
 }
 
 /// What the party signs.
@@ -92,6 +93,15 @@ impl TicketKey {
         Self { signer: Some(signer.clone().into()), ..self }
     }
 
+    /// The same for connections that speak gRPC, as those of a party of a user's own do.
+    pub fn without_lines(self) -> Self {
+        Self { asks_for_line: false, ..self }
+    }
+
+    pub(crate) fn asks_for_line(&self) -> bool {
+        self.asks_for_line
+    }
+
     /// As a replica works it out, which takes about as long as checking a signature.
     pub fn of_replica(replica: &Identity, party: PartyKey) -> Option<Self> {
         Some(Self::derive(party, replica.shared_secret(party)?))
@@ -99,7 +109,7 @@ impl TicketKey {
 
     fn derive(party: PartyKey, shared: [u8; 32]) -> Self {
         let secret = blake3::derive_key("tollgate 1 ticket", &encode(&(party, shared)));
-        Self { party, secret, signer: None }
+        Self { party, secret, signer: None, asks_for_line: true }
     }
 
     /// `hello`, with a new ticket for `replica` in front of it.

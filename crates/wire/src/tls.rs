@@ -17,9 +17,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tonic::transport::ClientTlsConfig;
 
 use crate::cluster::{tls_name, unreadable_pem};
-use crate::{Cluster, PADDED_HTTP2, ReplicaId, ReplicaSecrets};
+use crate::{Cluster, LINE_PROTOCOL, PADDED_HTTP2, ReplicaId, ReplicaSecrets};
 
 pub(crate) const HTTP2: &[u8] = b"h2";
+/// What the port for parties speaks, the best first.
+const PARTY_PROTOCOLS: [&[u8]; 3] = [LINE_PROTOCOL, PADDED_HTTP2, HTTP2];
 
 /// Always says that the year 2000 begins. A cluster's certificates are valid from 1975 to 4096, and are
 /// never renewed. So the true time could only shut out a host whose clock is wrong.
@@ -56,8 +58,9 @@ impl Cluster {
     }
 
     /// For a party, to know a replica from an impostor.
-    pub(crate) fn connector(&self) -> io::Result<TlsConnector> {
-        Ok(speaking(self.trusting()?.with_no_client_auth(), &[PADDED_HTTP2, HTTP2]))
+    pub(crate) fn connector(&self, asks_for_line: bool) -> io::Result<TlsConnector> {
+        let protocols = if asks_for_line { &PARTY_PROTOCOLS[..] } else { &PARTY_PROTOCOLS[1..] };
+        Ok(speaking(self.trusting()?.with_no_client_auth(), protocols))
     }
 
     /// For the replica that holds `secrets`, to call another.
@@ -107,7 +110,7 @@ impl ReplicaSecrets {
     /// For the port that parties call. Anyone may connect.
     pub fn party_tls(&self) -> io::Result<TlsAcceptor> {
         let mut config = self.server_config(WebPkiClientVerifier::no_client_auth())?;
-        config.alpn_protocols = vec![PADDED_HTTP2.to_vec(), HTTP2.to_vec()];
+        config.alpn_protocols = PARTY_PROTOCOLS.map(Vec::from).into();
         // No client resumes a session.
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config).into())

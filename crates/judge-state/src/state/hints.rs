@@ -3,7 +3,7 @@
 //! Sharing the rules' lock would make the one thread that applies entries wait for threads that
 //! have been preempted. The answers here may be out of date, and only ever err toward the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
@@ -19,7 +19,7 @@ pub struct Hints {
     overturned: Box<[AtomicU64]>,
     /// Every bonded party, since only its own transaction bonds one; and some that have lost their
     /// stake since.
-    bonded: RwLock<BTreeSet<PartyKey>>,
+    bonded: RwLock<HashSet<PartyKey>>,
     /// Every party that has an account. None is ever closed.
     holders: RwLock<BTreeSet<PartyKey>>,
     /// The last process that each party has stopped, by the party's [short id](PartyKey::short_id).

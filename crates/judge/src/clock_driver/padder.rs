@@ -1,4 +1,4 @@
-//! Sends a party [padding](tollgate_wire::Padded) to echo, and passes its replies to the clock.
+//! Sends a party [padding](tollgate_wire::Padded) to echo, and tells the clock of all that it hears.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::clock::presence::ConnectionMonitor;
 /// Padding goes as often as pings may, but no more often than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 
-/// The replica's end of a padded connection. One padding is on its way at a time, so a slow link gets fewer.
+/// The replica's end of a watched connection. One padding is on its way at a time, so a slow link gets fewer.
 pub struct Padder {
     monitor: Arc<ConnectionMonitor>,
     sent_at: Option<Instant>,
@@ -29,18 +29,30 @@ impl Padder {
 impl End for Padder {
     const IS_PARTY: bool = false;
 
+    fn handle_bytes(&mut self) {
+        self.monitor.handle_bytes();
+    }
+
+    fn handle_reset(&mut self) {
+        self.monitor.handle_bytes();
+    }
+
     fn handle_sign(&mut self, sign: Sign) {
         self.is_echoed |= matches!(sign, Sign::FirstPadding | Sign::Padding);
-        self.monitor.handle_sign(sign);
+        if self.monitor.echoes_padding {
+            self.monitor.handle_sign(sign);
+        }
     }
 
     fn poll_sign(&mut self) -> Option<Sign> {
+        self.monitor.echoes_padding.then_some(())?;
         // A party whose echo is lost still hears this replica, and would see no reason to try another.
         if !self.is_echoed && !self.has_complained && self.monitor.is_silent() {
             self.has_complained = true;
             return Some(Sign::Deaf);
         }
-        let pause = self.monitor.ping_period.max(SHORTEST_PAUSE);
+        // A heartbeat comes a little before a ping would, and takes the padding with it.
+        let pause = (self.monitor.ping_period * 7 / 8).max(SHORTEST_PAUSE);
         if !self.is_echoed || self.sent_at.is_some_and(|at| at.elapsed() < pause) {
             return None;
         }

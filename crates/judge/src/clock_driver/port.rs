@@ -117,11 +117,12 @@ impl<P: PortProbes> Port<P> {
                 }
                 let is_behind = owed_ms > params.tolerated_lag_ms() as i64;
                 path_probe.lag.note_reads(self.id, reader, is_behind);
-                // At a leader, ticks wait for the same turns as bonded parties do, so they need no pause.
+                let are_awaited = is_behind && path_probe.leads();
                 if reader == Reader::Buyer {
-                    let are_awaited = is_behind && path_probe.leads();
                     self.clock.signal(Signal::BuyersUnread(self.id, are_awaited));
                     self.probes.favour_buyers(are_awaited);
+                } else {
+                    self.clock.signal(Signal::MovesUnread(self.id, are_awaited));
                 }
             }
         }

@@ -46,7 +46,6 @@ mod scalar;
 mod tests;
 mod transcript;
 
-#[cfg_attr(not(test), expect(unused_imports, reason = "the framed port is its first caller"))]
 pub(crate) use self::transcript::to_packed_proto;
 
 /// A message that is valid protobuf and still means nothing.

@@ -55,7 +55,6 @@ fn head(transcript: &Transcript) -> proto::Transcript {
 }
 
 /// Like [`Convert::to_proto`], but with the tokens of any transcripts packed.
-#[cfg_attr(not(test), expect(dead_code, reason = "the framed port is its first caller"))]
 pub(crate) fn to_packed_proto(reply: &Reply) -> proto::Reply {
     let Reply::Transcripts(page) = reply else { return reply.to_proto() };
     let pack = |it: &Transcript| proto::Transcript {

@@ -55,6 +55,7 @@ impl Directory {
     fn connect(&self, replica: ReplicaId, address: String) -> BoxFuture<'static, Connected> {
         let theirs = self.known.borrow().listed.genesis.replicas[replica as usize];
         let key = self.owner.as_ref().and_then(|owner| TicketKey::of_party(owner, theirs));
+        let key = key.map(|key| if self.asks_for_lines { key } else { key.without_lines() });
         let remote = Remote::connect(&self.known.borrow().listed, replica, &address, key);
         async move { Ok((address, remote.await?)) }.boxed()
     }

@@ -29,6 +29,7 @@ pub struct Directory {
     memory: Arc<Memory>,
     /// Whose tickets its connections show.
     owner: Option<Identity>,
+    asks_for_lines: bool,
     /// Of a false relocation. Whoever sends one can send enough to fill a disk with warnings.
     warned: Arc<Once>,
 }
@@ -62,6 +63,7 @@ impl From<Cluster> for Directory {
             file: None,
             memory: Arc::default(),
             owner: None,
+            asks_for_lines: true,
             warned: Arc::new(Once::new()),
         }
     }
@@ -106,6 +108,11 @@ impl Directory {
     /// of strangers', and log time waits if they cannot.
     pub fn as_party(&self, owner: &Identity) -> Self {
         Self { owner: Some(owner.clone()), ..self.clone() }
+    }
+
+    /// A clone whose connections speak gRPC, as those of a party of a user's own do.
+    pub fn without_lines(&self) -> Self {
+        Self { asks_for_lines: false, ..self.clone() }
     }
 
     /// The cluster, with each replica at its newest address.

@@ -51,7 +51,7 @@ impl Drop for Counted {
 impl World {
     /// None unless the run has a crowd. The gate serves until it is dropped.
     pub(super) fn open_gate(&self, node: Node, replica: &Replica) -> Option<Arc<Gate>> {
-        let gate = Arc::new(Gate::new(replica, self.scenario.crowd()?.connections));
+        let gate = Arc::new(Gate::new(replica, self.scenario.crowd()?.connections, 1));
         self.gates.gates.lock()[node.index()] = Arc::downgrade(&gate);
         Some(gate)
     }
@@ -90,7 +90,7 @@ impl World {
             return None;
         };
         let evicted = Arc::default();
-        let Ok(mut slot) = gate.admit(owner(), &evicted).await else {
+        let Ok(mut slot) = gate.admit(owner(), true, &evicted).await else {
             turn_away("parties told to wait");
             return None;
         };
@@ -107,7 +107,7 @@ impl World {
             if let (Owner::Party(key), None) = (owner(), &slot)
                 && party != Node::AUDITOR
             {
-                slot = Some(gate.take_slot(key, &evicted));
+                slot = Some(gate.take_slot(key, true, &evicted));
             }
         }
         turn_away(if party == Node::ATTACKER { "evictions" } else { "evictions of players" });

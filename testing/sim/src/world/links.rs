@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::future::{BoxFuture, Shared, ready};
 use futures::stream::{self, BoxStream};
@@ -24,7 +25,8 @@ use tollgate_wire::{
 
 use super::network::Broken;
 use super::port::{Connection, Frame, keep_connected, serve_connection};
-use super::{Node, World};
+use super::served::ServedJudge;
+use super::{Node, World, line};
 use crate::checks::Tap;
 use crate::scenario::Kind;
 
@@ -49,6 +51,8 @@ struct Line {
     owner: Option<PartyKey>,
     /// If it was dialled, the connection stays open until the last clone is dropped.
     connection: Option<Arc<Connection>>,
+    /// If it was dialled as a line, that carries all its calls.
+    framed: Option<Arc<dyn Judge>>,
     admission: Option<Admission>,
 }
 
@@ -83,6 +87,7 @@ impl Interface {
             ends: [self.node, to],
             owner: self.owner,
             connection: None,
+            framed: None,
             admission: None,
         }
     }
@@ -95,6 +100,18 @@ impl Line {
 
     /// The same with a connection of its own, by which the replica knows that the party is there.
     fn connected(self) -> Self {
+        // One party in four speaks gRPC, and the seed says which.
+        let speaks_grpc = self.world.scenario.seed % 4 == self.ends[0].index() as u64 % 4;
+        if let Some(owner) = self.owner.filter(|_| !speaks_grpc) {
+            let Line { world, ends, .. } = self.clone();
+            let serve =
+                move |replica: &Replica, packets| line::serve(world, ends, replica, owner, packets);
+            let framed = line::dial(|packets| {
+                let packets = self.narrowed(ends, packets, Bytes::len);
+                self.until_evicted(until_broken(self.world.call(ends, packets, serve)))
+            });
+            return Self { framed: Some(framed), ..self };
+        }
         let line = self.clone();
         let call = move |frames| {
             let Line { world, ends, owner, .. } = line.clone();
@@ -168,7 +185,16 @@ impl Line {
         requests: BoxStream<'static, Q>,
         serve: impl Fn(&Replica, BoxStream<'static, Q>) -> BoxStream<'static, A> + Copy + Send + 'static,
     ) -> BoxStream<'static, Result<A, Broken>> {
-        let line = self.clone();
+        self.until_evicted(self.world.call(self.ends, self.repeated(requests, serve), serve))
+    }
+
+    /// The same `requests`, of which a noisy network repeats some in calls of their own.
+    fn repeated<Q: Clone + Send + 'static, A: Send + 'static>(
+        &self,
+        requests: BoxStream<'static, Q>,
+        serve: impl Fn(&Replica, BoxStream<'static, Q>) -> BoxStream<'static, A> + Copy + Send + 'static,
+    ) -> BoxStream<'static, Q> {
+        let line = Self { framed: None, ..self.clone() };
         let echo = move |request: &Q| {
             if line.world.conditions.lock().is_noisy && line.world.rng.one_in(16) {
                 let (Line { world, ends, .. }, again) =
@@ -179,7 +205,19 @@ impl Line {
                 });
             }
         };
-        self.until_evicted(self.world.call(self.ends, requests.inspect(echo).boxed(), serve))
+        requests.inspect(echo).boxed()
+    }
+
+    /// One call to the judge: on the line if there is one, and otherwise by itself.
+    fn ask_judge<A: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn Judge) -> BoxStream<'static, A> + Send + 'static,
+    ) -> BoxStream<'static, A> {
+        if let Some(framed) = &self.framed {
+            return call(&**framed);
+        }
+        let Self { world, ends, owner, .. } = self.clone();
+        self.ask(move |replica: &Replica| call(&ServedJudge::new(&world, ends, replica, owner)))
     }
 }
 
@@ -235,50 +273,39 @@ impl Dial for Interface {
 
 impl Judge for Line {
     fn heartbeats(&self, pace: Pace) -> BoxStream<'static, Heartbeat> {
-        self.ask(move |replica: &Replica| replica.heartbeats(pace))
+        self.ask_judge(move |judge| judge.heartbeats(pace))
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
         let owner = self.owner;
-        let submissions =
-            self.narrowed(self.ends, submissions, |it| it.batch.len() + it.payloads.0.len());
-        until_broken(self.converse(submissions, move |replica, submissions| match owner {
+        let serve = move |replica: &Replica, submissions| match owner {
             Some(owner) => replica.as_party(owner).submit(submissions),
             None => replica.submit(submissions),
-        }))
+        };
+        if let Some(framed) = &self.framed {
+            return framed.submit(self.repeated(submissions, serve));
+        }
+        let submissions =
+            self.narrowed(self.ends, submissions, |it| it.batch.len() + it.payloads.0.len());
+        until_broken(self.converse(submissions, serve))
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
-        let health = self.world.conditions.lock()[self.ends[1]];
-        let is_long =
-            matches!(query, Query::Transcripts(_) | Query::SignedRead(_) | Query::ClaimNotes(_));
-        let turn_ms = if self.ends[0] == Node::GATEWAY { health.buyers_turn_ms } else { 0 };
-        let delay_ms =
-            turn_ms + health.read_delay_ms + if is_long { health.transcript_delay_ms } else { 0 };
-        let delay = async move |reply| {
-            if delay_ms > 0 {
-                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            }
-            reply
-        };
-        let owner = self.owner;
-        let replies = self.ask(move |replica: &Replica| {
-            let replica = owner.map_or_else(|| replica.clone(), |owner| replica.as_party(owner));
-            replica.query(query).then(delay).into_stream().boxed()
-        });
+        let replies = self.ask_judge(move |judge| judge.query(query).into_stream().boxed());
         only(replies).map(Result::flatten).boxed()
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
-        self.ask(move |replica: &Replica| replica.feed(after, topics))
+        self.ask_judge(move |judge| judge.feed(after, topics))
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
-        self.ask(move |replica: &Replica| replica.log(request))
+        self.ask_judge(move |judge| judge.log(request))
     }
 
     fn is_unheard(&self) -> bool {
-        self.connection.as_ref().is_some_and(|it| it.is_unheard.load(Relaxed))
+        self.framed.as_ref().is_some_and(|it| it.is_unheard())
+            || self.connection.as_ref().is_some_and(|it| it.is_unheard.load(Relaxed))
     }
 }
 

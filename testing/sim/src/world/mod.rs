@@ -7,12 +7,14 @@ mod cpu;
 mod disk;
 mod folder;
 mod gate;
+mod line;
 pub mod links;
 mod log;
 mod network;
 mod node;
 mod port;
 mod process;
+mod served;
 mod state;
 mod weak_cpu;
 
@@ -22,6 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tollgate_judge::host::Flushed;
+use tollgate_listener::Rounds;
 
 use self::attendance::Attendance;
 pub use self::conditions::{Conditions, Obstacle, Outage};
@@ -46,6 +49,8 @@ pub struct World {
     pub rng: SharedRng,
     pub network: Network,
     pub gates: Gates,
+    /// The loop of each replica's latest process.
+    rounds: Mutex<[Option<Rounds>; Node::REPLICAS.len()]>,
     pub attendance: Mutex<Attendance>,
     pub conditions: Mutex<Conditions>,
     pub disks: [Mutex<Disk>; Node::COUNT],
@@ -59,6 +64,7 @@ impl World {
             rng: SharedRng::new(scenario.seed, "timing"),
             network: Network::default(),
             gates: Gates::default(),
+            rounds: Mutex::default(),
             attendance: Mutex::default(),
             conditions: Mutex::default(),
             disks: Default::default(),

@@ -1,7 +1,8 @@
 //! A replica's port for parties, as far as the clock can see it.
 //!
-//! Each connection that a party dials has one call beside its others, which carries what the real
-//! transport slips in between its frames: pings, padding and goodbyes. Both ends run the shipped code.
+//! Most parties dial [lines](super::line). The others stand for parties of users' own, which speak gRPC. Each
+//! of their connections has one call beside its others, which carries what the real transport slips in
+//! between its frames: pings, padding and goodbyes. Both ends run the shipped code.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,6 +13,7 @@ use futures::channel::{mpsc, oneshot};
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_judge::{Gate, Padder, PortProbes, Reader, Replica, SlotQueue};
+use tollgate_listener::Rounds;
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{Echo, End, Judge, Pace, Sign};
 
@@ -51,6 +53,9 @@ impl Port {
     pub fn open(world: &Arc<World>, node: Node, replica: &Replica) {
         replica.restore_presence(&world.disks[node.index()].lock().presence);
         replica.track_presence();
+        let (rounds, serving) = Rounds::new();
+        tokio::spawn(serving);
+        world.rounds.lock()[node.index()] = Some(rounds);
         let gate = world.open_gate(node, replica);
         replica.watch_port(Self { world: world.clone(), node, replica: replica.clone(), gate });
         let (world, replica) = (world.clone(), replica.clone());
@@ -75,7 +80,9 @@ impl PortProbes for Port {
 
     async fn wait_for_turn(&self, reader: Reader) {
         let turn_ms = self.world.conditions.lock()[self.node].buyers_turn_ms;
-        if reader == Reader::Buyer && turn_ms > 0 {
+        if reader == Reader::Bonded {
+            self.world.rounds_at(self.node).stand_in().await;
+        } else if turn_ms > 0 {
             sleep(Duration::from_millis(turn_ms)).await;
         }
     }
@@ -95,6 +102,12 @@ impl PortProbes for Port {
 }
 
 impl World {
+    pub(super) fn rounds_at(&self, replica: Node) -> Rounds {
+        self.rounds.lock()[replica.index()]
+            .clone()
+            .expect("a replica opens its port before it listens")
+    }
+
     pub(super) async fn wait_while_port_is_jammed(&self, replica: Node) {
         while self.conditions.lock()[replica].is_port_jammed {
             sleep(POLL).await;

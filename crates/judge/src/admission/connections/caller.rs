@@ -20,6 +20,8 @@ pub(super) struct Caller {
     pub tab: Usage,
     pub origin: Arc<Origin>,
     pub address: Owner,
+    /// Whether it speaks no HTTP/2, and so takes a narrow slot.
+    pub is_line: bool,
     /// Whose ticket it has shown.
     pub key: Mutex<Option<PartyKey>>,
     /// Where its connection's monitor keeps the number of its process.
@@ -46,7 +48,8 @@ impl Caller {
         if share.owner != owner {
             *share = self.port.shares.get(owner, Limits::default);
             self.tab.identify(owner);
-            *self.slot.lock() = party.map(|party| self.port.gate.take_slot(party, &self.slot_lost));
+            *self.slot.lock() =
+                party.map(|party| self.port.gate.take_slot(party, self.is_line, &self.slot_lost));
         }
         share.clone()
     }

@@ -1,4 +1,4 @@
-//! Serves a connection's gRPC calls, and charges it for their memory. Each figure below is the size
+//! Serves a connection's calls, and charges it for their memory. Each figure below is the size
 //! of a buffer that the caller can fill.
 
 use std::convert::Infallible;
@@ -17,7 +17,7 @@ use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_r
 use tollgate_listener::{Behind, OpenCalls, Owner, Usage};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Cursor, EventBatch, Heartbeat, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace,
+    Ack, Cursor, Edge, EventBatch, Heartbeat, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace,
     REQUESTS, Submission, Unavailable,
 };
 use tonic::Status;
@@ -56,11 +56,15 @@ pub(super) fn answer(
         }),
         false => REQUESTS.charge(request, decoder.clone()),
     };
+    edge(caller).oneshot(request).map_ok(|response| charge_response(response, tab, (decoder, call)))
+}
+
+/// The replica's calls, as `caller` may make them on either kind of connection.
+pub(super) fn edge(caller: Arc<Caller>) -> Edge {
     let directory = caller.port.directory.clone();
     let encodings = caller.port.encodings.clone();
     let handler = CallHandler { replica: caller.replica().clone(), caller };
-    let response = tollgate_wire::service(Arc::new(handler), directory, encodings).oneshot(request);
-    response.map_ok(|response| charge_response(response, tab, (decoder, call)))
+    tollgate_wire::service(Arc::new(handler), directory, encodings)
 }
 
 /// Reads frames as they arrive, since HTTP/2 does not say how much it is buffering. A session that

@@ -1,30 +1,31 @@
-//! One connection, from its handshake on. It and all its calls are one task, which runs in its
-//! owner's turns.
+//! One connection, from its handshake on. A gRPC connection and all its calls are one task, which runs
+//! in its owner's turns. A [line](super::line) is handed on.
 
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
 use tollgate_listener::{Connection, Owner, Turn, charge_tables, in_one_task};
-use tollgate_wire::{Opening, PADDED_HTTP2, Padded, Ticket};
+use tollgate_wire::{
+    LINE_PROTOCOL, Opening, PADDED_HTTP2, PING_INTERVAL, PING_TIMEOUT, Padded, ReplicaEnd, Ticket,
+};
 
 use super::caller::Caller;
 use super::gate::HandshakePlace;
-use super::hearing::Heard;
+use super::line::{Line, LineEnd};
 use super::shares::Limits;
 use super::{PartyPort, calls};
 use crate::clock_driver::Padder;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A party that is paused for less keeps its connections.
-const PING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Half of what a client waits for a dial, so that a handshake which is begun is still wanted.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -45,7 +46,9 @@ impl PartyPort {
     pub(super) async fn serve(self: Arc<Self>, arrival: Arrival) -> Option<()> {
         let Arrival { stream, address, owner, opening, place, arrived_at, turn } = arrival;
         let Opening { ticket, rest } = opening;
-        let slot_lost = Arc::default();
+        let slot_lost = Arc::<Notify>::default();
+        // The slot is taken before TLS has read the hello. A hello that only mentions lines is found out then.
+        let is_line = rest.windows(LINE_PROTOCOL.len()).any(|name| name == LINE_PROTOCOL);
         // In a rush, callers that only wait in line would fill the slots, and the clock would stop for the rest.
         // Once the slots are full, a crowd must be turned away before it can lengthen the line.
         let mut must_queue = !owner.is_stranger();
@@ -53,7 +56,7 @@ impl PartyPort {
             self.wait_in_line(&stream, arrived_at).await?;
             must_queue = false;
         }
-        let Ok(slot) = self.gate.admit(owner, &slot_lost).await else {
+        let Ok(slot) = self.gate.admit(owner, is_line, &slot_lost).await else {
             let _ = (&stream).write(tollgate_wire::WAIT_ALERT);
             return None;
         };
@@ -72,22 +75,32 @@ impl PartyPort {
             tab: connection.tab().clone(),
             origin: self.replica.admission.origin(),
             address,
+            is_line,
             key: key.into(),
             process: <_>::default(),
             share: self.shares.get(owner, Limits::default).into(),
             slot: slot.into(),
-            slot_lost,
+            slot_lost: slot_lost.clone(),
         });
-        let evicted = connection.evicted();
+        let memory_lost = connection.evicted();
+        let mut evicted = async move {
+            tokio::select! {
+                biased;
+                () = memory_lost => {}
+                () = slot_lost.notified() => {}
+            }
+        }
+        .boxed();
         connection.put_back(rest);
         let conversation = Box::pin(self.converse(connection, ticket, &caller));
         // An evicted connection's memory is freed at once, and not in its owner's next turn.
-        tokio::select! {
+        let end = tokio::select! {
             biased;
-            () = evicted => None,
-            () = caller.slot_lost.notified() => None,
-            ended = self.scheduler.run(|| caller.share().owner, conversation) => ended,
-        }
+            () = &mut evicted => None,
+            end = self.scheduler.run(|| caller.share().owner, conversation) => end,
+        }?;
+        Line::new(end, caller, evicted).serve().await;
+        Some(())
     }
 
     /// Starts only a few parties' handshakes in each round of the runtime, so those under way finish
@@ -103,12 +116,13 @@ impl PartyPort {
         (!has_hung_up).then_some(())
     }
 
+    /// Shakes hands, and serves a gRPC connection to its end. A line is returned instead.
     async fn converse(
         &self,
         socket: Connection,
         ticket: Option<Ticket>,
         caller: &Arc<Caller>,
-    ) -> Option<()> {
+    ) -> Option<LineEnd> {
         let began = Instant::now();
         let stream = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await.ok()?.ok()?;
         self.replica.machine.meters.handshakes.add(1);
@@ -121,11 +135,24 @@ impl PartyPort {
         // The probe shows nothing about the world outside.
         let is_probe = party == Some(self.replica.identity.key());
         let is_counted = !is_probe && self.takes_presence.load(Ordering::Relaxed);
-        let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
+        let protocol = stream.get_ref().1.alpn_protocol();
+        let is_line = protocol == Some(LINE_PROTOCOL);
+        (is_line || !caller.is_line).then_some(())?;
+        let is_padded = is_line || protocol == Some(PADDED_HTTP2);
         let watch = || self.replica.watch_connection(party, began.elapsed(), is_padded);
         let monitor = is_counted.then(watch).flatten();
         monitor.iter().for_each(|it| _ = caller.process.set(it.process.clone()));
         let ping_period = monitor.as_ref().map(|it| it.ping_period);
+        let padder = monitor.map(Padder::new);
+        if is_line {
+            let edge = calls::edge(caller.clone());
+            return Some(ReplicaEnd::new(
+                stream,
+                edge,
+                padder,
+                ping_period.unwrap_or(PING_INTERVAL),
+            ));
+        }
         let (stream, open_calls) = charge_tables(stream, &caller.tab);
         let caller = caller.clone();
         let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
@@ -134,10 +161,9 @@ impl PartyPort {
         if ping_period.is_some() {
             http2.keep_alive_interval(ping_period).keep_alive_timeout(PING_TIMEOUT);
         }
-        let padder = monitor.clone().filter(|_| is_padded).map(Padder::new);
-        let stream = Padded::new(Heard { socket: stream, monitor }, padder);
+        let stream = Padded::new(stream, padder);
         calls.beside(http2.serve_connection(TokioIo::new(stream), service)).await;
-        Some(())
+        None
     }
 }
 

@@ -16,7 +16,7 @@ use crate::clock_driver::SlotQueue;
 use crate::consensus::reads::Asker;
 
 /// Parties have slots for this many eighths of the connections that would fit if they made no calls.
-/// By default that is 2,047, which leaves a third of the memory for busy connections and strangers.
+/// By default that is 2,048, which leaves a third of the memory for busy connections and strangers.
 const SLOTS_EIGHTHS: usize = 3;
 
 /// Decides who may connect to one replica's port for parties.
@@ -24,6 +24,7 @@ pub struct Gate {
     replica: Replica,
     handshakes: Arc<Mutex<Handshakes<oneshot::Sender<()>>>>,
     slots: Arc<Mutex<Slots<Arc<Notify>>>>,
+    lines_per_slot: usize,
 }
 
 /// A place in the queue for a handshake, until it is dropped.
@@ -48,13 +49,26 @@ fn now() -> std::time::Instant {
 }
 
 impl Gate {
-    /// For a port whose memory holds so many idle `connections`.
-    pub fn new(replica: &Replica, connections: usize) -> Self {
+    /// For a port whose memory holds so many idle gRPC `connections`. So many lines share the slot of one.
+    pub fn new(replica: &Replica, connections: usize, lines_per_slot: usize) -> Self {
         Self {
             replica: replica.clone(),
             handshakes: Arc::new(Handshakes::new(connections).into()),
-            slots: Arc::new(Slots::new(connections * SLOTS_EIGHTHS / 8, now()).into()),
+            slots: Arc::new(Slots::new(Self::slots(connections) * lines_per_slot, now()).into()),
+            lines_per_slot,
         }
+    }
+
+    pub(super) fn slots(connections: usize) -> usize {
+        (connections * SLOTS_EIGHTHS).div_ceil(8)
+    }
+
+    pub(super) fn lines_per_slot(&self) -> usize {
+        self.lines_per_slot
+    }
+
+    fn width(&self, is_line: bool) -> usize {
+        if is_line { 1 } else { self.lines_per_slot }
     }
 
     /// Who answers for a connection with `party`'s ticket. Keys cost nothing, so None without an account.
@@ -84,6 +98,7 @@ impl Gate {
     pub async fn admit(
         &self,
         owner: Owner,
+        is_line: bool,
         evicted: &Arc<Notify>,
     ) -> Result<Option<Slot>, MustWait> {
         let genesis = &self.replica.machine.genesis;
@@ -91,12 +106,12 @@ impl Gate {
         if genesis.replicas.contains(&party) || party == genesis.operator {
             return Ok(None);
         }
-        let mut step = self.slots.lock().request(now(), party);
+        let mut step = self.slots.lock().request(now(), party, self.width(is_line));
         loop {
             match step {
                 Step::Admit(other) => {
                     other.inspect(|other| other.notify_one());
-                    return Ok(Some(self.take_slot(party, evicted)));
+                    return Ok(Some(self.take_slot(party, is_line, evicted)));
                 }
                 Step::Wait => {
                     self.replica.machine.meters.parties_told_to_wait.add(1);
@@ -111,8 +126,9 @@ impl Gate {
     }
 
     /// A slot, free or not, for a party that has become bonded on an open connection.
-    pub fn take_slot(&self, party: PartyKey, evicted: &Arc<Notify>) -> Slot {
-        Slot { slots: self.slots.clone(), number: self.slots.lock().take(party, evicted.clone()) }
+    pub fn take_slot(&self, party: PartyKey, is_line: bool, evicted: &Arc<Notify>) -> Slot {
+        let number = self.slots.lock().take(party, self.width(is_line), evicted.clone());
+        Slot { slots: self.slots.clone(), number }
     }
 
     /// Whether many slots are free.

@@ -1,7 +1,7 @@
 //! The port for parties. Anyone may call, bonded parties come first, and log time waits for them.
 //!
 //! ```text
-//! acceptor (a thread of its own) -> connection (TLS, HTTP/2) -> calls -> the replica
+//! acceptor (a thread of its own) -> connection (TLS, then a line or HTTP/2) -> calls -> the replica
 //! ```
 //!
 //! | Module | Its part |
@@ -11,8 +11,8 @@
 //! | `gate` | applies those two policies, without a socket |
 //! | `acceptor`, `tickets` | accept every connection, and learn from its first bytes whose it is |
 //! | `connection`, `caller`, `calls` | serve one connection, and charge it for the memory that it holds |
+//! | `line` | hands a bonded party's line to the one loop that serves them all |
 //! | `shares` | limits each owner's queries and streams |
-//! | `hearing` | tells the clock what arrives on each connection |
 //! | `probe` | lets the clock try this port as a party would |
 
 mod acceptor;
@@ -21,7 +21,7 @@ mod calls;
 mod connection;
 mod gate;
 mod handshakes;
-mod hearing;
+mod line;
 mod probe;
 mod shares;
 mod slots;
@@ -39,7 +39,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
-use tollgate_listener::{ByOwner, MemoryBudget, Scheduler};
+use tollgate_listener::{ByOwner, MemoryBudget, Rounds, Scheduler};
 use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
 
 pub use self::gate::{Gate, HandshakePlace, MustWait, Slot};
@@ -52,6 +52,8 @@ use crate::Replica;
 pub(crate) const PARTIES_MEMORY_BYTES: usize = 512 << 20;
 /// Strangers can count on an eighth of that, and may use whatever bonded parties leave.
 const STRANGERS_PART: usize = 8;
+/// A line holds a quarter of the memory that a gRPC connection does, so 8,192 fit.
+const LINES_PER_SLOT: usize = 4;
 const HANDSHAKES_A_ROUND: usize = 8;
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
@@ -64,7 +66,10 @@ pub(crate) struct PartyPort {
     memory: MemoryBudget,
     gate: Gate,
     shares: ByOwner<Limits>,
+    /// Shares the processor among the connections that have a task.
     scheduler: Scheduler,
+    /// Serves bonded parties' lines.
+    rounds: Rounds,
     /// Turns to begin a party's handshake.
     handshakes: Semaphore,
     tickets: Tickets,
@@ -84,12 +89,17 @@ impl PartyPort {
         let memory = MemoryBudget::new(memory_bytes, memory_bytes / STRANGERS_PART);
         let id = replica.id;
         let leadership = replica.leadership.clone();
+        let (rounds, serving) = Rounds::new();
+        replica.halt.spawn(serving);
+        let has_files = memory.has_files_for(Gate::slots(memory.capacity()) * LINES_PER_SLOT);
+        let lines_per_slot = if has_files { LINES_PER_SLOT } else { 1 };
         Ok(Arc::new(Self {
             replica: replica.clone(),
             directory,
             encodings: Encodings::default(),
             tls: secrets.party_tls()?,
-            gate: Gate::new(replica, memory.capacity()),
+            gate: Gate::new(replica, memory.capacity(), lines_per_slot),
+            rounds,
             shares: ByOwner::default(),
             scheduler: Scheduler::new(move || leadership.borrow().leader == Some(id)),
             handshakes: Semaphore::new(HANDSHAKES_A_ROUND),

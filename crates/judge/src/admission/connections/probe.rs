@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use tokio::time::timeout;
 use tollgate_listener::Owner;
 use tollgate_protocol::Query;
@@ -49,12 +50,14 @@ impl PortProbes for Probes {
     }
 
     async fn wait_for_turn(&self, reader: Reader) {
-        let PartyPort { replica, scheduler, .. } = &*self.port;
+        let PartyPort { replica, scheduler, rounds, .. } = &*self.port;
         let key = replica.identity.key();
-        let is_buyer = reader == Reader::Buyer;
-        scheduler.stand_in(if is_buyer { Owner::Holder(key) } else { Owner::Party(key) }).await;
+        if reader == Reader::Bonded {
+            return join(scheduler.stand_in(Owner::Party(key)), rounds.stand_in()).await.0;
+        }
+        scheduler.stand_in(Owner::Holder(key)).await;
         // A buyer's read that is late at a follower goes to the leader too.
-        if is_buyer && replica.leadership.borrow().leader == Some(replica.id) {
+        if replica.leadership.borrow().leader == Some(replica.id) {
             let read = replica.reads.ask_rules(Query::Overview, Asker::Holder(key));
             let _ = timeout(LONGEST_READ, read).await;
         }

@@ -56,6 +56,8 @@ pub enum Signal {
     Slots(PortId, LogTime, SlotQueue),
     /// Whether the port reads buyers' requests more slowly than they are guaranteed.
     BuyersUnread(PortId, bool),
+    /// The same for bonded parties, any of whose unread bytes may be a move.
+    MovesUnread(PortId, bool),
 }
 
 /// Decides a replica's ticks, and knows why it withholds them.
@@ -145,6 +147,9 @@ impl Governor {
             }
             Signal::BuyersUnread(port, is_behind) => {
                 self.set(Pause::BuyersUnread, Some(port), is_behind.then_some(now));
+            }
+            Signal::MovesUnread(port, is_behind) => {
+                self.set(Pause::QueuedMoves, Some(port), is_behind.then_some(now));
             }
         }
     }

@@ -20,7 +20,7 @@ use tollgate_protocol::LogTime;
 use super::report::{GUESTS, PartyId, PresenceReport};
 use crate::position::Boot;
 
-/// More than the five replicas have connection slots. It bounds what a lying replica can add.
+/// Four times the target's parties. It bounds what a lying replica can add.
 const MOST_PARTIES: usize = 1 << 14;
 /// Two for each replica, and for each of many restarts.
 const MOST_SIGHTINGS: usize = 64;

@@ -75,6 +75,8 @@ struct Watched {
 pub struct ConnectionMonitor {
     /// How long the connection may be quiet before the transport must ping it.
     pub ping_period: Duration,
+    /// Whether its party has agreed to padding.
+    pub echoes_padding: bool,
     /// The number of the process that holds the connection, or 0 until it has named one.
     pub process: Arc<AtomicU64>,
     has_spoken: AtomicBool,
@@ -151,6 +153,7 @@ impl PresenceTracker {
         let state = Mutex::new(if echoes_padding { State::Calling } else { State::Plain });
         let monitor = Arc::new(ConnectionMonitor {
             ping_period,
+            echoes_padding,
             process: Arc::default(),
             has_spoken: true.into(),
             has_new_echo: false.into(),

@@ -1,6 +1,6 @@
 //! How many connections bonded parties may keep, and who must wait when there are more. It reads no clock.
 //!
-//! Each connection takes a **slot**. While all are taken a newcomer is told to wait, before any
+//! Each connection takes a **slot**, whose **width** stands for its memory. While none fits, a newcomer is told to wait, before any
 //! cryptography has been done for it. There are four exceptions:
 //!
 //! - A party that is in a dispute always gets in, in place of one that is not.
@@ -34,8 +34,9 @@ const MAX_CANDIDATES: usize = 8;
 /// `T` is what it takes to close a connection.
 pub struct Slots<T> {
     capacity: usize,
+    taken_width: usize,
     /// By number, and so oldest first.
-    taken: BTreeMap<u64, (PartyKey, T)>,
+    taken: BTreeMap<u64, Occupant<T>>,
     by_party: BTreeMap<PartyKey, BTreeSet<u64>>,
     /// The parties that have more than [`SLOTS_PER_PARTY`].
     greedy: BTreeSet<PartyKey>,
@@ -53,6 +54,12 @@ pub struct Slots<T> {
     had_turn_at: BTreeMap<PartyKey, Instant>,
 }
 
+struct Occupant<T> {
+    party: PartyKey,
+    width: usize,
+    connection: T,
+}
+
 /// How far a request for a slot has got.
 pub enum Step<T> {
     /// The party may [take](Slots::take) a slot. The connection that made room for it must be closed.
@@ -64,6 +71,7 @@ pub enum Step<T> {
 
 /// A request for a slot while all are taken.
 pub struct Request {
+    width: usize,
     party: PartyKey,
     has_turn: bool,
     is_disputing: bool,
@@ -78,6 +86,7 @@ impl<T> Slots<T> {
     pub fn new(capacity: usize, now: Instant) -> Self {
         Self {
             capacity,
+            taken_width: 0,
             taken: BTreeMap::new(),
             by_party: BTreeMap::new(),
             greedy: BTreeSet::new(),
@@ -98,7 +107,7 @@ impl<T> Slots<T> {
 
     /// Whether an eighth of the slots is free. Fewer may be free only while they change hands.
     pub fn has_room(&self) -> bool {
-        self.taken.len() * 8 <= self.capacity * 7
+        self.taken_width * 8 <= self.capacity * 7
     }
 
     /// Who is waiting, for the clock. `evictions` is passed through.
@@ -122,8 +131,8 @@ impl<T> Slots<T> {
         }
     }
 
-    pub fn request(&mut self, now: Instant, party: PartyKey) -> Step<T> {
-        if self.taken.len() < self.capacity {
+    pub fn request(&mut self, now: Instant, party: PartyKey, width: usize) -> Step<T> {
+        if self.taken_width + width <= self.capacity {
             return Step::Admit(None);
         }
         if let Some(evicted) = self.evict_greedy(party) {
@@ -131,6 +140,7 @@ impl<T> Slots<T> {
         }
         self.turned_away_at.insert(party, now);
         let request = Request {
+            width,
             party,
             has_turn: self.turns.get(&party).is_some_and(|&turn| turn <= now),
             is_disputing: false,
@@ -151,7 +161,7 @@ impl<T> Slots<T> {
             None => return self.give_turn(now, party),
             Some(_) if is_in_dispute => {}
             Some(slot) => match self.taken.get(&slot) {
-                Some(&(occupant, _)) => {
+                Some(&Occupant { party: occupant, .. }) => {
                     self.turned_away_at.insert(occupant, now);
                     let evicted = self.release(slot);
                     return self.admit(now, party, evicted);
@@ -160,7 +170,7 @@ impl<T> Slots<T> {
             },
         }
         while request.candidates_left > 0
-            && let Some((slot, occupant)) = self.next_candidate()
+            && let Some((slot, occupant)) = self.next_candidate(request.width)
         {
             request.candidates_left -= 1;
             let had_turn = self.had_turn_at.get(&occupant).is_some_and(|&at| now < at + RETURN);
@@ -176,10 +186,11 @@ impl<T> Slots<T> {
     }
 
     /// Gives `party` a slot, free or not, and returns its number.
-    pub fn take(&mut self, party: PartyKey, connection: T) -> u64 {
+    pub fn take(&mut self, party: PartyKey, width: usize, connection: T) -> u64 {
         self.turns.remove(&party);
         self.issued += 1;
-        self.taken.insert(self.issued, (party, connection));
+        self.taken.insert(self.issued, Occupant { party, width, connection });
+        self.taken_width += width;
         let own = self.by_party.entry(party).or_default();
         own.insert(self.issued);
         if own.len() > SLOTS_PER_PARTY {
@@ -190,7 +201,8 @@ impl<T> Slots<T> {
 
     /// None if the slot has been released already.
     pub fn release(&mut self, slot: u64) -> Option<T> {
-        let (party, connection) = self.taken.remove(&slot)?;
+        let Occupant { party, width, connection } = self.taken.remove(&slot)?;
+        self.taken_width -= width;
         let own = self.by_party.get_mut(&party).expect("every slot is listed under its party");
         own.remove(&slot);
         if own.len() <= SLOTS_PER_PARTY {
@@ -236,14 +248,15 @@ impl<T> Slots<T> {
         is_due
     }
 
-    fn next_candidate(&mut self) -> Option<(u64, PartyKey)> {
+    /// Only a slot of at least the newcomer's `width` is given up for it, or the port would fill with wide ones.
+    fn next_candidate(&mut self, width: usize) -> Option<(u64, PartyKey)> {
+        let after = |slot: u64| self.taken.range(slot + 1..).find(|(_, it)| it.width >= width);
         // A sweep ends with the slots that it began with, so those that were passed over come up again.
-        let next = self.taken.range(self.considered + 1..).next();
-        if next.is_none_or(|(&slot, _)| slot > self.sweep_end) {
+        if after(self.considered).is_none_or(|(&slot, _)| slot > self.sweep_end) {
             self.considered = 0;
             self.sweep_end = self.issued;
         }
-        let (&slot, &(party, _)) = self.taken.range(self.considered + 1..).next()?;
+        let (&slot, &Occupant { party, .. }) = after(self.considered)?;
         self.considered = slot;
         Some((slot, party))
     }

@@ -18,17 +18,19 @@ struct Port {
     slots: Slots<u8>,
     now: Instant,
     evicted: Vec<u8>,
+    /// That of the slots which are asked for from now on.
+    width: usize,
 }
 
 impl Port {
     fn new(slots: u8) -> Self {
         let now = Instant::now();
-        Self { slots: Slots::new(slots.into(), now), now, evicted: vec![] }
+        Self { slots: Slots::new(slots.into(), now), now, evicted: vec![], width: 1 }
     }
 
     /// The number of the slot that `key` gets, unless it must wait.
     fn ask(&mut self, key: u8, is_in_dispute: impl Fn(u8) -> bool) -> Option<u64> {
-        let mut step = self.slots.request(self.now, PartyKey([key; 32]));
+        let mut step = self.slots.request(self.now, PartyKey([key; 32]), self.width);
         loop {
             match step {
                 Step::Admit(evicted) => {
@@ -49,7 +51,7 @@ impl Port {
     }
 
     fn take(&mut self, key: u8) -> u64 {
-        self.slots.take(PartyKey([key; 32]), key)
+        self.slots.take(PartyKey([key; 32]), self.width, key)
     }
 
     fn is_inside(&self, key: u8) -> bool {
@@ -59,6 +61,20 @@ impl Port {
     fn queue(&mut self) -> SlotQueue {
         self.slots.queue(self.now, 0, |_| false)
     }
+}
+
+#[test]
+fn wide_slots_that_keep_changing_hands_do_not_push_out_the_narrow_ones() {
+    let mut port = Port::new(SLOTS);
+    (0..SLOTS).for_each(|key| _ = port.take(key));
+    port.width = 4;
+    for key in 100..150 {
+        while port.ask(key, |_| false).is_none() {
+            port.now += TURNOVER;
+        }
+    }
+    assert!((0..SLOTS).all(|key| port.is_inside(key)));
+    assert_eq!(port.slots.taken_width, usize::from(SLOTS) + 4);
 }
 
 #[test]
@@ -143,7 +159,7 @@ fn run_crowd(params: &GameParams, disputing: u8) -> (u64, LogTime) {
     let mut longest_ms = 0;
     for poll in 0..POLLS_IN_TEN_MINUTES {
         let were_inside =
-            port.slots.taken.values().map(|&(_, key)| key).chain(port.evicted.drain(..));
+            port.slots.taken.values().map(|it| it.connection).chain(port.evicted.drain(..));
         were_inside.for_each(|key| inside_at[usize::from(key)] = log_time);
         for key in (0..KEYS).filter(|&key| u32::from(key) % 20 == poll % 20) {
             if !port.is_inside(key) {

@@ -2,6 +2,11 @@
 
 use super::*;
 
+in_either_speech!(
+    of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_a_move,
+    log_time_stands_still_while_there_is_no_memory_for_all_parties_that_are_in_disputes,
+);
+
 #[tokio::test]
 async fn log_time_waits_while_a_buyer_would_get_no_turn_at_the_leader() {
     let bench = Bench::new().await;
@@ -39,8 +44,9 @@ async fn log_time_stands_still_while_the_leader_accepts_no_connection() {
     bench.wait_for_clock().await;
 }
 
-#[tokio::test]
-async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_a_move() {
+async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_a_move(
+    speech: Speech,
+) {
     let bench = Bench::new().await;
     let client = Client::connect(bench.judge.cluster());
     let test_market = TestMarket::open(&client, bench.judge.operator()).await;
@@ -48,12 +54,12 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
         (test_market.party(&client, 1).await, test_market.party(&client, 2).await);
     let receipt = server.claim(&test_market.claim(server.key(), 0)).await.unwrap();
     open_game(&watcher, receipt.body.answer).await;
-    let parties = Vec::from_iter((0..MEMORY_BYTES / CONNECTION_BYTES).map(|_| new_identity()));
+    let parties = Vec::from_iter((0..speech.full_port()).map(|_| new_identity()));
     bench.bond(&parties).await;
 
     let is_told_to_wait = AtomicBool::new(false);
     let stay_connected = async |party, replica| loop {
-        match bench.cluster.as_party(party).dial(replica).await {
+        match speech.directory(&bench.cluster, party).dial(replica).await {
             Ok(connection) => _ = connection.heartbeats(Pace::Resting).count().await,
             Err(why) => _ = is_told_to_wait.fetch_or(why.0.contains("told to wait"), Relaxed),
         }
@@ -63,7 +69,7 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
     let crowd = parties.iter().flat_map(everywhere).map(|(party, id)| stay_connected(party, id));
     // On a starved machine a handshake may not begin in time, and a client then dials again.
     let get_in = async |(party, replica)| loop {
-        match bench.cluster.as_party(party).dial(replica).await {
+        match speech.directory(&bench.cluster, party).dial(replica).await {
             Ok(connection) => break connection.heartbeats(Pace::Quick),
             Err(why) => assert!(!why.0.contains("told to wait"), "{why:?}"),
         }
@@ -92,8 +98,9 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
     bench.wait_for_clock().await;
 }
 
-#[tokio::test]
-async fn log_time_stands_still_while_there_is_no_memory_for_all_parties_that_are_in_disputes() {
+async fn log_time_stands_still_while_there_is_no_memory_for_all_parties_that_are_in_disputes(
+    speech: Speech,
+) {
     let bench = Bench::new().await;
     let client = Client::connect(bench.judge.cluster());
     let test_market = TestMarket::open(&client, bench.judge.operator()).await;
@@ -104,10 +111,10 @@ async fn log_time_stands_still_while_there_is_no_memory_for_all_parties_that_are
         open_game(&party, receipt.body.answer).await;
         party.identity().clone()
     };
-    let parties = join_all((1..=MEMORY_BYTES / CONNECTION_BYTES).map(challenge)).await;
+    let parties = join_all((1..=speech.full_port()).map(challenge)).await;
     bench.judge.ready().await;
     let stay_connected = async |party, replica| loop {
-        if let Ok(connection) = bench.cluster.as_party(party).dial(replica).await {
+        if let Ok(connection) = speech.directory(&bench.cluster, party).dial(replica).await {
             connection.heartbeats(Pace::Quick).count().await;
         }
         tokio::time::sleep(Duration::from_millis(50)).await;

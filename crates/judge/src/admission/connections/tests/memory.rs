@@ -2,6 +2,8 @@
 
 use super::*;
 
+in_either_speech!(a_connection_is_not_charged_for_a_long_submission_once_that_has_been_answered,);
+
 #[tokio::test]
 async fn a_crowd_of_idle_connections_evicts_no_bonded_party_and_keeps_nobody_out() {
     let bench = Bench::new().await;
@@ -100,12 +102,13 @@ async fn a_connection_stays_charged_for_the_tables_that_its_calls_have_grown() {
     assert!(memory.held_bytes() > CONNECTION_BYTES + CALLS * 1000);
 }
 
-#[tokio::test]
-async fn a_connection_is_not_charged_for_a_long_submission_once_that_has_been_answered() {
+async fn a_connection_is_not_charged_for_a_long_submission_once_that_has_been_answered(
+    speech: Speech,
+) {
     const LENGTH: usize = 500_000;
     let bench = Bench::new().await;
     let follower = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
-    let party = bench.cluster.as_party(bench.judge.operator());
+    let party = speech.directory(&bench.cluster, bench.judge.operator());
     let connection = party.dial(follower).await.unwrap();
     let submission = Submission::new(0, None, vec![0; LENGTH].into());
     let mut acks = connection.submit(stream::iter([submission]).chain(stream::pending()).boxed());

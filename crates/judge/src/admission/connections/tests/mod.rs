@@ -1,7 +1,20 @@
 //! Real replicas behind ports that have little memory.
 
+/// Runs each of these tests once for each [`Speech`].
+macro_rules! in_either_speech {
+    ($($test:ident),* $(,)?) => {
+        mod on_lines {
+            $(#[tokio::test] async fn $test() { super::$test(super::Speech::Lines).await })*
+        }
+        mod over_grpc {
+            $(#[tokio::test] async fn $test() { super::$test(super::Speech::Grpc).await })*
+        }
+    };
+}
+
 mod clock;
 mod handshakes;
+mod lines;
 mod lost_sites;
 mod memory;
 mod presence;
@@ -47,6 +60,30 @@ use crate::proto::Sounding;
 const MEMORY_BYTES: usize = 8 << 20;
 /// How a TLS hello begins.
 const HELLO: &[u8] = &[0x16, 3, 1];
+
+/// What a party with a ticket speaks.
+#[derive(Clone, Copy, PartialEq)]
+enum Speech {
+    Lines,
+    Grpc,
+}
+
+impl Speech {
+    fn directory(self, cluster: &Cluster, party: &Identity) -> Directory {
+        let directory = cluster.as_party(party);
+        if self == Self::Lines { directory } else { directory.without_lines() }
+    }
+
+    fn key(self, party: &Identity, replica: PartyKey) -> Option<TicketKey> {
+        let key = TicketKey::of_party(party, replica)?;
+        Some(if self == Self::Lines { key } else { key.without_lines() })
+    }
+
+    /// So many idle connections of bonded parties take all of a small port's memory.
+    fn full_port(self) -> usize {
+        MEMORY_BYTES / CONNECTION_BYTES * if self == Self::Lines { LINES_PER_SLOT } else { 1 }
+    }
+}
 
 struct Bench {
     judge: LocalJudge,

@@ -5,6 +5,14 @@ use tollgate_protocol::Transaction;
 
 use super::*;
 
+in_either_speech!(
+    log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_gets_in,
+    log_time_goes_on_once_parties_that_fell_silent_have_been_killed,
+    log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_replica,
+    a_replica_tells_a_party_whose_echo_is_lost_that_it_cannot_hear_it,
+    log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_idle_party,
+);
+
 /// Carries connections to `address`, and drops their packets while `is_cut`. Gives its own address.
 async fn cable_to(address: String, is_cut: tokio::sync::watch::Receiver<bool>) -> String {
     let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -29,17 +37,18 @@ async fn cable_to(address: String, is_cut: tokio::sync::watch::Receiver<bool>) -
     own
 }
 
-#[tokio::test]
-async fn log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_gets_in() {
+async fn log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_gets_in(
+    speech: Speech,
+) {
     let (bench, parties) = (Bench::new().await, [(); 3].map(|()| new_identity()));
     bench.bond(&parties).await;
     let (cluster, is_cut) = (bench.judge.cluster(), tokio::sync::watch::Sender::new(false));
     let [cheater, honest @ ..] = &parties;
-    let mut connections = vec![cluster.as_party(cheater).dial(0).await.unwrap()];
+    let mut connections = vec![speech.directory(cluster, cheater).dial(0).await.unwrap()];
     for (replica, party) in (1..).zip(honest) {
         let port = cluster.replicas[replica as usize].parties.clone();
         let address = cable_to(port, is_cut.subscribe()).await;
-        let key = TicketKey::of_party(party, cluster.genesis.replicas[replica as usize]);
+        let key = speech.key(party, cluster.genesis.replicas[replica as usize]);
         connections.push(cluster.dial_at(replica, &address, key).await.unwrap());
     }
     let replicas = || bench.ports.iter().map(|port| &port.replica);
@@ -64,17 +73,16 @@ async fn log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_ge
     bench.wait_for_clock().await;
 }
 
-#[tokio::test]
-async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed() {
+async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed(speech: Speech) {
     let (bench, parties) = (Bench::new().await, [(); 3].map(|()| new_identity()));
     bench.bond(&parties).await;
     let (cluster, is_cut) = (bench.judge.cluster(), tokio::sync::watch::Sender::new(false));
     let [survivor, doomed @ ..] = &parties;
-    let mut connections = vec![cluster.as_party(survivor).dial(0).await.unwrap()];
+    let mut connections = vec![speech.directory(cluster, survivor).dial(0).await.unwrap()];
     for (replica, party) in (1..).zip(doomed) {
         let port = cluster.replicas[replica as usize].parties.clone();
         let address = cable_to(port, is_cut.subscribe()).await;
-        let key = TicketKey::of_party(party, cluster.genesis.replicas[replica as usize]);
+        let key = speech.key(party, cluster.genesis.replicas[replica as usize]);
         connections.push(cluster.dial_at(replica, &address, key).await.unwrap());
     }
     let replicas = || bench.ports.iter().map(|port| &port.replica);
@@ -205,7 +213,7 @@ struct NarrowPath {
 }
 
 impl NarrowPath {
-    async fn dial(&self, bench: &Bench, party: &Identity) -> Arc<dyn Judge> {
+    async fn dial(&self, bench: &Bench, party: &Identity, speech: Speech) -> Arc<dyn Judge> {
         let cluster = bench.judge.cluster();
         loop {
             let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -218,7 +226,7 @@ impl NarrowPath {
                 tokio::spawn(carry(from_door, to_party, outward));
                 carry(from_party, to_door, inward).await
             });
-            let key = TicketKey::of_party(party, cluster.genesis.replicas[0]);
+            let key = speech.key(party, cluster.genesis.replicas[0]);
             if let Ok(connection) = cluster.dial_at(0, &address, key).await {
                 return connection;
             }
@@ -226,27 +234,28 @@ impl NarrowPath {
     }
 }
 
-#[tokio::test]
-async fn log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_replica() {
+async fn log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_replica(
+    speech: Speech,
+) {
     let (bench, party, path) = (Bench::new().await, new_identity(), NarrowPath::default());
     bench.bond(std::slice::from_ref(&party)).await;
     path.is_narrow_in.store(true, Relaxed);
-    let connections = [path.dial(&bench, &party).await, path.dial(&bench, &party).await];
+    let connections =
+        [path.dial(&bench, &party, speech).await, path.dial(&bench, &party, speech).await];
     let large = Submission::new(0, None, vec![0; 8 * MTU].into());
     let mut acks = connections[0].submit(stream::iter([large]).boxed());
     tokio::spawn(async move { acks.next().await });
     bench.assert_clock_waits_within(3000).await;
 
     path.is_narrow_in.store(false, Relaxed);
-    let _connection = path.dial(&bench, &party).await;
+    let _connection = path.dial(&bench, &party, speech).await;
     bench.wait_for_clock().await;
 }
 
-#[tokio::test]
-async fn a_replica_tells_a_party_whose_echo_is_lost_that_it_cannot_hear_it() {
+async fn a_replica_tells_a_party_whose_echo_is_lost_that_it_cannot_hear_it(speech: Speech) {
     let (bench, party, path) = (Bench::new().await, new_identity(), NarrowPath::default());
     bench.bond(std::slice::from_ref(&party)).await;
-    let connection = path.dial(&bench, &party).await;
+    let connection = path.dial(&bench, &party, speech).await;
     tokio::spawn(connection.heartbeats(Pace::Resting).count());
     let presence = &bench.ports[0].replica.clock.path_probe.presence;
     until(|| presence.tracker.lock().settled_connections() == 1 && !connection.is_unheard()).await;
@@ -254,11 +263,12 @@ async fn a_replica_tells_a_party_whose_echo_is_lost_that_it_cannot_hear_it() {
     until(|| connection.is_unheard()).await;
 }
 
-#[tokio::test]
-async fn log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_idle_party() {
+async fn log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_idle_party(
+    speech: Speech,
+) {
     let (bench, party, path) = (Bench::new().await, new_identity(), NarrowPath::default());
     bench.bond(std::slice::from_ref(&party)).await;
-    let _connection = path.dial(&bench, &party).await;
+    let _connection = path.dial(&bench, &party, speech).await;
     until(|| {
         bench.ports[0].replica.clock.path_probe.presence.tracker.lock().settled_connections() == 1
     })
@@ -267,7 +277,7 @@ async fn log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_
     bench.assert_clock_waits_within(5000).await;
 
     path.is_narrow_out.store(false, Relaxed);
-    let _connection = path.dial(&bench, &party).await;
+    let _connection = path.dial(&bench, &party, speech).await;
     bench.wait_for_clock().await;
 }
 
@@ -276,7 +286,7 @@ async fn log_time_still_stands_still_after_all_five_have_restarted_during_an_out
     let (mut bench, party, path) = (Bench::new().await, new_identity(), NarrowPath::default());
     bench.bond(std::slice::from_ref(&party)).await;
     path.is_narrow_in.store(true, Relaxed);
-    let _connection = path.dial(&bench, &party).await;
+    let _connection = path.dial(&bench, &party, Speech::Lines).await;
     bench.assert_clock_waits_within(5000).await;
     until(|| bench.judge.data(0).join("attendance").metadata().is_ok_and(|it| it.len() > 16)).await;
 
