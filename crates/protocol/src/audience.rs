@@ -70,10 +70,32 @@ impl Tag {
         Self(u16::from_be_bytes([key.0[2], key.0[3]]))
     }
 
-    /// Spares most subscribers a search among their tags.
+    /// The bit that stands for it in an [`Interest`].
     fn bit(self) -> u64 {
-        1 << (self.0 % 64)
+        4 << (self.0 % 62)
     }
+}
+
+/// Who may want an event, or which events a subscriber may want. A subscriber is sent no event whose interest
+/// does not [meet](Self::meets) its own. So it can pass over a storm's events without reading them.
+#[derive(Clone, Copy, Debug)]
+pub struct Interest(u64);
+
+impl Interest {
+    /// Every subscriber has this bit.
+    const ANYONE: u64 = 1;
+    /// Those have this one who follow all games, and name no challenger.
+    const ONLOOKERS: u64 = 2;
+
+    /// Whether the two have anything in common.
+    #[inline]
+    pub fn meets(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+}
+
+fn bits(tags: impl IntoIterator<Item = Tag>) -> u64 {
+    tags.into_iter().fold(0, |bits, tag| bits | tag.bit())
 }
 
 /// The memory that the event of an `assertion` holds.
@@ -86,14 +108,37 @@ impl Addressed {
     pub fn is_repeat(&self) -> bool {
         self.audience.as_ref().is_some_and(|audience| audience.ranks.start > 0)
     }
+
+    /// Who may want it.
+    pub fn interest(&self) -> Interest {
+        let (server, challengers) = match (&self.event, &self.audience) {
+            (Event::Demanded { server, party, .. } | Event::Dismissed { server, party, .. }, _) => {
+                (server, Tag::of(party).bit())
+            }
+            (Event::Asserted { server, .. }, Some(Audience { tags, count, ranks }))
+                if ranks.end <= *count =>
+            {
+                (server, bits(tags[ranks.start.into()..ranks.end.into()].iter().copied()))
+            }
+            _ => return Interest(Interest::ANYONE),
+        };
+        Interest(Interest::ONLOOKERS | Tag::of(server).bit() | challengers)
+    }
 }
 
 impl Topics {
+    /// Which events a subscriber to these topics may want.
+    pub fn interest(&self) -> Interest {
+        let is_onlooker = self.games && self.challengers.is_empty();
+        let keys = bits(self.challengers.iter().chain(&self.servers).map(Tag::of));
+        Interest(Interest::ANYONE | keys | if is_onlooker { Interest::ONLOOKERS } else { 0 })
+    }
+
     /// Says which events a subscriber to these topics is sent.
     pub fn filter(&self) -> impl Fn(&Addressed) -> bool {
         let mut tags = Vec::from_iter(self.challengers.iter().map(Tag::of));
         tags.sort_unstable();
-        let bits = tags.iter().fold(0, |bits, tag| bits | tag.bit());
+        let bits = bits(tags.iter().copied());
         move |addressed| {
             let event = &addressed.event;
             match &addressed.audience {

@@ -57,7 +57,7 @@ mod verifier;
 
 pub use access::{Access, Admission, MOST_READERS, ReadRequest};
 pub use answers::Answers;
-pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
+pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider, Interest};
 pub use audit::{
     AuditStatus, AuditView, Entropy, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEAT_LOAD_MS, MOST_SEATS,
     Permit, Reach, ReportView, SeatView, Staffing,

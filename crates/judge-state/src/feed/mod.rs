@@ -134,10 +134,11 @@ impl Feed {
             (unread.len(), Vec::from_iter(unread.take(EVENT_BATCH_FRAMES).cloned()));
         // The rules' thread must never wait for a subscriber's filtering.
         drop(ring);
+        let interest = topics.interest();
         let is_wanted = topics.filter();
         let mut bytes = 0;
         for (taken, frame) in (1..).zip(frames) {
-            let wanted = frame.events.iter().filter(|it| is_wanted(it)).map(|it| &it.event);
+            let wanted = frame.events_of(interest).filter(|it| is_wanted(it)).map(|it| &it.event);
             event_batch.events.extend(wanted.inspect(|event| bytes += size(event)).cloned());
             if taken < count && (bytes >= EVENT_BATCH_BYTES || taken == EVENT_BATCH_FRAMES) {
                 return (EventBatch { cursor: frame.cursor, now: frame.now, ..event_batch }, false);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tollgate_protocol::{Addressed, Event, LogTime, PartyKey};
+use tollgate_protocol::{Addressed, Event, Interest, LogTime, PartyKey};
 use tollgate_wire::Cursor;
 
 pub(super) const RING_BYTES: usize = 64 << 20;
@@ -35,8 +35,18 @@ pub(super) struct Ring {
 pub(super) struct Frame {
     pub cursor: Cursor,
     pub now: LogTime,
-    pub events: Vec<Addressed>,
+    events: Vec<Addressed>,
+    /// That of each event.
+    interests: Vec<Interest>,
     bytes: usize,
+}
+
+impl Frame {
+    /// The events that a subscriber with this `interest` may want.
+    pub fn events_of(&self, interest: Interest) -> impl Iterator<Item = &Addressed> {
+        let events = self.interests.iter().zip(&self.events);
+        events.filter(move |(it, _)| it.meets(interest)).map(|(_, event)| event)
+    }
 }
 
 /// Where one server's events are.
@@ -109,16 +119,20 @@ impl Ring {
     pub fn push(&mut self, events: Vec<Addressed>) {
         let cursor @ Cursor { index, .. } = self.cursor();
         let fresh = events.iter().filter(|it| !it.is_repeat()).map(|it| &it.event);
+        let mut last = None;
         for server in fresh.clone().filter_map(Event::server) {
-            if let Some(marks) = self.servers.get_mut(&server) {
+            if last.replace(server) != Some(server)
+                && let Some(marks) = self.servers.get_mut(&server)
+            {
                 marks.add(index);
             }
         }
+        let interests = Vec::from_iter(events.iter().map(Addressed::interest));
         // A repeat shares its fingerprints with the event that it repeats.
-        let own_bytes = size_of::<Frame>() + size_of_val(&events[..]);
+        let own_bytes = size_of::<Frame>() + size_of_val(&events[..]) + size_of_val(&interests[..]);
         let bytes = own_bytes + fresh.map(|event| size(event) - size_of::<Event>()).sum::<usize>();
         self.bytes += bytes;
-        self.frames.push_back(Arc::new(Frame { cursor, now: self.now, events, bytes }));
+        self.frames.push_back(Arc::new(Frame { cursor, now: self.now, events, interests, bytes }));
         while self.bytes > RING_BYTES
             && let Some(oldest) = self.frames.pop_front()
         {

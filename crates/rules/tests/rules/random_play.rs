@@ -346,8 +346,23 @@ impl RandomPlay {
             }
         }
         let count = events.len();
-        self.audiences.address(self.steady.now(), events, &insiders);
+        let told = self.audiences.address(self.steady.now(), events, &insiders);
+        self.assert_no_subscriber_passes_over_what_it_wants(&told);
         count
+    }
+
+    fn assert_no_subscriber_passes_over_what_it_wants(&self, told: &[Addressed]) {
+        let onlooker = Topics { games: true, ..Topics::default() };
+        let narrowed = (0..ROGUES + 4).take_while(|_| !told.is_empty()).map(key).flat_map(|key| {
+            let challenger = Topics { challengers: [key].into(), ..onlooker.clone() };
+            [challenger, Topics { servers: [key].into(), ..Topics::default() }]
+        });
+        for topics in narrowed.chain([onlooker.clone()]) {
+            let is_wanted = topics.filter();
+            for addressed in told.iter().filter(|it| is_wanted(it)) {
+                assert!(addressed.interest().meets(topics.interest()), "{addressed:?}");
+            }
+        }
     }
 
     fn extreme(&mut self) -> u64 {
