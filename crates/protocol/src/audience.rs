@@ -13,8 +13,11 @@
 //! All this follows from the log and its time, so replicas agree. But it is no part of the state. A
 //! replica that starts from a snapshot takes the disputes in it for public.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::hint::black_box;
 use std::ops::Range;
+
+use rustc_hash::FxHashMap;
 
 use crate::{
     AnswerNo, AssertionView, Event, Fingerprint, GameParams, LogTime, PartyKey, Side, Topics,
@@ -172,8 +175,9 @@ impl Audience {
 /// The disputes that have not been told to everybody.
 pub struct Audiences {
     window_ms: u64,
-    /// Nothing goes through it in order, so replicas agree.
-    disputes: HashMap<AnswerNo, Dispute>,
+    /// Nothing goes through it in order, so replicas agree. Its keys are numbers of pending answers, of which
+    /// too few can be made to collide to slow it.
+    disputes: FxHashMap<AnswerNo, Dispute>,
     held_bytes: usize,
     /// When each dispute is a window old. Both lists are in order of time.
     ages: VecDeque<(LogTime, AnswerNo)>,
@@ -204,7 +208,7 @@ impl Audiences {
     pub fn new(settings: &GameParams) -> Self {
         Self {
             window_ms: settings.response_window_ms,
-            disputes: HashMap::new(),
+            disputes: FxHashMap::default(),
             held_bytes: 0,
             ages: VecDeque::new(),
             stalls: VecDeque::new(),
@@ -219,6 +223,7 @@ impl Audiences {
         events: Vec<Event>,
         insiders: &[Insider],
     ) -> Vec<Addressed> {
+        self.warm(&events, insiders);
         insiders.iter().for_each(|&insider| self.admit(now, insider));
         let address = |event| Addressed { audience: self.note(now, &event), event };
         let mut told: Vec<_> = events.into_iter().map(address).collect();
@@ -237,6 +242,19 @@ impl Audiences {
             bytes += self.repeat(repeat, &mut told);
         }
         told
+    }
+
+    /// Reads what will be changed. A storm's disputes are not in the processor's cache, and only in so short
+    /// a loop do the waits for them overlap.
+    fn warm(&self, events: &[Event], insiders: &[Insider]) {
+        let is_noted = |it: &&Event| matches!(it, Event::Asserted { .. } | Event::Settled { .. });
+        let answers = events.iter().filter(is_noted).map(Event::answer);
+        for answer in answers.chain(insiders.iter().map(|insider| insider.answer)) {
+            black_box(self.disputes.get(&answer).map(|dispute| {
+                let newest = dispute.assertions.last().map(|assertion| assertion.no);
+                (dispute.audience.count, dispute.stalls_at, dispute.server, newest)
+            }));
+        }
     }
 
     fn admit(&mut self, now: LogTime, Insider { answer, challenger, is_leader }: Insider) {

@@ -473,19 +473,19 @@ impl Machine {
             Entry::Tick { step_ms } => {
                 let mut stopwatch = self.stopwatch("a step of deferred work");
                 rules.tick_observed(*step_ms, &mut stopwatch);
-                *time += stopwatch.total();
+                *time += stopwatch.stop();
                 vec![]
             }
             Entry::Draw { before, entropy } => {
                 let mut stopwatch = self.stopwatch("a step of a draw");
                 rules.draw_observed(*before, *entropy, &mut stopwatch);
-                *time += stopwatch.total();
+                *time += stopwatch.stop();
                 vec![]
             }
             Entry::Void { answer } => {
                 let mut stopwatch = self.stopwatch("voiding an answer");
                 rules.void(*answer, &mut stopwatch);
-                *time += stopwatch.total();
+                *time += stopwatch.stop();
                 vec![]
             }
             Entry::Transactions { batch, skipped } => {
@@ -513,7 +513,7 @@ impl Machine {
                         }
                     }
                 }
-                *time += stopwatch.total();
+                *time += stopwatch.stop();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
                 for transaction in runs().flatten() {
                     if matches!(transaction, Transaction::Process { .. }) {

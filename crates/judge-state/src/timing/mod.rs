@@ -133,6 +133,8 @@ pub struct Stopwatch<'a> {
     disk_reads: DiskReads,
     dearest_ns: u64,
     total: Duration,
+    /// Its total, once it has been stopped. To read the thread's clock again would take a system call.
+    stopped: Option<Duration>,
 }
 
 impl<'a> Stopwatch<'a> {
@@ -149,6 +151,7 @@ impl<'a> Stopwatch<'a> {
             disk_reads: DISK_READS.get(),
             dearest_ns: 0,
             total: Duration::ZERO,
+            stopped: None,
         }
     }
 
@@ -179,8 +182,14 @@ impl<'a> Stopwatch<'a> {
         self.total += reading;
     }
 
-    /// The processor time of its checks.
-    pub fn total(&self) -> Duration {
+    /// Stops, and gives the processor time of its checks.
+    pub fn stop(mut self) -> Duration {
+        let total = self.total();
+        self.stopped = Some(total);
+        total
+    }
+
+    fn total(&self) -> Duration {
         match self.laps {
             Some(_) => self.total,
             None => self.cpu.thread_time().saturating_sub(self.started),
@@ -223,7 +232,7 @@ impl Observer for Stopwatch<'_> {
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
         self.meters.metered_check_us.raise(self.dearest_ns.div_ceil(1000));
-        self.meters.checks.add_time(self.total());
+        self.meters.checks.add_time(self.stopped.unwrap_or_else(|| self.total()));
         if self.laps.is_some() {
             control::owe(self.meters, self.total);
         }

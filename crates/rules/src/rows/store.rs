@@ -115,6 +115,7 @@ pub trait Store {
 }
 
 /// Charges for a row of `bytes` that is looked up, written or deleted.
+#[inline]
 pub(crate) fn charge_row(bytes: usize) {
     charge(Unit::Row, 1);
     charge(Unit::CopiedByte, bytes);
@@ -122,6 +123,7 @@ pub(crate) fn charge_row(bytes: usize) {
 
 /// Charges for a row of about `bytes` that only some replicas have to read or write, since the others
 /// have it in memory. All of them pay, so that a check costs the same on each.
+#[inline]
 pub(crate) fn charge_cached_row(bytes: usize) {
     charge_row(bytes);
     charge(Unit::CodedByte, bytes);
