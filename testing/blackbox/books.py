@@ -43,8 +43,8 @@ class Receiver(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def equip(s: Any) -> None:
-    """Gives each user its API keys, and the gateways one webhook and one small disk for their books."""
+def give_keys_and_a_webhook(s: Any) -> None:
+    """Gives each user its API keys, and the gateways one webhook."""
     m, keys = s.m, s.m.dir / "keys"
     entries = json.loads((keys / "api-keys.json").read_text())
     for api_key, key_file in list(entries.items()):
@@ -52,18 +52,24 @@ def equip(s: Any) -> None:
     (keys / "api-keys.json").write_text(json.dumps(entries))
     (keys / "webhook.secret").touch(0o600)
     (keys / "webhook.secret").write_text("whsec_" + "QUJD" * 11)
-    s.books = m.dir / "books"
-    s.books.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={VOLUME_MIB}m", "none", s.books], check=True)
     router = s.gateways[0].host.removesuffix("2") + "1"
     receiver = http.server.ThreadingHTTPServer((router, HOOK_PORT), Receiver)
     receiver.handle_error = lambda *_: None  # type: ignore[method-assign]  # A gateway may die in mid-post.
     threading.Thread(target=receiver.serve_forever, daemon=True).start()
     for gateway in s.gateways:
-        gateway.argv[gateway.argv.index("--data") + 1] = s.books
         gateway.argv += ["--webhook", f"http://{router}:{HOOK_PORT}/", "--webhook-secret", keys / "webhook.secret"]
-        m.prepare_hang(gateway)
     s.c.last_reads.append(lambda: read_books(s))
+
+
+def equip(s: Any) -> None:
+    """The gateways also share one small disk for their books."""
+    give_keys_and_a_webhook(s)
+    s.books = s.m.dir / "books"
+    s.books.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={VOLUME_MIB}m", "none", s.books], check=True)
+    for gateway in s.gateways:
+        gateway.argv[gateway.argv.index("--data") + 1] = s.books
+        s.m.prepare_hang(gateway)
 
 
 def read_books(s: Any) -> None:

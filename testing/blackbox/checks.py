@@ -129,6 +129,8 @@ class Record:
             return False
         is_streamed = self.purchases[attempt["n"]]["body"].get("stream")
         has_arrived = attempt.get("arrived") in ("part", "all", "unread")
+        if attempt["gateway"] == "balancer" and not has_arrived:  # The gateway sees only what reaches that.
+            return self.may_have_crossed(attempt, answer)
         if is_streamed and has_arrived:
             return True
         was_killed = any(f["what"] in ("kill", "wipe", "old") and attempt["gateway"] in f["on"] for f in self.faults(attempt["back"], attempt["back"] + 0.5))
@@ -171,6 +173,8 @@ class Record:
         return (reference := self.reference(answer["id"])) and reference["root"] == answer["root"]
 
     def faults(self, start, end, on=None):
+        if on == "balancer":  # The request may have gone to any gateway.
+            return [f for f in self.faults(start, end) if any(it.startswith(("gateway", "database")) for it in f["on"] + f.get("others", []))]
         return [f for f in self.of["fault"] if f["begun"] <= end and start <= f["lifted"] and (not on or on in f["on"] + f.get("others", []))]
 
     def has_overstayed(self, name, time):

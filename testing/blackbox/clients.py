@@ -199,6 +199,7 @@ class Clients:
         self.market, self.seed, self.note = market, seed, note
         self.is_buying, self.is_over, self.flying, self.count, self.lock = True, False, set(), 0, threading.Lock()
         self.published: set[str] = set()  # The answers that their buyers have asked to publish.
+        self.balancer = None  # If there is one, all purchases go through it.
         self.sold_at: dict[str, str] = {}
         self.statuses: dict[str, str] = {}  # Of each answer, when it was last read whole.
         self.last_reads: list[Callable[[], None]] = []
@@ -291,7 +292,7 @@ class Clients:
 
     def attempt(self, purchase, gateway, habit, r, is_recorded=True, retry_count=0):
         body, parts, status, sent = purchase["body"], [], None, now()
-        hangs_up = habit in ("hangs-up", "leaves")
+        hangs_up, gateway = habit in ("hangs-up", "leaves"), self.balancer or gateway
         connection = http.client.HTTPConnection(gateway.host, 8400, timeout=1 if habit == "impatient" else purchase["patience"])
         headers = {"Authorization": "Bearer sk-" + holder(purchase), **({"Idempotency-Key": purchase["key"]} if purchase["key"] else {})}
         # Only a retry that is marked, as an SDK's is, can get a fixed text again. For a sample the mark must change nothing.

@@ -26,6 +26,7 @@ import doctor
 import judge_faults  # noqa: F401 (it registers scenarios)
 import sdks  # noqa: F401 (it registers a scenario)
 import set_up  # noqa: F401 (it registers scenarios)
+import shared_database  # noqa: F401 (it registers a scenario)
 import surface  # noqa: F401 (it registers a scenario and checks)
 import token_faults  # noqa: F401 (it registers scenarios)
 from clients import Judge

@@ -1,9 +1,10 @@
-//! `tollgate books`: backing up and restoring what a gateway's API keys have bought and spent.
+//! `tollgate books`: backing up, restoring and moving what a gateway's API keys have bought and spent.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use tollgate_gateway::books::backup;
+use anyhow::Context;
+use tollgate_gateway::books::{Location, backup, transfer};
 use tollgate_wire::Cluster;
 
 use crate::output::Output;
@@ -14,6 +15,21 @@ pub enum Command {
     Backup(Args),
     /// Check a backup, and make it the books of a directory that has none
     Restore(Args),
+    /// Add the books in a directory or a PostgreSQL database to those in another. The first stay as they are
+    Move(MoveArgs),
+}
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    /// Where the books are. Stop their gateways first, or run this again afterwards
+    #[arg(long, value_name = "DIR|URL")]
+    from: String,
+    /// Where they are to be. Gateways may be selling there
+    #[arg(long, value_name = "DIR|URL")]
+    to: String,
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -31,25 +47,31 @@ pub struct Args {
 #[derive(serde::Serialize)]
 struct Report {
     purchases: i64,
-    written: PathBuf,
+    written: String,
 }
 
 pub fn execute(command: Command, output: Output) -> anyhow::Result<()> {
-    let (Command::Backup(args) | Command::Restore(args)) = &command;
-    let cluster =
-        args.cluster.as_deref().map(Cluster::read).transpose()?.map(|it| it.genesis.cluster);
-    output.print(&match command {
-        Command::Backup(Args { file, data, .. }) => {
-            Report { purchases: backup::make(&data, cluster, &file)?, written: file }
+    let market = |file: &Path| Cluster::read(file).map(|it| it.genesis.cluster);
+    let (purchases, written) = match command {
+        Command::Backup(Args { file, data, cluster }) => {
+            let cluster = cluster.as_deref().map(market).transpose()?;
+            (backup::make(&data, cluster, &file)?, Location::Folder(file))
         }
-        Command::Restore(Args { file, data, .. }) => {
-            Report { purchases: backup::restore(&file, cluster, &data)?, written: data }
+        Command::Restore(Args { file, data, cluster }) => {
+            let cluster = cluster.as_deref().map(market).transpose()?;
+            (backup::restore(&file, cluster, &data)?, Location::Folder(data))
         }
-    })
+        Command::Move(MoveArgs { from, to, cluster }) => {
+            let from = from.parse().context("cannot use --from")?;
+            let to: Location = to.parse().context("cannot use --to")?;
+            (transfer(from, to.clone(), market(&cluster)?)?, to)
+        }
+    };
+    output.print(&Report { purchases, written: written.to_string() })
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Wrote books with {} purchases to {}", self.purchases, self.written.display())
+        write!(f, "Wrote books with {} purchases to {}", self.purchases, self.written)
     }
 }

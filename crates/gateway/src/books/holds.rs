@@ -1,20 +1,22 @@
 //! What the requests under way have set aside, where every gateway with these books sees it.
 //!
-//! A hold keeps a part of a limit, or a nonce, for a purchase until that has ended. So the choices of a request
-//! are ordered all or none. Its gateway renews it, and it lapses soon after that has died.
+//! A hold keeps a part of a limit or of a balance, or a nonce, for a purchase until that has ended. So the choices of a
+//! request are ordered all or none. Its gateway renews it, and it lapses soon after that has died.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_protocol::{AnswerId, Credits};
+use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
 use super::rows::{self, Nonce, Spender};
 use super::{Books, Result, Sql, Unavailable, params};
 
 /// How long a hold outlasts its last renewal.
 const LEASE_S: i64 = 20;
+/// How long it lasts once another choice of its request has been ordered. That order has then expired.
+const OWED_FOR_S: i64 = 90;
 
 /// One process's holds.
 pub struct Holds {
@@ -27,7 +29,16 @@ pub struct Holds {
 /// A name for one hold, which ends when this is dropped.
 pub struct PurchaseHold {
     holds: Arc<Holds>,
-    pub(super) name: i64,
+    name: i64,
+}
+
+/// A row of the table, without its name.
+pub struct Held<'a> {
+    pub user: PartyKey,
+    pub key_name: Option<&'a str>,
+    pub nonce: Nonce,
+    pub credits: Credits,
+    pub id: Option<AnswerId>,
 }
 
 impl Holds {
@@ -59,12 +70,17 @@ impl Holds {
                     return Ok(false);
                 }
             }
-            for (name, (nonce, id)) in names.into_iter().zip(answers) {
-                add(db, name, &spender, nonce, Credits::ZERO, Some(id))?;
-            }
-            Ok(true)
+            let (user, key_name) = (spender.user, Some(&*spender.key_name));
+            let held =
+                |(nonce, id)| Held { user, key_name, nonce, credits: Credits::ZERO, id: Some(id) };
+            add(db, &names, answers.into_iter().map(held)).map(|()| true)
         };
         Ok(self.db.write_unflushed(keep).await?.then_some(holds))
+    }
+
+    /// Whether this process has made the hold, and not ended it.
+    pub fn is_own(&self, name: i64) -> bool {
+        self.live.lock().contains(&name)
     }
 
     /// Renews this process's holds, and ends those that have lapsed. One that is far ahead dates from before the clock went back.
@@ -76,10 +92,17 @@ impl Holds {
             for name in live {
                 db.execute(update, params![db.now_s(), name, LEASE_S / 4])?;
             }
-            let delete = "DELETE FROM holds WHERE abs(?1 - renewed_s) > ?2";
-            db.execute(delete, params![db.now_s(), LEASE_S]).map(drop)
+            let delete = "DELETE FROM holds WHERE abs(?1 - renewed_s) > ?2
+                AND (coalesce(owed_since_s, 0) = 0 OR abs(?1 - owed_since_s) > ?3)";
+            db.execute(delete, params![db.now_s(), LEASE_S, OWED_FOR_S])
         };
         self.db.write_unflushed(renew).await
+    }
+}
+
+impl PurchaseHold {
+    pub fn name(&self) -> i64 {
+        self.name
     }
 }
 
@@ -94,18 +117,33 @@ impl Drop for PurchaseHold {
     }
 }
 
-pub fn add(
-    db: &dyn Sql,
-    name: i64,
-    Spender { user, key_name }: &Spender,
-    nonce: Nonce,
-    credits: Credits,
-    id: Option<AnswerId>,
-) -> Result<()> {
-    let insert = "INSERT INTO holds VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)";
-    let credits = rows::signed(credits.0);
-    let values = params![name, user.0, key_name, nonce, credits, id.map(|id| id.0), db.now_s()];
-    db.execute(insert, values).map(drop)
+/// Adds the holds of one request, under these `names`.
+pub fn add<'a>(db: &dyn Sql, names: &[i64], all: impl Iterator<Item = Held<'a>>) -> Result<()> {
+    let insert = "INSERT INTO holds VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL)";
+    for (name, Held { user, key_name, nonce, credits, id }) in names.iter().zip(all) {
+        let (credits, id) = (rows::signed(credits.0), id.map(|id| id.0));
+        let values = params![*name, user.0, key_name, nonce, credits, id, db.now_s(), names[0]];
+        db.execute(insert, values)?;
+    }
+    Ok(())
+}
+
+/// Whether any of these holds has lapsed. Those of its request's other choices have then too.
+pub fn has_any_lapsed(db: &dyn Sql, names: &[i64]) -> Result<bool> {
+    for &name in names {
+        if !db.exists("SELECT 1 FROM holds WHERE name = ?1", params![name])? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The choice with this hold is being ordered. The others' holds then last as long as that order, even if their gateway stands still.
+pub fn note_order(db: &dyn Sql, name: i64) -> Result<()> {
+    let update = "UPDATE holds SET owed_since_s = ?2 WHERE owed_since_s IS NULL
+        AND batch = (SELECT batch FROM holds WHERE name = ?1 AND owed_since_s IS NULL)";
+    db.execute(update, params![name, db.now_s()])?;
+    db.execute("UPDATE holds SET owed_since_s = 0 WHERE name = ?1", params![name])
 }
 
 /// Whether a request has kept the purchase that `id` is for, whose first nonce this is, for another answer.

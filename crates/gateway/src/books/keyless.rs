@@ -308,7 +308,6 @@ pub fn undo_take(db: &dyn Sql, request: &Request) -> Result<()> {
             gateway = CASE WHEN holders <= 1 THEN ?4 ELSE gateway END
         WHERE fingerprint = ?1 AND gateway = ?2 AND taker = ?3";
     db.execute(update, params![request.fingerprint, request.gateway, request.token, NOBODY])
-        .map(drop)
 }
 
 /// Marks all the choices of one response as sent, or none. Gives the places in `tenures` of those that it may not send.
@@ -339,7 +338,7 @@ pub fn send(db: &dyn Sql, tenures: &[Tenure]) -> Result<Vec<usize>> {
 /// also gone out in another way.
 pub fn unsend(db: &dyn Sql, tenure: &Tenure) -> Result<()> {
     let update = "UPDATE keyless SET sendings = 0, sender = NULL WHERE nonce = ?1 AND first_sender = ?2 AND sendings = 1";
-    db.execute(update, params![tenure.nonce, tenure.request.token]).map(drop)
+    db.execute(update, params![tenure.nonce, tenure.request.token])
 }
 
 /// The answer `id` is about to be fetched or published. The request that made its purchase may still send it, but no
@@ -354,7 +353,7 @@ pub fn note_fetch(db: &dyn Sql, id: [u8; 32]) -> Result<()> {
 pub fn note_fetch_of(db: &dyn Sql, nonce: Nonce) -> Result<()> {
     // Two sendings are more than `unsend` takes back, and a later fetch then has nothing to write.
     let update = "UPDATE keyless SET sendings = 2, sender = coalesce(sender, maker) WHERE nonce = ?1 AND sendings < 2";
-    db.execute(update, params![nonce]).map(drop)
+    db.execute(update, params![nonce])
 }
 
 /// The request has ended. A purchase that nobody has ordered is forgotten.
@@ -367,7 +366,7 @@ pub fn release(db: &dyn Sql, tenure: &Tenure, may_be_ordered: bool) -> Result<()
             gateway = CASE WHEN holders <= ?5 THEN ?4 ELSE gateway END
         WHERE nonce = ?1 AND term = ?2";
     let leaving = u32::from(!tenure.has_closed);
-    db.execute(update, params![tenure.nonce, tenure.term, db.now_s(), NOBODY, leaving]).map(drop)
+    db.execute(update, params![tenure.nonce, tenure.term, db.now_s(), NOBODY, leaving])
 }
 
 /// The request's client has closed its stream. Says whether the run may end, which it may not while another request
@@ -379,7 +378,7 @@ pub fn close(db: &dyn Sql, tenure: &Tenure) -> Result<bool> {
     if db.exists("SELECT 1 FROM keyless WHERE nonce = ?1 AND holders > 0", params![tenure.nonce])? {
         return Ok(false);
     }
-    db.execute("UPDATE keyless SET is_closed = 1 WHERE nonce = ?1", params![tenure.nonce])?;
+    db.execute("UPDATE keyless SET is_closed = true WHERE nonce = ?1", params![tenure.nonce])?;
     Ok(true)
 }
 
@@ -387,17 +386,17 @@ pub fn close(db: &dyn Sql, tenure: &Tenure) -> Result<bool> {
 pub fn note_standing(db: &dyn Sql, nonce: Nonce, standing: Standing, is_whole: bool) -> Result<()> {
     let update = "UPDATE keyless SET standing = CASE WHEN standing = ?4 THEN ?4 ELSE ?2 END, is_whole = is_whole OR ?3
         WHERE nonce = ?1";
-    db.execute(update, params![nonce, standing as i64, is_whole, Standing::Paid as i64]).map(drop)
+    db.execute(update, params![nonce, standing as i64, is_whole, Standing::Paid as i64])
 }
 
 /// The only servers that the purchase may use have answered a retry with a claim that the judge refused.
 pub fn note_stuck(db: &dyn Sql, nonce: Nonce) -> Result<()> {
-    db.execute("UPDATE keyless SET is_stuck = 1 WHERE nonce = ?1", params![nonce]).map(drop)
+    db.execute("UPDATE keyless SET is_stuck = true WHERE nonce = ?1", params![nonce])
 }
 
 /// Forgets a purchase that has no answer to give.
 pub fn void(db: &dyn Sql, nonce: Nonce) -> Result<()> {
-    db.execute("DELETE FROM keyless WHERE nonce = ?1", params![nonce]).map(drop)
+    db.execute("DELETE FROM keyless WHERE nonce = ?1", params![nonce])
 }
 
 /// Adds a purchase of an earlier release, which kept no record of what it had sent. One that had no claim can have gone
@@ -409,12 +408,11 @@ pub fn import(
     may_be_claimed: bool,
 ) -> Result<()> {
     let insert = "INSERT INTO keyless (nonce, fingerprint, touched_s, gateway, term, sendings, standing, is_closed)
-        VALUES (?1, ?2, ?3, ?4, 1, ?5, ?6, NOT ?5) ON CONFLICT (nonce) DO NOTHING";
+        VALUES (?1, ?2, ?3, ?4, 1, CASE WHEN ?5 THEN 1 ELSE 0 END, ?6, NOT ?5) ON CONFLICT (nonce) DO NOTHING";
     db.execute(
         insert,
         params![nonce, fingerprint, db.now_s(), NOBODY, may_be_claimed, Standing::Open as i64],
     )
-    .map(drop)
 }
 
 /// Forgets the purchases that no request can get any more. A held one stays for a day, since its gateway may be at work.
@@ -422,12 +420,11 @@ pub fn prune(db: &dyn Sql) -> Result<()> {
     let delete = "DELETE FROM keyless WHERE touched_s < ?1 AND (gateway = ?2 AND (sendings > 0 OR touched_s < ?3) OR touched_s < ?4)";
     let ago = |seconds| db.now_s() - seconds;
     db.execute(delete, params![ago(REPEATED_FOR_S), NOBODY, ago(OFFERED_FOR_S), ago(24 * 3600)])
-        .map(drop)
 }
 
 /// For books that have been restored or moved. Their original may have sent any of these answers since.
 pub fn forget_all(db: &dyn Sql) -> Result<()> {
-    db.execute("DELETE FROM keyless", params![]).map(drop)
+    db.execute("DELETE FROM keyless", params![])
 }
 
 /// How many purchases no request holds and no client can have seen.

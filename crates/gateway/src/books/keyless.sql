@@ -27,10 +27,10 @@ CREATE TABLE IF NOT EXISTS keyless (
     standing INTEGER NOT NULL,
     asked_s INTEGER NOT NULL DEFAULT 0,
     -- Whether its stream may have been closed, and whether its answer is known to be whole all the same.
-    is_closed INTEGER NOT NULL DEFAULT 0,
-    is_whole INTEGER NOT NULL DEFAULT 0,
+    is_closed BOOLEAN NOT NULL DEFAULT false,
+    is_whole BOOLEAN NOT NULL DEFAULT false,
     -- Whether the only servers that it may use have answered a retry with a claim that the judge refused.
-    is_stuck INTEGER NOT NULL DEFAULT 0
+    is_stuck BOOLEAN NOT NULL DEFAULT false
 );
 CREATE INDEX IF NOT EXISTS keyless_by_holder ON keyless (fingerprint, gateway, sendings, standing, touched_s);
 CREATE INDEX IF NOT EXISTS keyless_by_request ON keyless (fingerprint, touched_s);

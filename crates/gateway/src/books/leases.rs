@@ -26,7 +26,7 @@ pub fn begin(db: &dyn Sql, gateway: GatewayId, address: Option<&str>) -> Result<
     let insert = "INSERT INTO gateways (gateway, address, renewed_s, start)
         VALUES (?1, ?2, ?3, (SELECT coalesce(max(start), 0) + 1 FROM gateways))
         ON CONFLICT (gateway) DO UPDATE SET renewed_s = ?3";
-    db.execute(insert, params![gateway, address, db.now_s()]).map(drop)
+    db.execute(insert, params![gateway, address, db.now_s()])
 }
 
 /// Renews a gateway's lease, even one that has lapsed.
@@ -42,12 +42,12 @@ pub fn renew_often(db: &dyn Sql, gateway: GatewayId) -> Result<()> {
 fn renew_at_age(db: &dyn Sql, gateway: GatewayId, age_s: i64) -> Result<()> {
     let upsert = "INSERT INTO gateways (gateway, renewed_s, start) VALUES (?1, ?2, 0)
         ON CONFLICT (gateway) DO UPDATE SET renewed_s = ?2 WHERE abs(?2 - gateways.renewed_s) >= ?3";
-    db.execute(upsert, params![gateway, db.now_s(), age_s]).map(drop)
+    db.execute(upsert, params![gateway, db.now_s(), age_s])
 }
 
 /// The gateway has stopped.
 pub fn end(db: &dyn Sql, gateway: GatewayId) -> Result<()> {
-    db.execute("UPDATE gateways SET renewed_s = 0 WHERE gateway = ?1", params![gateway]).map(drop)
+    db.execute("UPDATE gateways SET renewed_s = 0 WHERE gateway = ?1", params![gateway])
 }
 
 /// Whether the gateway's lease stands. One that is far ahead dates from before the clock went back.

@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tollgate_protocol::Credits;
 
-use super::holds::{self, Holds, PurchaseHold};
+use super::holds::{self, Held, Holds, PurchaseHold};
 use super::rows::{self, Nonce, Spender};
 use super::{Result, Sql, Unavailable};
 
 /// Nothing wakes a request when another gateway's order ends.
-const POLL: Duration = Duration::from_millis(250);
+pub const POLL: Duration = Duration::from_millis(250);
 
 /// Where each spender's requests wait for a part of its limit.
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub struct Demand {
 /// A part of a spending limit that one purchase may use.
 pub struct Reservation {
     pub credits: Credits,
-    _hold: PurchaseHold,
+    pub hold: PurchaseHold,
 }
 
 /// A key's limit does not cover a request.
@@ -119,7 +119,7 @@ impl Lines {
                 _ = timeout(POLL, released).await;
             }
         };
-        let reservation = |(credits, hold)| Reservation { credits, _hold: hold };
+        let reservation = |(credits, hold)| Reservation { credits, hold };
         Ok(parts.map(|parts| parts.into_iter().zip(begun).map(reservation).collect()))
     }
 }
@@ -132,7 +132,7 @@ async fn try_reserve(
     begun: &[PurchaseHold],
     is_their_turn: bool,
 ) -> Result<Option<Result<Vec<Credits>, OverLimit>>, Unavailable> {
-    let names = Vec::from_iter(begun.iter().map(|hold| hold.name));
+    let names = Vec::from_iter(begun.iter().map(PurchaseHold::name));
     let spender = spender.clone();
     let demands = demands.to_vec();
     let reserve = move |db: &dyn Sql| {
@@ -142,9 +142,9 @@ async fn try_reserve(
             return Ok(Some(Err(OverLimit { left: room.left })));
         }
         let Some(parts) = room.parts(&demands, is_their_turn) else { return Ok(None) };
-        for ((name, nonce), &credits) in names.into_iter().zip(nonces).zip(&parts) {
-            holds::add(db, name, &spender, nonce, credits, None)?;
-        }
+        let (user, key_name) = (spender.user, Some(&*spender.key_name));
+        let held = |(nonce, &credits)| Held { user, key_name, nonce, credits, id: None };
+        holds::add(db, &names, nonces.into_iter().zip(&parts).map(held))?;
         Ok(Some(Ok(parts)))
     };
     holds.db.write_unflushed(reserve).await

@@ -26,7 +26,7 @@ pub fn unpack(wanted: WantedLogprobs, packed: &[u8]) -> Option<Lists> {
 pub fn save(db: &dyn Sql, id: AnswerId, packed: &[u8]) -> Result<()> {
     let insert = "INSERT INTO logprobs
         VALUES (?1, ?2, (SELECT coalesce(max(total_bytes), 0) FROM logprobs) + length(?3), ?3) ON CONFLICT (id) DO NOTHING";
-    db.execute(insert, params![id.0, db.now_s(), packed]).map(drop)
+    db.execute(insert, params![id.0, db.now_s(), packed])
 }
 
 pub fn read(db: &dyn Sql, id: AnswerId) -> Result<Option<Vec<u8>>> {
@@ -37,5 +37,5 @@ pub fn prune(db: &dyn Sql) -> Result<()> {
     db.execute("DELETE FROM logprobs WHERE saved_s < ?1", params![db.now_s() - KEPT_FOR_S])?;
     let excess =
         "DELETE FROM logprobs WHERE total_bytes < (SELECT max(total_bytes) FROM logprobs) - ?1";
-    db.execute(excess, params![KEPT_BYTES]).map(drop)
+    db.execute(excess, params![KEPT_BYTES])
 }

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use rusqlite::{Connection, ToSql};
+use rusqlite::Connection;
 
-use super::{Access, Books, Database, GatewayId, Job, Output, Result, Row, Sql, Unavailable};
+use super::{
+    Access, Books, Database, GatewayId, Job, Output, Param, Result, Row, Sql, Unavailable,
+};
 use super::{leases, schema, sql};
 
 /// One database, which any number of gateways may share or outlive. Clones are the same database.
@@ -93,11 +95,11 @@ impl State {
 }
 
 impl Sql for State {
-    fn execute(&self, sql: &str, params: &[&dyn ToSql]) -> Result<usize> {
+    fn execute(&self, sql: &str, params: &[&dyn Param]) -> Result<()> {
         Sql::execute(&self.db, sql, params)
     }
 
-    fn query(&self, sql: &str, params: &[&dyn ToSql]) -> Result<Vec<Row>> {
+    fn query(&self, sql: &str, params: &[&dyn Param]) -> Result<Vec<Row>> {
         self.db.query(sql, params)
     }
 

@@ -1,8 +1,9 @@
 //! The books: one transactional database with all that a gateway must remember.
 //!
 //! The logic is written once, as jobs: closures that run statements through [`Sql`]. [`Books`] runs each job as one
-//! transaction on a `Database`, which is an SQLite file in production and [`Memory`] in the simulator.
+//! transaction on a `Database`, which is an SQLite file or PostgreSQL in production, and [`Memory`] in the simulator.
 
+mod balances;
 mod follow;
 mod holds;
 pub mod keyless;
@@ -11,6 +12,7 @@ mod limits;
 pub(crate) mod logprobs;
 mod memory;
 mod notices;
+mod postgres;
 pub(crate) mod proofs;
 mod purchases;
 mod rows;
@@ -21,28 +23,38 @@ mod sql;
 mod sqlite;
 #[cfg(test)]
 mod tests;
+mod transfer;
+mod trust;
 mod webhook;
+mod worker;
 
 use std::any::Any;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
-pub use rusqlite::params;
 use tollgate_protocol::ClusterId;
 
+pub(crate) use self::balances::BalanceLine;
 pub(crate) use self::holds::PurchaseHold;
 pub use self::leases::GatewayId;
 pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
 pub use self::memory::{Fault, Memory};
+pub use self::postgres::DatabaseUrl;
+use self::postgres::Postgres;
 pub(crate) use self::purchases::PurchaseLog;
 pub use self::rows::Nonce;
 pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
 pub use self::schema::is_first_import;
-pub use self::sql::{Result, Row, Sql};
+pub use self::sql::{Param, Result, Row, Sql, params};
+use self::sqlite::Sqlite;
 pub use self::sqlite::{Folders, backup};
+use self::transfer::Successor;
+pub use self::transfer::{Location, transfer};
 pub use self::webhook::Webhook;
+use self::worker::StoreThread;
 
 /// One gateway's handle on its books. Clones are the same handle.
 ///
@@ -79,8 +91,20 @@ impl Books {
     /// The books of the market `cluster` in these `folders`. If they cannot be used, jobs fail until they can.
     pub async fn open(folders: Folders, cluster: ClusterId) -> Self {
         let gateway = leases::new_id();
-        let database = Arc::new(sqlite::Sqlite::start(folders, cluster, gateway));
-        let books = Self { database, gateway };
+        Self::start(StoreThread::start(move || Sqlite::new(folders, cluster, gateway)), gateway)
+            .await
+    }
+
+    /// The same in a database. That first takes over the books in the first of these `folders` that has any.
+    pub async fn connect(url: DatabaseUrl, folders: Vec<PathBuf>, cluster: ClusterId) -> Self {
+        let gateway = leases::new_id();
+        let open =
+            move || Successor { store: Postgres::new(url, cluster, gateway), cluster, folders };
+        Self::start(StoreThread::start(open), gateway).await
+    }
+
+    async fn start(thread: StoreThread, gateway: GatewayId) -> Self {
+        let books = Self { database: Arc::new(thread), gateway };
         _ = books.read(|_| Ok(())).await;
         books
     }

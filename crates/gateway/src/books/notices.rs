@@ -19,6 +19,7 @@ const POSTED_AT_ONCE: u32 = 16;
 /// Nothing wakes the task when a try falls due, or when another gateway adds a notice.
 const POLL: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_S: i64 = 300;
+const LEASE_S: i64 = 20;
 
 /// Posts each notice until it is accepted, even after a restart. So one may arrive twice.
 pub async fn post_all(log: Arc<Shared>, webhook: Webhook) {
@@ -43,7 +44,7 @@ pub async fn post_all(log: Arc<Shared>, webhook: Webhook) {
         log.db.write(move |db| note(db, id, to)).await.is_ok()
     };
     loop {
-        let due = log.db.read(move |db| due(db, to)).await.unwrap_or_default();
+        let due = log.db.write_unflushed(move |db| take_due(db, to)).await.unwrap_or_default();
         if !join_all(due.into_iter().map(&post)).await.contains(&true) {
             _ = timeout(POLL, log.webhook_due.notified()).await;
         }
@@ -53,7 +54,6 @@ pub async fn post_all(log: Arc<Shared>, webhook: Webhook) {
 /// From now on, `webhook` gets a notice of each answer that falls.
 pub fn register(db: &dyn Sql, webhook: WebhookId) -> Result<()> {
     db.execute("INSERT INTO webhooks VALUES (?1) ON CONFLICT DO NOTHING", params![webhook])
-        .map(drop)
 }
 
 /// Makes all of a webhook's notices due, and gives it those that no other has accepted, since its URL may have changed.
@@ -73,13 +73,14 @@ pub fn resume(db: &dyn Sql, webhook: WebhookId, gateway: &str) -> Result<()> {
         SELECT id, ?1 FROM purchases INDEXED BY webhooks_due WHERE webhook_due ORDER BY serial ON CONFLICT DO NOTHING";
     db.execute(inherit, params![webhook])?;
     let reset = "UPDATE notices SET failures = 0, post_at_s = 0 WHERE webhook = ?1";
-    db.execute(reset, params![webhook]).map(drop)
+    db.execute(reset, params![webhook])
 }
 
 /// Answer `id` has fallen.
 pub fn add(db: &dyn Sql, id: AnswerId) -> Result<()> {
-    let insert = "INSERT INTO notices (id, webhook) SELECT ?1, webhook FROM webhooks WHERE true ON CONFLICT DO NOTHING";
-    if db.execute(insert, params![id.0])? > 0 {
+    let insert = "INSERT INTO notices (id, webhook) SELECT ?1, webhook FROM webhooks WHERE true ON CONFLICT DO NOTHING
+        RETURNING 1";
+    if db.exists(insert, params![id.0])? {
         set_due(db, id, true)?;
     }
     Ok(())
@@ -98,18 +99,27 @@ pub fn due(db: &dyn Sql, webhook: WebhookId) -> Result<Vec<Answer>> {
     db.rows(select, params![webhook, db.now_s(), POSTED_AT_ONCE], rows::read_answer)
 }
 
+/// Those that are [`due`]. Other gateways with this webhook leave them alone for as long as a post can take.
+fn take_due(db: &dyn Sql, webhook: WebhookId) -> Result<Vec<Answer>> {
+    let due = due(db, webhook)?;
+    for answer in &due {
+        let update = "UPDATE notices SET post_at_s = ?1 WHERE id = ?2 AND webhook = ?3";
+        db.execute(update, params![db.now_s() + LEASE_S, answer.claim.id.0, webhook])?;
+    }
+    Ok(due)
+}
+
 fn note_accepted(db: &dyn Sql, id: AnswerId, webhook: WebhookId) -> Result<()> {
     db.execute("DELETE FROM notices WHERE id = ?1 AND webhook = ?2", params![id.0, webhook])?;
     set_due(db, id, false)
 }
 
 fn note_refused(db: &dyn Sql, id: AnswerId, webhook: WebhookId) -> Result<()> {
-    let update = "UPDATE notices SET failures = failures + 1, post_at_s = ?1 + least(2 << least(failures, 16), ?2)
+    let update = "UPDATE notices SET failures = failures + 1, post_at_s = ?1 + least(2 << CAST(least(failures, 16) AS INTEGER), ?2)
         WHERE id = ?3 AND webhook = ?4";
-    db.execute(update, params![db.now_s(), LONGEST_PAUSE_S, id.0, webhook]).map(drop)
+    db.execute(update, params![db.now_s(), LONGEST_PAUSE_S, id.0, webhook])
 }
 
 fn set_due(db: &dyn Sql, id: AnswerId, is_due: bool) -> Result<()> {
     db.execute("UPDATE purchases SET webhook_due = ?1 WHERE id = ?2", params![is_due, id.0])
-        .map(drop)
 }

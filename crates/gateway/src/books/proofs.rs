@@ -3,9 +3,9 @@
 //! A proof is noted as wanted in the transaction that records its order. So it is fetched even if its request fails or
 //! its gateway dies, by any gateway that has these books and its user's key.
 
-use tollgate_protocol::{AnswerId, PartyKey};
+use tollgate_protocol::{AnswerId, AnswerNo, PartyKey};
 
-use super::{Result, Row, Spender, Sql, params};
+use super::{Claim, Result, Row, Spender, Sql, params, rows};
 
 /// How long a proof is left to the gateway that has taken it on.
 const LEASE_S: i64 = 15;
@@ -25,7 +25,7 @@ pub fn want(db: &dyn Sql, id: AnswerId, buyer: &Spender, kept_for_s: Option<i64>
     let upsert = "INSERT INTO proofs (id, user, key_name, kept_until_s, fetch_at_s) VALUES (?1, ?2, ?3, ?4, 0)
         ON CONFLICT (id) DO UPDATE SET kept_until_s = NULL WHERE excluded.kept_until_s IS NULL";
     let kept_until_s = kept_for_s.map(|it| db.now_s().saturating_add(it));
-    db.execute(upsert, params![id.0, buyer.user.0, buyer.key_name, kept_until_s]).map(drop)
+    db.execute(upsert, params![id.0, buyer.user.0, buyer.key_name, kept_until_s])
 }
 
 /// Takes on up to `most` proofs whose answers have been claimed. Each comes with its user.
@@ -40,9 +40,23 @@ pub fn take_due(db: &dyn Sql, most: u32) -> Result<Vec<(AnswerId, PartyKey)>> {
 }
 
 /// Keeps the `file` of a proof that was wanted. With none, the judge has dropped the tokens, and the proof is given up.
-pub fn save(db: &dyn Sql, id: AnswerId, file: Option<&str>) -> Result<()> {
-    let update = "UPDATE proofs SET file = coalesce(file, ?2), fetch_at_s = NULL WHERE id = ?1";
-    db.execute(update, params![id.0, file]).map(drop)
+/// It must be of the claim that the books have, by its number and its server.
+pub fn save(
+    db: &dyn Sql,
+    id: AnswerId,
+    (number, server): (AnswerNo, PartyKey),
+    file: Option<&str>,
+) -> Result<()> {
+    let update = "UPDATE proofs SET file = coalesce(file, ?2), fetch_at_s = NULL WHERE id = ?1
+        AND EXISTS (SELECT 1 FROM purchases WHERE id = ?1 AND number = ?3 AND server = ?4)";
+    db.execute(update, params![id.0, file, rows::signed(number.0), server.0])
+}
+
+/// The books are about to take this `claim`. If a restore has undone another, its proof must make way.
+pub(super) fn note_claim(db: &dyn Sql, claim: &Claim) -> Result<()> {
+    let update = "UPDATE proofs SET file = NULL, fetch_at_s = 0 WHERE id = ?1
+        AND NOT EXISTS (SELECT 1 FROM purchases WHERE id = ?1 AND number = ?2 AND server = ?3)";
+    db.execute(update, params![claim.id.0, rows::signed(claim.number.0), claim.server.0])
 }
 
 pub fn find(db: &dyn Sql, id: AnswerId) -> Result<Option<KeptProof>> {
@@ -61,7 +75,7 @@ pub fn prune(db: &dyn Sql) -> Result<()> {
     db.execute(expired, params![db.now_s(), PRUNED_AT_ONCE])?;
     let unclaimed = "DELETE FROM proofs WHERE fetch_at_s IS NOT NULL
         AND NOT EXISTS (SELECT 1 FROM purchases WHERE purchases.id = proofs.id)";
-    db.execute(unclaimed, params![]).map(drop)
+    db.execute(unclaimed, params![])
 }
 
 /// How many proofs are wanted, and not yet kept.

@@ -20,7 +20,7 @@ use super::holds::{self, Holds, PurchaseHold};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
 use super::shared::Shared;
-use super::{Books, Sql, Unavailable, Webhook, follow, notices, proofs};
+use super::{BalanceLine, Books, Sql, Unavailable, Webhook, follow, notices, proofs};
 use crate::buyer::Unrecorded;
 
 /// How long after an order the judge is first asked about it, if its purchase has not ended.
@@ -79,6 +79,16 @@ impl PurchaseLog {
         self.shared.lines.reserve(&self.shared.holds, limit, demands).await
     }
 
+    /// See [`BalanceLine::join`].
+    pub async fn join_line(
+        &self,
+        user: PartyKey,
+        nonces: Vec<Nonce>,
+        credits: Credits,
+    ) -> Result<BalanceLine, Unavailable> {
+        BalanceLine::join(&self.shared.holds, user, nonces, credits).await
+    }
+
     /// See [`Holds::keep_nonces`].
     pub async fn keep_nonces(
         &self,
@@ -90,16 +100,21 @@ impl PurchaseLog {
     }
 
     /// Records and flushes an order, unless it could take its key past `limit`. Only then may it be signed.
+    /// One choice of several names its holds, which were made `with_others`, and must still stand.
     pub async fn record(
         &self,
         order: Order,
         origin: Origin,
         limit: Option<Credits>,
+        with_others: Vec<i64>,
     ) -> Result<Result<(), Unrecorded>, Unavailable> {
         let add = self.adding(order.id, origin.clone());
         let record = move |db: &dyn Sql| {
             if holds::is_kept_for_another(db, order.nonce, order.id)? {
                 return Ok(Err(Unrecorded::Contested));
+            }
+            if holds::has_any_lapsed(db, &with_others)? {
+                return Ok(Err(Unrecorded::Lapsed));
             }
             if let Some(limit) = limit
                 && Room::read(db, &origin.spender, limit, &[order.nonce])?.free < order.most
@@ -107,6 +122,7 @@ impl PurchaseLog {
                 return Ok(Err(Unrecorded::OverLimit));
             }
             add(db)?;
+            with_others.into_iter().try_for_each(|name| holds::note_order(db, name))?;
             rows::reserve(db, &order).map(Ok)
         };
         self.shared.db.write(record).await

@@ -91,7 +91,7 @@ pub fn add(db: &dyn Sql, id: AnswerId, origin: &Origin, look_at_s: i64) -> Resul
             shape = CASE WHEN purchases.is_withdrawn OR purchases.shape = ?8 THEN ?8 END, is_withdrawn = false,
             is_closed = purchases.is_closed AND purchases.serial IS NOT NULL";
     let values = params![id.0, user.0, key_name, request_id, created, model, look_at_s, shape];
-    db.execute(insert, values).map(drop)
+    db.execute(insert, values)
 }
 
 /// Has a row cover `order` as well as its earlier ones, which stand until they expire.
@@ -101,14 +101,14 @@ pub fn reserve(db: &dyn Sql, order: &Order) -> Result<()> {
             only_order = CASE WHEN nonce IS NULL AND reserved = 0 THEN ?4 END
         WHERE id = ?5";
     let Order { id, nonce, most, expires_at, tag } = order;
-    db.execute(update, params![nonce, signed(most.0), signed(expires_at.0), tag, id.0]).map(drop)
+    db.execute(update, params![nonce, signed(most.0), signed(expires_at.0), tag, id.0])
 }
 
 /// Frees what `order` has reserved, unless its row covers another too.
 pub fn withdraw(db: &dyn Sql, order: &Order) -> Result<()> {
     let update = "UPDATE purchases SET nonce = NULL, reserved = 0, is_withdrawn = true
         WHERE id = ?1 AND only_order = ?2 AND serial IS NULL";
-    db.execute(update, params![order.id.0, order.tag]).map(drop)
+    db.execute(update, params![order.id.0, order.tag])
 }
 
 /// The most that each of a spender's purchases can still cost, or has set aside.
@@ -199,6 +199,7 @@ pub fn claim(db: &dyn Sql, id: AnswerId) -> Result<Option<Option<Claim>>> {
 
 /// Gives a row this claim in place of any other, and says which request it was for.
 pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
+    super::proofs::note_claim(db, claim)?;
     let update = "UPDATE purchases SET number = ?1, server = ?2, prompt_tokens = ?3, completion_tokens = ?4, price = ?5,
             reserved = greatest(reserved, ?5), cost = ?6, refunded = ?7, overturned = ?8, look_at_s = NULL,
             is_withdrawn = false, cached_tokens = ?10,
@@ -223,7 +224,7 @@ pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
 pub fn set_whole_price(db: &dyn Sql, id: AnswerId, price: Option<Credits>) -> Result<()> {
     let update =
         "UPDATE purchases SET whole_price = ?1 WHERE id = ?2 AND whole_price IS DISTINCT FROM ?1";
-    db.execute(update, params![price.map(|it| signed(it.0)), id.0]).map(drop)
+    db.execute(update, params![price.map(|it| signed(it.0)), id.0])
 }
 
 /// Notes that an answer is settled at `now`, or with none that it is not. Its row is closed once the
@@ -238,7 +239,7 @@ pub fn set_settled(
         "UPDATE purchases SET settled_at = CASE WHEN ?1 IS NOT NULL THEN least(settled_at, ?1) END,
             is_closed = coalesce(?1 - settled_at > ?2, false)
         WHERE id = ?3";
-    db.execute(update, params![now.map(|it| signed(it.0)), signed(retention_ms), id.0]).map(drop)
+    db.execute(update, params![now.map(|it| signed(it.0)), signed(retention_ms), id.0])
 }
 
 /// The judge had no claim at `now`, so the order is open, or else it has expired and its row goes.
@@ -262,7 +263,7 @@ pub fn set_unclaimed(
         WHERE id = ?1 AND expires_at <= ?2";
     db.execute(close, params![id.0, signed(now.0)])?;
     let delete = "DELETE FROM purchases WHERE id = ?1 AND expires_at <= ?2 AND number IS NULL";
-    db.execute(delete, params![id.0, signed(now.0)]).map(drop)
+    db.execute(delete, params![id.0, signed(now.0)])
 }
 
 /// Has a row looked at again at twice its age, at its order's expiry, or in `longest_s`, whichever is first.
@@ -276,7 +277,7 @@ pub fn plan_look(
     let update = "UPDATE purchases SET look_at_s = ?1 + greatest(1, least(?1 - created_s, ?3,
             CASE WHEN serial IS NULL THEN (expires_at - ?2) / 1000 + 1 END))
         WHERE id = ?4 AND (serial IS NOT NULL OR NOT is_closed)";
-    db.execute(update, params![now_s, signed(now.0), longest_s, id.0]).map(drop)
+    db.execute(update, params![now_s, signed(now.0), longest_s, id.0])
 }
 
 /// Those that have waited longest first. A look that is over `longest_s` ahead was planned before the clock went back.
@@ -296,8 +297,8 @@ pub fn unclosed(db: &dyn Sql, below: i64, most: u32) -> Result<Vec<(i64, AnswerI
 
 /// Opens every row again, if the judge's epoch is not the one in which they were closed.
 pub fn enter_epoch(db: &dyn Sql, epoch: u64) -> Result<()> {
-    let update = "UPDATE history SET epoch = ?1 WHERE epoch IS DISTINCT FROM ?1";
-    if db.execute(update, params![epoch.cast_signed()])? > 0 {
+    let update = "UPDATE history SET epoch = ?1 WHERE epoch IS DISTINCT FROM ?1 RETURNING 1";
+    if db.exists(update, params![epoch.cast_signed()])? {
         let reopen = "UPDATE purchases SET is_closed = false, settled_at = NULL WHERE settled_at IS NOT NULL OR is_closed";
         db.execute(reopen, params![])?;
     }
@@ -342,7 +343,7 @@ pub fn prune(db: &dyn Sql, kept: i64) -> Result<()> {
     db.execute(delete, params![kept])?;
     let delete = "DELETE FROM purchases WHERE entry <= (SELECT max(entry) FROM purchases) - ?1
         AND +serial IS NULL AND is_closed";
-    db.execute(delete, params![kept]).map(drop)
+    db.execute(delete, params![kept])
 }
 
 /// Writes more pages than a purchase does, to see whether one could be recorded.
@@ -350,7 +351,7 @@ pub fn probe(db: &dyn Sql) -> Result<()> {
     // SQLite would write no page that has stayed the same.
     let filler = tollgate_wire::random::<8>().repeat(16 << 10);
     db.execute("DELETE FROM probe", params![])?;
-    db.execute("INSERT INTO probe VALUES (0, ?1)", params![filler]).map(drop)
+    db.execute("INSERT INTO probe VALUES (0, ?1)", params![filler])
 }
 
 pub fn read_answer(row: &Row) -> Result<Answer> {
@@ -391,6 +392,6 @@ pub fn signed(value: u64) -> i64 {
     value.try_into().unwrap_or(i64::MAX)
 }
 
-fn unsigned(row: &Row, column: &str) -> Result<u64> {
+pub fn unsigned(row: &Row, column: &str) -> Result<u64> {
     row.named(column).map(i64::cast_unsigned)
 }

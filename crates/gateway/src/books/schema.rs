@@ -8,7 +8,7 @@ use super::{Result, Sql, keyless, params};
 pub const FORMAT: i64 = 3;
 
 /// Each statement makes something only if it does not exist.
-const TABLES: &[&str] = &[
+pub const TABLES: &[&str] = &[
     // What each API key has ordered, spent and set aside.
     include_str!("schema.sql"),
     // The evidence against servers.
@@ -28,6 +28,10 @@ const DROPPED_SINCE_FORMAT_2: &str = "
 /// Brings an empty database, or one of format 2, to the present format.
 pub fn create(db: &Connection) -> Result<()> {
     db.execute_batch(DROPPED_SINCE_FORMAT_2)?;
+    // Only a gateway that is running has holds.
+    if !db.column_exists(None, "holds", "batch")? {
+        db.execute_batch("DROP TABLE IF EXISTS holds")?;
+    }
     TABLES.iter().try_for_each(|tables| db.execute_batch(tables))?;
     // No statement adds a column only if it does not exist.
     if !db.column_exists(None, "purchases", "cached_tokens")? {
@@ -39,11 +43,11 @@ pub fn create(db: &Connection) -> Result<()> {
 /// These books have been restored, copied or moved. They may be behind another copy, or in use beside one.
 pub fn upon_copy(db: &dyn Sql) -> Result<()> {
     keyless::forget_all(db)?;
-    db.execute("UPDATE gateways SET renewed_s = 0", params![]).map(drop)
+    db.execute("UPDATE gateways SET renewed_s = 0", params![])
 }
 
 /// Whether the earlier release's files with this `name` have yet to be imported. The caller must import them in this job.
 pub fn is_first_import(db: &dyn Sql, name: &str) -> Result<bool> {
-    let insert = "INSERT INTO imports VALUES (?1, 0, 0) ON CONFLICT (file) DO NOTHING";
-    Ok(db.execute(insert, params![name])? > 0)
+    let insert = "INSERT INTO imports VALUES (?1, 0, 0) ON CONFLICT (file) DO NOTHING RETURNING 1";
+    db.exists(insert, params![name])
 }

@@ -1,3 +1,5 @@
+-- These tables are SQLite's, and by `postgres/dialect.rs` also PostgreSQL's.
+
 -- One row for each answer that has been ordered. It is written before the order is signed.
 CREATE TABLE IF NOT EXISTS purchases (
     entry INTEGER PRIMARY KEY,
@@ -13,10 +15,10 @@ CREATE TABLE IF NOT EXISTS purchases (
     -- The most that a claim can cost.
     reserved INTEGER NOT NULL DEFAULT 0,
     -- Whether that is the same for all its orders.
-    has_one_price INTEGER NOT NULL DEFAULT 1,
+    has_one_price BOOLEAN NOT NULL DEFAULT true,
     -- The tag of its order, if it has had just one, and whether that has turned out never to have been sent.
     only_order BLOB,
-    is_withdrawn INTEGER NOT NULL DEFAULT 0,
+    is_withdrawn BOOLEAN NOT NULL DEFAULT false,
     -- The price of a claim that was seen to end at a stop token or a stop string.
     whole_price INTEGER,
     -- The log time from which no claim is accepted, if that is known.
@@ -32,15 +34,15 @@ CREATE TABLE IF NOT EXISTS purchases (
     prompt_tokens INTEGER,
     completion_tokens INTEGER,
     price INTEGER,
-    refunded INTEGER,
-    overturned INTEGER,
+    refunded BOOLEAN,
+    overturned BOOLEAN,
     cost INTEGER NOT NULL DEFAULT 0,
     -- The log time at which the answer was first seen to be settled.
     settled_at INTEGER,
     -- Whether only a new history can change the claim.
-    is_closed INTEGER NOT NULL DEFAULT 0,
+    is_closed BOOLEAN NOT NULL DEFAULT false,
     -- Whether the answer has fallen, and no webhook has accepted that news.
-    webhook_due INTEGER NOT NULL DEFAULT 0,
+    webhook_due BOOLEAN NOT NULL DEFAULT false,
     cached_tokens INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX IF NOT EXISTS open_orders ON purchases (user, key_name) WHERE serial IS NULL AND NOT is_closed;
@@ -61,15 +63,20 @@ CREATE TABLE IF NOT EXISTS spending (
 ) WITHOUT ROWID;
 
 -- What a request under way has set aside for one purchase: credits, or its nonce for the answer `id`.
+-- The credits are of an API key's limit, or with no `key_name` of the user's balance.
 CREATE TABLE IF NOT EXISTS holds (
     name INTEGER PRIMARY KEY,
     user BLOB NOT NULL,
-    key_name TEXT NOT NULL,
+    key_name TEXT,
     nonce BLOB NOT NULL,
     -- Falls by what the purchase pays, and rises by what comes back, so that a refund can buy the answer again.
     credits INTEGER NOT NULL,
     id BLOB,
-    renewed_s INTEGER NOT NULL
+    renewed_s INTEGER NOT NULL,
+    -- The first of the holds that were made together, for the choices of one request.
+    batch INTEGER NOT NULL,
+    -- When the first of those choices was ordered, or 0 once this one has been.
+    owed_since_s INTEGER
 );
 CREATE INDEX IF NOT EXISTS holds_of_key ON holds (user, key_name);
 CREATE INDEX IF NOT EXISTS holds_of_nonce ON holds (nonce);
@@ -125,11 +132,11 @@ CREATE TABLE IF NOT EXISTS gateways (
 );
 
 -- Written only to find out whether the disk takes writes.
-CREATE TABLE IF NOT EXISTS probe (only INTEGER PRIMARY KEY, filler BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS probe ("only" INTEGER PRIMARY KEY, filler BLOB NOT NULL);
 
 CREATE TRIGGER IF NOT EXISTS charge AFTER INSERT ON purchases BEGIN
     INSERT INTO spending VALUES (new.user, new.key_name, new.cost, 0)
-    ON CONFLICT DO UPDATE SET credits = credits + new.cost;
+    ON CONFLICT (user, key_name) DO UPDATE SET credits = spending.credits + new.cost;
 END;
 CREATE TRIGGER IF NOT EXISTS correct AFTER UPDATE OF cost ON purchases BEGIN
     UPDATE spending SET credits = credits - old.cost + new.cost

@@ -69,7 +69,7 @@ impl OrderStore for SignedTokensTable {
     fn open_until(&self, id: AnswerId) -> Stored<Option<LogTime>> {
         // An order that an earlier release recorded has no expiry, and is open until its row is closed.
         let select = "SELECT expires_at FROM purchases
-             WHERE id = ?1 AND serial IS NULL AND is_withdrawn = 0 AND is_closed = 0";
+             WHERE id = ?1 AND serial IS NULL AND NOT is_withdrawn AND NOT is_closed";
         let read =
             |row: &Row| Ok(LogTime(row.get::<Option<i64>>(0)?.unwrap_or(i64::MAX).cast_unsigned()));
         stored(self.books.read(move |db| db.row(select, params![id.0], read)))

@@ -267,12 +267,20 @@ fn a_proof_is_fetched_by_one_gateway_once_it_is_claimed_and_kept_for_its_time_or
         rows::set_claim(db, &claim(1))?;
         rows::set_claim(db, &claim(2))?;
         assert_eq!([proofs::take_due(db, 9)?.len(), proofs::take_due(db, 9)?.len()], [2, 0]);
-        proofs::save(db, id(1), Some("one"))?;
+        let save = |of: Claim, file| proofs::save(db, of.id, (of.number, of.server), Some(file));
+        let undone = Claim { server: PartyKey([3; 32]), ..claim(1) };
+        rows::set_claim(db, &undone)?;
+        save(undone.clone(), "undone")?;
+        rows::set_claim(db, &claim(1))?;
+        save(undone, "late")?;
+        assert_eq!(proofs::take_due(db, 9)?, [(id(1), USER)]);
+        save(claim(1), "one")?;
+        rows::set_claim(db, &claim(1))?;
 
         // The gateway that took the second has died, and the third order has expired.
         NOW_S.fetch_add(99, SeqCst);
         assert_eq!(proofs::take_due(db, 9)?, [(id(2), USER)]);
-        proofs::save(db, id(2), Some("two"))?;
+        save(claim(2), "two")?;
         rows::set_unclaimed(db, id(3), LogTime(9), LogTime(9))?;
         proofs::prune(db)?;
         assert_eq!(proofs::unkept(db)?, 0);
@@ -288,4 +296,30 @@ fn a_proof_is_fetched_by_one_gateway_once_it_is_claimed_and_kept_for_its_time_or
         Ok(())
     };
     futures::executor::block_on(books.write(job)).unwrap();
+}
+
+#[tokio::test]
+async fn the_holds_of_choices_lapse_together_and_not_while_an_order_for_one_can_be_claimed() {
+    let now = Arc::new(AtomicI64::new(1000));
+    let clock = now.clone();
+    let memory = Memory::new(move || clock.load(SeqCst));
+    let [paused, peer] = [1, 2].map(|gateway| Holds::new(memory.books(gateway)));
+    let join = async |bytes: [u8; 2]| {
+        let nonces = bytes.map(|it| [it; 16]).to_vec();
+        BalanceLine::join(&paused, USER, nonces, Credits(60)).await.unwrap().own
+    };
+    let (unordered, ordered) = (join([1, 2]).await, join([3, 4]).await);
+    let first = ordered[0].name();
+    paused.db.write(move |db| holds::note_order(db, first)).await.unwrap();
+    let have_lapsed = async |after_s| {
+        now.fetch_add(after_s, SeqCst);
+        peer.renew().await.unwrap();
+        let names = [&unordered[0], &unordered[1], &ordered[1]].map(PurchaseHold::name);
+        let read =
+            move |db: &dyn Sql| Ok(names.map(|it| holds::has_any_lapsed(db, &[it]).unwrap()));
+        peer.db.read(read).await.unwrap()
+    };
+    assert_eq!(have_lapsed(10).await, [false; 3]);
+    assert_eq!(have_lapsed(50).await, [true, true, false]);
+    assert_eq!(have_lapsed(50).await, [true; 3]);
 }

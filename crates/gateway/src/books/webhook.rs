@@ -14,9 +14,10 @@ use ring::hmac;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tollgate_wire::market::{Dialler, Reach};
-use tollgate_wire::{check_secret, read_text, tls_provider};
+use tollgate_wire::{check_secret, read_text};
+
+use super::trust;
 
 const TIMEOUT: Duration = Duration::from_secs(15);
 const LEAST_SECRET_BYTES: usize = 24;
@@ -101,12 +102,7 @@ fn signature(key: &hmac::Key, id: &str, at_s: u64, body: &str) -> String {
 }
 
 fn connector() -> anyhow::Result<TlsConnector> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    ensure!(!roots.is_empty(), "--webhook needs this system's CA certificates, or $SSL_CERT_FILE");
-    let config = ClientConfig::builder_with_provider(tls_provider().into())
-        .with_safe_default_protocol_versions()?;
-    Ok(Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into())
+    Ok(Arc::new(trust::client(None).context("cannot use --webhook")?).into())
 }
 
 async fn send(

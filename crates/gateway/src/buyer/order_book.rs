@@ -84,6 +84,9 @@ pub enum Unrecorded {
     /// The same, but it would fit if the key's other purchases cost nothing. So it is worth waiting for them.
     #[error("{}", Self::OverLimit)]
     LimitHeld,
+    /// The gateway has stood still, and others may have spent what it had set aside for a request's choices.
+    #[error("what was set aside for this request's choices has lapsed; try again")]
+    Lapsed,
     /// A different request has the same nonce, and may be paying for other choices beside it.
     #[error(
         "another request under this Idempotency-Key may yet be paid for; try again, or send a new key"

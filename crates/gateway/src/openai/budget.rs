@@ -29,6 +29,8 @@ use crate::buyer::HeldCredits;
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
 /// An older reading still serves if it covers a request so many times over. It is then renewed beside the purchase.
 const AMPLE: u64 = 16;
+/// Other gateways need not know of purchases that could be paid for so many times over.
+const VAST: u64 = 256;
 /// A judge that is slow to answer queries may still take claims, so a purchase waits no longer for a reading.
 pub const TIMEOUT: Duration = Duration::from_secs(2);
 /// Unless nothing suggests that its user can pay.
@@ -196,6 +198,20 @@ impl Budget {
         let hold = self.holds.lock().get(purchases)?.upgrade()?;
         // Under a key that is reused, it may be for a smaller request.
         (need.least <= hold.need.first).then_some(hold)
+    }
+
+    /// Whether the purchases here, and one more of so many `credits`, are next to nothing of the balance.
+    pub fn is_vast(&self, credits: Credits) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.free() >= Some((ledger.held + credits).times(VAST))
+    }
+
+    /// Whether the balance has so many `credits` now. If the judge does not say, its last word must do.
+    pub async fn covers(&self, credits: Credits) -> bool {
+        if self.ledger.lock().free() < Some(credits.times(AMPLE)) {
+            self.read(Credits::ZERO).await;
+        }
+        self.ledger.lock().reading.is_none_or(|it| it.balance >= credits)
     }
 
     /// Has the balance read again for the next request.

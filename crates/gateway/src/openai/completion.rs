@@ -414,8 +414,9 @@ async fn route(
         payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?.pop();
     }
     if !is_funded {
-        payer.hold =
-            Some(pricing.hold(payer.user().key(), vec![nonce], pricing.need(lengths)?).await?);
+        let (hold, mut places) =
+            pricing.hold(payer.user().key(), vec![nonce], pricing.need(lengths)?).await?;
+        (payer.hold, payer.place_in_line) = (Some(hold), places.pop());
     }
     let whole = pricing.quote(lengths)?;
     let balance = payer.hold.as_ref().and_then(|hold| hold.short_balance);

@@ -209,7 +209,7 @@ impl From<Unrecorded> for ApiError {
             Unrecorded::Unavailable => Self::unavailable("no_usage", why),
             Unrecorded::OverLimit | Unrecorded::LimitHeld => Self::rate_limited(why),
             Unrecorded::Denied(denial) => denial.into(),
-            Unrecorded::Contested => Self::unavailable("unserved", why),
+            Unrecorded::Contested | Unrecorded::Lapsed => Self::unavailable("unserved", why),
         }
     }
 }

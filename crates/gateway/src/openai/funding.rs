@@ -18,7 +18,7 @@ use super::payer::Payer;
 use super::request::Request;
 use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
 use crate::books::Nonce;
-use crate::books::{Demand, Reservation, divide};
+use crate::books::{Demand, PurchaseHold, Reservation, divide};
 use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::directory::Lottery;
 
@@ -114,18 +114,37 @@ impl<'a> Pricing<'a> {
         }
     }
 
-    /// Sets credits of `user` aside, once its other requests leave enough.
+    /// Sets credits of `user` aside, once its other requests leave enough. Each purchase also has a hold in the
+    /// books, unless it is alone and the balance is vast.
     pub async fn hold(
         &self,
         user: PartyKey,
         purchases: Vec<Nonce>,
         need: Need,
-    ) -> Result<Arc<Hold>, ApiError> {
-        let Gateway { client, budgets, .. } = self.gateway;
-        let hold =
-            timeout(LONGEST_QUEUE_WAIT, budgets.of(client, user).hold(purchases, need)).await;
+    ) -> Result<(Arc<Hold>, Vec<PurchaseHold>), ApiError> {
+        let Gateway { client, budgets, purchase_log, .. } = self.gateway;
+        let budget = budgets.of(client, user);
+        let wanted = need.first + need.headroom;
+        let holding = async {
+            let mut places = Vec::new();
+            if purchases.len() > 1 || !budget.is_vast(wanted) {
+                let mut line = purchase_log.join_line(user, purchases.clone(), wanted).await?;
+                let mut has_waited = false;
+                while let Some(ahead) = line.ahead()
+                    && !budget.covers(ahead + wanted).await
+                {
+                    line.advance().await?;
+                    has_waited = true;
+                }
+                if has_waited {
+                    budget.read(need.least).await;
+                }
+                places = line.own;
+            }
+            Ok((budget.hold(purchases, need).await, places))
+        };
         let message = "this user's other requests may use the rest of its balance; try again";
-        hold.map_err(|_| ApiError::rate_limited(message))
+        timeout(LONGEST_QUEUE_WAIT, holding).await.map_err(|_| ApiError::rate_limited(message))?
     }
 
     /// A payer for each of these purchases, with its part of the API key's limit and of a short balance.
@@ -147,14 +166,20 @@ impl<'a> Pricing<'a> {
             payer.reservation = Some(reservation);
         }
         let need = Need { least: sum(&shortest), first: most, headroom: Credits::ZERO, most };
-        let hold = self.hold(payer.user().key(), all.iter().map(|it| it.0).collect(), need).await?;
+        let (hold, places) =
+            self.hold(payer.user().key(), all.iter().map(|it| it.0).collect(), need).await?;
         if let Some(balance) = hold.short_balance {
             if balance < need.least {
                 return Err(ApiError::unfunded(need.least, balance));
             }
             payers.iter_mut().zip(parts(balance)).for_each(|(payer, part)| payer.limit_to(part));
         }
-        payers.iter_mut().for_each(|payer| payer.hold = Some(hold.clone()));
+        let mut places = places.into_iter();
+        for payer in &mut payers {
+            payer.hold = Some(hold.clone());
+            payer.place_in_line = places.next();
+            payer.has_company = all.len() > 1;
+        }
         Ok(payers)
     }
 }

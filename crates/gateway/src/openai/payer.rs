@@ -23,7 +23,8 @@ use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
 use crate::books::Nonce;
 use crate::books::{
-    Claim, Demand, Order, Origin, OverLimit, PurchaseLog, Reservation, Spender, Unavailable, unix_s,
+    Claim, Demand, Order, Origin, OverLimit, PurchaseHold, PurchaseLog, Reservation, Spender,
+    Unavailable, unix_s,
 };
 use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded, audit_price};
 use crate::directory::Conversation;
@@ -41,6 +42,10 @@ pub struct Payer {
     pub reservation: Option<Reservation>,
     /// Its user's credits, which all the choices of a request hold together.
     pub hold: Option<Arc<Hold>>,
+    /// Shows other gateways its part of those.
+    pub place_in_line: Option<PurchaseHold>,
+    /// Whether it was funded together with other choices.
+    pub has_company: bool,
     /// The most that it may cost, if the balance or the key's limit is short.
     pub share: Option<Credits>,
 }
@@ -64,7 +69,16 @@ impl Payer {
             request_hash: Some(call.hash()),
         };
         let is_plain = prepared.choices() == 1 && request.stop.is_empty();
-        Self { key, origin, is_plain, reservation: None, hold: None, share: None }
+        Self {
+            key,
+            origin,
+            is_plain,
+            reservation: None,
+            hold: None,
+            place_in_line: None,
+            has_company: false,
+            share: None,
+        }
     }
 
     /// For another purchase of the same request.
@@ -75,6 +89,8 @@ impl Payer {
             is_plain: self.is_plain,
             reservation: None,
             hold: None,
+            place_in_line: None,
+            has_company: false,
             share: self.share,
         }
     }
@@ -203,6 +219,18 @@ impl LoggedPurchase {
             || self.stop_rule.as_ref().is_some_and(|it| it.stop_in(output) == Some(output.len()))
     }
 
+    /// The names of the holds that it has beside other choices, until its first order.
+    fn holds_with_others(&self) -> Vec<i64> {
+        if !self.payer.has_company || self.ordered.lock().is_some() {
+            return Vec::new();
+        }
+        let of_limit = self.reservation.lock().as_ref().map(|it| it.hold.name());
+        of_limit
+            .into_iter()
+            .chain(self.payer.place_in_line.as_ref().map(PurchaseHold::name))
+            .collect()
+    }
+
     async fn record_order(&self, order: Order) -> Result<(), Unrecorded> {
         let log = &self.gateway.purchase_log;
         let Payer { key, origin, .. } = &self.payer;
@@ -211,7 +239,7 @@ impl LoggedPurchase {
             _ = timeout(REFRESH_PATIENCE, log.refresh(refunded)).await;
         }
         let limit = self.gateway.api_keys.current_limit(key).await.map_err(Unrecorded::Denied)?;
-        let recorded = log.record(order, origin.clone(), limit).await;
+        let recorded = log.record(order, origin.clone(), limit, self.holds_with_others()).await;
         if let (Ok(Err(Unrecorded::OverLimit)), Some(limit)) = (&recorded, limit)
             && log.spent(origin.spender.clone()).await.is_ok_and(|it| it + order.most <= limit)
         {

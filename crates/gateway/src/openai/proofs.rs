@@ -154,9 +154,10 @@ async fn keep(gateway: &Gateway, id: AnswerId, user: Option<&Identity>) -> Resul
     // Without its user's key, it is left to a gateway that has that.
     let Some(user) = user else { return Ok(()) };
     let Some(view) = look_up(gateway, id).await? else { return Ok(()) };
+    let claim = (view.receipt.answer, view.server);
     let file = fetch(gateway, view, Some(user)).await?;
     if file.is_none() {
         tracing::warn!(%id, "the judge has dropped an answer's tokens before its proof was kept");
     }
-    Ok(gateway.books.write(move |db| proofs::save(db, id, file.as_deref())).await?)
+    Ok(gateway.books.write(move |db| proofs::save(db, id, claim, file.as_deref())).await?)
 }

@@ -94,6 +94,16 @@ fn is_pointer_taken(pointer: &Path, data: &Path) -> bool {
     fs::read(pointer).is_ok_and(|named| !named.is_empty() && named != text)
 }
 
+/// Where such a gateway has kept its books, if it has had any. This makes no directory.
+pub fn last_default_folders(
+    cache: Option<&Path>,
+    home: Option<&Path>,
+    address: SocketAddr,
+    variable: impl Fn(&str) -> Option<OsString>,
+) -> Folders {
+    choose(cache, home, address, variable).map(|it| it.folders).unwrap_or_default()
+}
+
 /// For such a gateway that has been given `data`.
 pub fn named_folders(
     data: PathBuf,

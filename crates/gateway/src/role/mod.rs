@@ -24,10 +24,10 @@ use tollgate_service::PUBLIC_ROOM_BYTES;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
-use self::data::{default_folders, named_folders};
+use self::data::{default_folders, last_default_folders, named_folders};
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
-use crate::books::{Books, Webhook};
+use crate::books::{Books, DatabaseUrl, Webhook};
 use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
 
 /// A gateway's settings.
@@ -43,6 +43,10 @@ pub struct Args {
     /// [default: $STATE_DIRECTORY, or a directory in tollgate under $XDG_STATE_HOME or ~/.local/state]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Keep the books in PostgreSQL, where gateways on any hosts may share them: postgresql://USER@HOST/NAME.
+    /// It takes over those in --data. The password may be in $PGPASSWORD
+    #[arg(long, value_name = "URL", env = "TOLLGATE_DATABASE", hide_env_values = true)]
+    database: Option<String>,
     // In one set of floods, a bonded party's slowest acknowledgement was 512 ms, and a client with
     // no ticket waited from 0.3 s to over 10 (journal/bonded-parties-first.md). The gain over a
     // user's ticket, which is the default, was not measured (journal/bug-W11-buyer-kept-out.md). It
@@ -112,8 +116,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (catalog, home) = (Catalog::from_env(), std::env::home_dir());
     let (cache, home) = (catalog.cache().ok(), home.as_deref());
     let variable = |name: &str| std::env::var_os(name);
+    // It is read here, since a refusal by the command line's parser would show the password.
+    let database =
+        args.database.as_deref().filter(|it| !it.is_empty()).map(str::parse::<DatabaseUrl>);
+    let database = database.transpose().context("cannot use --database")?;
     let mut folders = match args.data.clone() {
         Some(data) => named_folders(data, cache, home, args.listen, variable),
+        None if database.is_some() => last_default_folders(cache, home, args.listen, variable),
         None => default_folders(cache, home, args.listen, variable)?,
     };
     folders.earlier = shared_folder().ok();
@@ -149,8 +158,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let models = wanted.iter().zip(tokenizers);
         let models = models.map(|(wanted, tokenizer)| wanted.find(&registered, terms, tokenizer));
         let models = models.collect::<anyhow::Result<_>>()?;
-        tracing::info!(data = %folders.data.display(), "opening the books");
-        let books = opened.insert(Books::open(folders.clone(), client.cluster()).await).clone();
+        let books = match database {
+            Some(url) => {
+                tracing::info!("opening the books in {url}");
+                let former = [&folders.data].into_iter().chain(&folders.left).cloned().collect();
+                Books::connect(url, former, client.cluster()).await
+            }
+            None => {
+                tracing::info!(data = %folders.data.display(), "opening the books");
+                Books::open(folders.clone(), client.cluster()).await
+            }
+        };
+        opened = Some(books.clone());
         let config = Config {
             models,
             books,

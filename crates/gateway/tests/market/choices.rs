@@ -95,6 +95,21 @@ async fn gateways_that_share_their_books_do_not_divide_a_limit_among_two_request
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn gateways_that_share_their_books_do_not_divide_a_balance_among_two_requests() {
+    let square = Square::open().await;
+    square.plain_server("server").await;
+    let user = square.party(Credits(98)).await;
+    let gateways = [start(&square, &user).await, start(&square, &user).await];
+    let ask = |at: usize| {
+        post(gateways[at].clone().router(), "free", None, json!({"n": 16, "max_tokens": 1}))
+    };
+    let mut statuses = Vec::from_iter(join_all([0, 1].map(ask)).await.into_iter().map(|it| it.0));
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 402]);
+    assert_eq!(square.funds(&user).await.balance, Credits(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_audited_retry_does_not_wait_for_what_its_own_choices_have_set_aside() {
     let square = Square::open().await;
     square.plain_server("server").await;

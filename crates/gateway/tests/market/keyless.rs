@@ -313,7 +313,7 @@ async fn an_unfinished_purchase_of_the_last_release_is_offered_only_if_it_had_no
                 "INSERT INTO unfinished SELECT nonce, '', ?1, fingerprint, 0 FROM keyless",
                 params![payer],
             )?;
-            db.execute("DELETE FROM keyless", params![])
+            db.query("DELETE FROM keyless RETURNING 1", params![]).map(|it| it.len())
         };
         assert_eq!(gateway.books().write(as_it_was).await, Ok(1));
         gateway

@@ -59,18 +59,20 @@ impl Square {
             tariff: TARIFF,
             cache_discount: 0,
         };
-        party.offer(Some(offer)).await.unwrap();
-        self.list(
+        // A running gateway probes it as soon as it has an offer.
+        let listing = self.list(
             &name,
             &identity,
             Rogue {
-                party,
+                party: party.clone(),
                 model: self.model.clone(),
                 manifest: self.manifest.clone(),
                 script,
                 permit: <_>::default(),
             },
-        )
+        );
+        party.offer(Some(offer)).await.unwrap();
+        listing
     }
 
     /// Lists an honest server that never declines. A real one does, whenever the judge is slow.

@@ -76,11 +76,11 @@ fn a_gateway_that_is_stopped_leaves_its_log_in_one_file() {
 }
 
 /// A gateway with a home of its own, which is killed when this is dropped.
-struct ByHand(Child);
+pub struct ByHand(Child);
 
 impl ByHand {
     /// Starts one at the address `api`, and points `local` at it.
-    fn start(local: &mut Local, api: &str, flags: &[&str]) -> Self {
+    pub fn start(local: &mut Local, api: &str, flags: &[&str]) -> Self {
         let mut ports = Ports::starting_at(0).unwrap();
         let http = ports.take().unwrap().to_string();
         let gateway = Command::new(env!("CARGO_BIN_EXE_tollgate"))

@@ -5,6 +5,7 @@ mod audits;
 mod books;
 mod by_hand;
 mod cluster_files;
+mod databases;
 mod decoys;
 mod draining;
 mod evidence;

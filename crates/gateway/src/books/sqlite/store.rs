@@ -1,16 +1,15 @@
 //! One gateway's way to the latest generation of its books, whatever its peers do to them.
 
-use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use rusqlite::Connection;
 use tollgate_protocol::ClusterId;
 
 use super::file::OpenFile;
 use super::generations::{self, Generations, log_of};
 use super::progress::{self, Progress};
 use super::{Folders, damage, format_1, sources};
+use crate::books::worker::Store;
 use crate::books::{GatewayId, Sql, leases, rows, schema};
 use crate::disk;
 
@@ -21,7 +20,7 @@ const ATTEMPTS: u32 = 16;
 /// How often the length of the write-ahead log is looked at.
 const COMMITS_PER_LOOK: i64 = 256;
 
-pub struct Store {
+pub struct Sqlite {
     books: Generations,
     folders: Folders,
     gateway: GatewayId,
@@ -32,23 +31,20 @@ pub struct Store {
     failure: Option<(Instant, String)>,
 }
 
-impl Store {
+impl Sqlite {
     pub fn new(folders: Folders, cluster: ClusterId, gateway: GatewayId) -> Self {
         let books =
             Generations { folder: folders.data.clone(), market: generations::market(cluster) };
         Self { books, folders, gateway, file: None, reported: 0, failure: None }
     }
+}
 
-    pub fn folder(&self) -> &Path {
-        &self.books.folder
-    }
-
-    pub fn read<T>(&mut self, work: impl Fn(&Connection) -> Result<T>) -> Result<T> {
+impl Store for Sqlite {
+    fn read<T>(&mut self, work: impl Fn(&dyn Sql) -> Result<T>) -> Result<T> {
         self.with_latest(|_, file| work(&*file.db.transaction()?).map(Some))
     }
 
-    /// Has `work` take effect once, if it succeeds. Also says whether that changed anything, and so tried the disk.
-    pub fn write<T>(
+    fn write<T>(
         &mut self,
         must_flush: bool,
         work: impl Fn(&dyn Sql) -> Result<T>,
@@ -79,14 +75,20 @@ impl Store {
         Ok((result, commit.is_some()))
     }
 
-    pub fn close(mut self) {
+    fn place(&self) -> String {
+        self.books.folder.display().to_string()
+    }
+
+    fn close(mut self) {
         let gateway = self.gateway;
         if self.file.is_some() {
             _ = self.write(true, |db| leases::end(db, gateway));
         }
         _ = self.file.map(|file| file.close(&self.books));
     }
+}
 
+impl Sqlite {
     /// Runs `work` on the latest generation, until that gives a result.
     fn with_latest<T>(
         &mut self,

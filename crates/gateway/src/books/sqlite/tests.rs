@@ -8,15 +8,16 @@ use tollgate_protocol::{Credits, encode};
 use super::generations::Generations;
 use super::*;
 use crate::books::tests::{USER, ann, claim, id, listed, order, sale};
-use crate::books::{Answer, Books, Claim, leases, notices, rows, unix_s};
+use crate::books::worker::Store;
+use crate::books::{Answer, Books, Claim, Result, Sql, leases, notices, rows, unix_s};
 
 const CLUSTER: ClusterId = ClusterId([0; 32]);
 
 struct Location(Folders);
 
 impl Location {
-    fn store(&self) -> Store {
-        Store::new(self.0.clone(), CLUSTER, leases::new_id())
+    fn store(&self) -> Sqlite {
+        Sqlite::new(self.0.clone(), CLUSTER, leases::new_id())
     }
 
     fn generations(&self) -> Generations {
@@ -44,7 +45,7 @@ fn location() -> (TempDir, Location) {
     (folder, Location(Folders { data, earlier, ..Folders::default() }))
 }
 
-fn sell(store: &mut Store, byte: u8) {
+fn sell(store: &mut Sqlite, byte: u8) {
     store.write(true, |db| sale(db, byte)).unwrap();
 }
 
@@ -445,7 +446,7 @@ fn each_write_takes_effect_once_while_peers_leave_generations_behind() {
     let (_folder, location) = location();
     let books = location.generations();
     let start = "INSERT INTO imports VALUES ('counter', 0, 0)";
-    location.store().write(true, |db| db.execute(start, params![])).unwrap();
+    location.store().write(true, |db| db.execute(start, &[])).unwrap();
     let leave_behind = || {
         let latest = books.latest().unwrap().unwrap();
         while books.latest().unwrap() == Some(latest) {
@@ -454,14 +455,14 @@ fn each_write_takes_effect_once_while_peers_leave_generations_behind() {
             books.add(latest + 1, copy).unwrap();
         }
     };
-    let write = |store: &mut Store, round: i64| {
+    let write = |store: &mut Sqlite, round: i64| {
         let pause = std::sync::Once::new();
         let count = |db: &dyn Sql| {
             if round % 50 == 25 {
                 pause.call_once(leave_behind);
             }
             let update = "UPDATE imports SET last_serial = last_serial + 1 RETURNING last_serial";
-            db.row(update, params![], |row| row.get::<i64>(0))
+            db.row(update, &[], |row| row.get::<i64>(0))
         };
         store.write(false, count).unwrap().0.unwrap()
     };
@@ -537,7 +538,7 @@ fn a_good_backup_is_not_replaced_by_missing_other_older_or_damaged_books() {
     let mut other = at("other").store();
     (1..=9).for_each(|byte| sell(&mut other, byte));
     backup::restore(&old, None, &at("older").0.data).unwrap();
-    store.write(true, |db| db.execute("UPDATE spending SET credits = 1", params![])).unwrap();
+    store.write(true, |db| db.execute("UPDATE spending SET credits = 1", &[])).unwrap();
     for (books, why) in [
         (at("missing"), "no books"),
         (at("other"), "other books"),

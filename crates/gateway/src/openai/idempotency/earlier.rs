@@ -72,7 +72,7 @@ pub async fn import(gateway: &Gateway, cache: Option<PathBuf>) -> Result<(), Una
         for &(fingerprint, nonce) in &calls {
             keyless::import(db, fingerprint, nonce, true)?;
         }
-        db.execute("DELETE FROM unfinished", params![]).map(drop)
+        db.execute("DELETE FROM unfinished", params![])
     };
     gateway.books.write(write).await
 }
