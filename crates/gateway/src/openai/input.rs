@@ -266,8 +266,20 @@ fn lengths(
     };
     let output = max_tokens.unwrap_or(default.max(1));
     if output > room {
+        // By these words, Claude Code knows to ask for less, or to compact its conversation.
+        let cue = match endpoint {
+            Endpoint::Messages if room == 0 => {
+                format!("prompt is too long: {prompt} tokens > {context} maximum; ")
+            }
+            Endpoint::Messages => {
+                format!(
+                    "input length and `max_tokens` exceed context limit: {prompt} + {output} > {context}; "
+                )
+            }
+            _ => String::new(),
+        };
         let message = format!(
-            "this model's maximum context length is {context} tokens, and the request needs \
+            "{cue}this model's maximum context length is {context} tokens, and the request needs \
              {prompt} for the prompt and {output} for the completion; shorten one of them"
         );
         return Err(too_long(endpoint, message));

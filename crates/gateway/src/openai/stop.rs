@@ -36,7 +36,7 @@ impl StopRules {
         Self { tokenizer, recent: LruCache::new(CACHED_RULES).into() }
     }
 
-    /// `strings` must be within the limits of a [`StopText`].
+    /// `strings` must be within the limits of a [`StopSearch`].
     pub async fn of(&self, strings: &[String], reasoning: Option<Reasoning>) -> RequestedStops {
         let text = self.text(strings, reasoning);
         let rule = if strings.is_empty() { None } else { self.compiling(&text).await };
@@ -84,6 +84,7 @@ impl StopRules {
 
 /// If the rule would be too large, it leaves the later strings to the buyer. Also says how many it has.
 fn compile(tokenizer: &Tokenizer, mut text: StopText) -> Option<(Arc<StopRule>, usize)> {
+    text.strings.truncate(StopText::MAX_STRINGS);
     while !text.strings.is_empty() {
         match StopRule::compile(&text, tokenizer.vocabulary(), |it| spelling(tokenizer, it)) {
             Some(rule) => return Some((rule.into(), text.strings.len())),

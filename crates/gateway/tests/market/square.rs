@@ -67,6 +67,11 @@ impl Square {
     }
 
     pub async fn open_with(settings: GameParams) -> Self {
+        Self::open_for(Model::tiny(), settings).await
+    }
+
+    /// The `model` is registered as `tiny`.
+    pub async fn open_for(model: Model, settings: GameParams) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let judge = LocalJudge::start(
             dir.path(),
@@ -75,7 +80,7 @@ impl Square {
         )
         .unwrap();
         judge.ready().await;
-        let (client, model) = (Client::connect(judge.cluster()), Arc::new(Model::tiny()));
+        let (client, model) = (Client::connect(judge.cluster()), Arc::new(model));
         let manifest = tollgate_player::manifest(&model, "tiny");
         client.party(judge.operator().clone()).make_public().await.unwrap();
         client.party(judge.operator().clone()).register(manifest.clone()).await.unwrap();

@@ -106,3 +106,21 @@ async fn a_control_token_has_its_name_in_log_probabilities() {
             .await;
     assert_eq!(choice["logprobs"]["tokens"], json!(["<s>", " hi", "h", "<s>"]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sixteenth_stop_string_ends_a_text_and_a_seventeenth_is_refused() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let api = crate::api::gateway(&square, &square.party(PLENTY).await).await;
+    let ask = async |others: usize| {
+        let stop =
+            Vec::from_iter((0..others).map(|it| format!("no {it}")).chain(["aaa".to_owned()]));
+        crate::api::post(api.clone(), None, json!({"stop": stop, "logit_bias": {"97": 100}}))
+            .await
+            .parts
+            .remove(0)
+    };
+    let choice = &ask(15).await["choices"][0];
+    assert_eq!([&choice["text"], &choice["finish_reason"]], ["", "stop"]);
+    assert_eq!(ask(16).await["error"]["param"], "stop");
+}

@@ -30,6 +30,9 @@ pub struct CallFormat {
     pub between: Option<String>,
     /// What comes after the last arguments.
     pub close: String,
+    /// Whether the model writes `<function=NAME>` and `<parameter=KEY>` instead, as Qwen3-Coder does. A reader
+    /// respells each such call in this format. No automaton can hold a model to it.
+    pub is_xml: bool,
 }
 
 /// Renders a conversation with a model's template.
@@ -44,6 +47,7 @@ impl CallFormat {
             middle: "\", \"arguments\": ".to_owned(),
             between: Some(format!("{close}\n{open}")),
             close: close.to_owned(),
+            is_xml: false,
         }
     }
 
@@ -60,23 +64,31 @@ impl CallFormat {
         format!("{}{calls}{}", self.open, self.close)
     }
 
-    /// The template's own format, unless it ignores tools or writes arguments other than as JSON.
+    /// The template's own format, unless it ignores tools or writes arguments other than as JSON or XML.
     pub(super) fn learn(render: Render) -> Result<Option<Self>, TextError> {
         let [Some(plain), Some(single), double] =
             [probe(render, 0)?, probe(render, 1)?, probe(render, 2)?]
         else {
             return Ok(None);
         };
+        let as_xml = format!("<function={}><parameter={KEY}>1</parameter></function>", NAMES[0]);
+        if single.contains(DESCRIPTION) && single.replace('\n', "").contains(&as_xml) {
+            return Ok(Some(Self { is_xml: true, ..Self::fallback() }));
+        }
         Ok(Self::read(&plain, &single, double.as_deref()))
     }
 
     /// The format as a reader knows it, to whom `show` gives each of its pieces, unless no call can be found so.
     pub(super) fn shown_by(&self, show: &dyn Fn(&str) -> String) -> Option<Self> {
+        if self.is_xml {
+            return Some(self.clone());
+        }
         let format = Self {
             open: show(&self.open).trim_start().to_owned(),
             middle: show(&self.middle),
             between: self.between.as_deref().map(show),
             close: show(&self.close).trim_end().to_owned(),
+            is_xml: false,
         };
         // An ordinary word would be taken for the start of a call.
         format.open.starts_with(|first: char| !first.is_alphanumeric()).then_some(format)
@@ -106,6 +118,7 @@ impl CallFormat {
             middle: middle.to_owned(),
             between: between.filter(|it| is_fixed(it)).map(str::to_owned),
             close: close.to_owned(),
+            is_xml: false,
         })
     }
 }

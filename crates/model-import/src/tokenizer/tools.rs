@@ -39,7 +39,9 @@ impl ToolSupport {
     /// `chat` as the template should be given it, and the format in which the model will call.
     pub fn adapt(&self, chat: Conversation, is_constrained: bool) -> (Conversation, CallFormat) {
         match &self.own {
-            Some(format) if !(self.is_marked && is_constrained) => (chat, format.clone()),
+            Some(format) if !(is_constrained && (self.is_marked || format.is_xml)) => {
+                (chat, format.clone())
+            }
             _ => self.as_text(chat),
         }
     }

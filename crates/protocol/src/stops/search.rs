@@ -136,10 +136,13 @@ pub struct StopSearch {
 }
 
 impl StopSearch {
+    /// A buyer may look for more strings than its order has.
+    pub const MAX_STRINGS: usize = u16::BITS as usize;
+
     /// # Panics
-    /// If there are more than [`StopText::MAX_STRINGS`].
+    /// If there are more than [`Self::MAX_STRINGS`].
     pub fn new(sought: StopText) -> Self {
-        assert!(sought.strings.len() <= StopText::MAX_STRINGS);
+        assert!(sought.strings.len() <= Self::MAX_STRINGS);
         let mut starting_with = Box::new([0; 256]);
         let mut structural = 0;
         for (index, string) in sought.strings.iter().enumerate() {

@@ -4,6 +4,7 @@ use serde_json::value::RawValue;
 
 use super::calls::{CallParser, Piece};
 use super::reasoning::{ReasoningParser, Section};
+use super::xml::XmlCalls;
 use crate::openai::request::Request;
 
 pub struct Block {
@@ -44,6 +45,8 @@ pub struct Blocks {
     reasoning: ReasoningParser,
     /// Only if the request has tools.
     parser: Option<CallParser>,
+    /// Only if the model calls them in XML.
+    xml: Option<XmlCalls>,
     /// Whether the answer may be any text.
     is_free: bool,
     /// Then only its automaton can say that it is complete.
@@ -67,6 +70,7 @@ impl Blocks {
             all: Vec::new(),
             reasoning: ReasoningParser::new(first),
             parser,
+            xml: calls.filter(|it| it.1.is_xml).map(|(tools, format)| XmlCalls::new(format, tools)),
             is_free: first != Section::Answer,
             is_constrained: request.is_constrained,
             blank: String::new(),
@@ -84,6 +88,7 @@ impl Blocks {
             }
             self.add(reasoning, &mut changes);
         }
+        let text = self.xml.as_mut().map(|it| it.push(&text, is_complete)).unwrap_or(text);
         let pieces = match &mut self.parser {
             Some(parser) => {
                 let mut pieces = parser.push(&text, is_complete == Some(true));

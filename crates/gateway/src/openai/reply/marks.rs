@@ -29,7 +29,7 @@ impl Marks {
         if request.endpoint != Endpoint::Text {
             sought.extend(REASONING_TAGS);
         }
-        if let Some(CallFormat { open, middle, between, close }) = &request.call_format {
+        if let Some(CallFormat { open, middle, between, close, .. }) = &request.call_format {
             sought.extend([open, middle, close].into_iter().chain(between).map(String::as_str));
         }
         Self {

@@ -13,6 +13,7 @@ mod reasoning;
 mod responses;
 mod surplus;
 mod varied;
+mod xml;
 
 use std::time::SystemTime;
 

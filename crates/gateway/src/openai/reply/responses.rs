@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use super::blocks::{Block, Change, Kind};
 use super::heading::{Ending, Event, Heading, Step};
+use crate::openai::request::in_namespace;
 
 pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
     let mut response = started(heading);
@@ -78,7 +79,8 @@ fn of_change(step: &Step, change: &Change, place: usize) -> Vec<(&'static str, V
             ("output_text.done", json!({"content_index": 0, "text": body, "logprobs": []})),
             ("content_part.done", json!({"content_index": 0, "part": part(body)})),
         ],
-        (Change::Close(_), Kind::Call(name)) => {
+        (Change::Close(_), Kind::Call(_)) => {
+            let name = &new_item(heading, blocks, place)["name"];
             vec![("function_call_arguments.done", json!({"name": name, "arguments": body}))]
         }
     };
@@ -125,8 +127,14 @@ fn new_item(heading: &Heading, blocks: &[Block], place: usize) -> Value {
         Kind::Text => {
             json!({"type": "message", "id": id, "status": "in_progress", "role": "assistant", "content": []})
         }
-        Kind::Call(name) => json!({"type": "function_call", "id": id, "status": "in_progress",
-            "call_id": heading.block_id("call", place), "name": name, "arguments": ""}),
+        Kind::Call(name) => {
+            let mut item = json!({"type": "function_call", "id": id, "status": "in_progress",
+                "call_id": heading.block_id("call", place), "name": name, "arguments": ""});
+            if let Some((namespace, name)) = in_namespace(&heading.repeated["tools"], name) {
+                (item["namespace"], item["name"]) = (namespace.into(), name.into());
+            }
+            item
+        }
     }
 }
 

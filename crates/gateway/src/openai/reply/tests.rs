@@ -15,7 +15,7 @@ const DEEP: &str = r#"{"order": {"lines": [{"sku": "}\"", "tags": [[1]]}]}}"#;
 
 fn format(open: &str, middle: &str, between: Option<&str>, close: &str) -> CallFormat {
     let [open, middle, close] = [open, middle, close].map(str::to_owned);
-    CallFormat { open, middle, between: between.map(str::to_owned), close }
+    CallFormat { open, middle, between: between.map(str::to_owned), close, is_xml: false }
 }
 
 /// Llama 3's.
@@ -422,4 +422,45 @@ fn a_retry_knows_that_earlier_releases_followed_free_calls_otherwise() {
     let [first, second] = [CallFormat::fallback(), bare()].map(|it| Asked::plainly(&it).steering);
     assert!(tollgate_constraints::may_predate(&first, &second));
     assert!(!tollgate_constraints::may_predate(&second, &second));
+}
+
+#[test]
+fn calls_in_xml_become_json_by_their_schemas_however_their_text_is_split() {
+    let properties = json!({"s": {"type": ["string", "null"]}, "n": {"type": "integer"}, "b": {}});
+    let tool = json!({"type": "function", "function": {"name": "run", "parameters": {"properties": properties}}});
+    let body =
+        json!({"model": "m", "messages": [{"role": "user", "content": "hi"}], "tools": [tool]});
+    let mut request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
+    request.use_format(CallFormat { is_xml: true, ..CallFormat::fallback() });
+    request.shed_schemas(&[]);
+    let read = |pieces: &[&str], is_complete| {
+        let mut blocks = Reply::new(&request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;
+        pieces.iter().for_each(|piece| drop(blocks.push(piece, None)));
+        blocks.push("", Some(is_complete));
+        Vec::from_iter(
+            blocks.all.iter().map(|it| format!("{}|{}", it.tool().unwrap_or(""), it.body)),
+        )
+    };
+    let first = "<tool_call>\n<function=run>\n<parameter=s>\n12\n</parameter>\n<parameter=n>\n12\n</parameter>\n</function>\n</tool_call>";
+    let bare = "<function=run><parameter=b>True</parameter><parameter=s>\n \"é\"</function>\n\n</parameter></function>";
+    let unknown = "<tool_call>\n<function=rune>\n</function>\n</tool_call> <function";
+    let cases: [(&str, &[&str]); 5] = [
+        (
+            &format!("So a < b.\n{first}\n{bare}"),
+            &[
+                "|So a < b.\n",
+                r#"run|{"s": "12", "n": 12}"#,
+                r#"run|{"b": true, "s": " \"é\"</function>\n"}"#,
+            ],
+        ),
+        (unknown, &[&format!("|{unknown}")]),
+        ("<function=run>\n<parameter=n>\nmany\n</function>", &[r#"run|{"n": "many"}"#]),
+        ("<function=run></function>", &["run|{}"]),
+        (&call(&CallFormat::fallback(), "run", VALID), &[&format!("run|{VALID}")]),
+    ];
+    for (text, blocks) in cases {
+        assert_eq!(read(&[text], true), blocks);
+        assert_eq!(read(&Vec::from_iter(text.split_inclusive(|_| true)), true), blocks);
+    }
+    assert_eq!(read(&[&first[..70]], false), [r#"run|{"s": "12""#]);
 }

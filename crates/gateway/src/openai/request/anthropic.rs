@@ -9,6 +9,14 @@ use crate::openai::error::ApiError;
 pub fn rewrite(fields: &mut Fields) -> Result<(), ApiError> {
     let mut messages = Vec::new();
     let system = take_text(fields, "system")?;
+    // Claude Code's note to Anthropic differs from call to call, and would keep any prefix from being cached.
+    let system = match system.strip_prefix("x-anthropic-billing-header:") {
+        Some(noted) => noted.split_once('\n').unwrap_or_default().1,
+        None => &system,
+    };
+    if fields.peek("context_management").is_some_and(clears_nothing) {
+        fields.take::<Value>("context_management", "an object")?;
+    }
     if !system.is_empty() {
         messages.push(json!({"role": "system", "content": system}));
     }
@@ -46,6 +54,14 @@ pub fn rewrite(fields: &mut Fields) -> Result<(), ApiError> {
         )?;
     }
     Ok(())
+}
+
+fn clears_nothing(management: &Value) -> bool {
+    let keeps_all = |edit: &Value| {
+        edit["type"].as_str().is_some_and(|it| it.starts_with("clear_thinking_"))
+            && (edit["keep"] == "all" || edit["keep"]["type"] == "all")
+    };
+    management["edits"].as_array().is_some_and(|edits| edits.iter().all(keeps_all))
 }
 
 fn add_message(

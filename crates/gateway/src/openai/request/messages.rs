@@ -108,23 +108,26 @@ fn message(mut fields: Fields, room: &mut Room) -> Result<Message, ApiError> {
 
 /// The field `name` as text. It is a string, or a list of parts as any of the three APIs writes them.
 pub fn take_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
-    let is_text = |part: &Value| text_field(part).is_some_and(|field| part[field].is_string());
+    let is_text =
+        |part: &Value| text_field(&part["type"]).is_some_and(|field| part[field].is_string());
     if !fields.peek(name).and_then(Value::as_array).is_some_and(|parts| parts.iter().all(is_text)) {
         return Ok(fields.take(name, CONTENT)?.unwrap_or_default());
     }
     let mut texts = Vec::<String>::new();
     for mut part in fields.list(name)? {
-        let is_refusal = part.peek("type").is_some_and(|kind| kind == "refusal");
-        texts.push(part.require(if is_refusal { "refusal" } else { "text" }, "a string")?);
+        let field = part.peek("type").and_then(text_field).unwrap_or("text");
+        texts.push(part.require(field, "a string")?);
         part.finish_item()?;
     }
     Ok(texts.join("\n"))
 }
 
-fn text_field(part: &Value) -> Option<&'static str> {
-    match part["type"].as_str()? {
+/// Where a part of this `kind` has its text.
+fn text_field(kind: &Value) -> Option<&'static str> {
+    match kind.as_str()? {
         "text" | "input_text" | "output_text" => Some("text"),
         "refusal" => Some("refusal"),
+        "tool_reference" => Some("tool_name"),
         _ => None,
     }
 }

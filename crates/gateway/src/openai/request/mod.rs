@@ -22,7 +22,7 @@ use self::body::Room;
 pub use self::body::read_schema;
 use self::fields::Fields;
 pub use self::messages::day_before_now;
-pub use self::responses::with_turns_joined;
+pub use self::responses::{in_namespace, with_turns_joined};
 pub use self::tools::Tools;
 use super::error::ApiError;
 use super::steering_cache::SteeringCache;
@@ -30,7 +30,7 @@ use crate::directory::Ranking;
 
 /// Each choice is a purchase, and takes a place at the gateway.
 const MAX_CHOICES: usize = 128;
-const MAX_STOPS: usize = tollgate_protocol::StopText::MAX_STRINGS;
+const MAX_STOPS: usize = tollgate_protocol::StopSearch::MAX_STRINGS;
 const MAX_STOP_BYTES: usize = tollgate_protocol::StopText::MAX_BYTES;
 
 /// Which endpoint was called. All but [`Text`](Self::Text) are chats.

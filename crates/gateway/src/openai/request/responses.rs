@@ -43,12 +43,11 @@ pub fn rewrite(fields: &mut Fields) -> Result<Value, ApiError> {
     }
     fields.put("messages", messages.into())?;
 
-    let wrap = |mut tool: Fields| {
-        require_function(&mut tool)?;
-        Ok(json!({"type": "function", "function": tool.into_value()}))
-    };
-    let tools = fields.list("tools")?.into_iter().map(wrap).collect::<Result<_, ApiError>>()?;
-    fields.put("tools", tools)?;
+    let mut tools = Vec::new();
+    for tool in fields.list("tools")? {
+        add_tool(&mut tools, tool)?;
+    }
+    fields.put("tools", tools.into())?;
     if let Some(mut text) = fields.object("text")? {
         if let Some(mut format) = text.object("format")? {
             let kind: String = format.require("type", "text, json_object or json_schema")?;
@@ -69,6 +68,49 @@ pub fn rewrite(fields: &mut Fields) -> Result<Value, ApiError> {
     }
     fields.rename("max_output_tokens", "max_tokens")?;
     Ok(Value::Object(repeated))
+}
+
+/// Each function of a namespace becomes a tool with a [longer name](qualified).
+fn add_tool(tools: &mut Vec<Value>, mut tool: Fields) -> Result<(), ApiError> {
+    let wrap = |tool: Fields| json!({"type": "function", "function": tool.into_value()});
+    match tool.peek("type").and_then(Value::as_str) {
+        // Codex offers this to every provider. It asks for OpenAI's index alone, of which the gateway has none.
+        Some("web_search") if tool.peek("external_web_access").is_some_and(|it| it == false) => {}
+        Some("namespace") => {
+            let namespace: String = tool.require("name", "a string")?;
+            let mut about = tool.take_filled::<String>("description", "a string")?;
+            for mut function in tool.list("tools")? {
+                require_function(&mut function)?;
+                let name: String = function.require("name", "a string")?;
+                function.put("name", qualified(&namespace, &name).into())?;
+                if let Some(about) = about.take() {
+                    let own: String = function.take("description", "a string")?.unwrap_or_default();
+                    function.put("description", format!("{namespace}: {about}\n\n{own}").into())?;
+                }
+                tools.push(wrap(function));
+            }
+            tool.finish_item()?;
+        }
+        _ => {
+            require_function(&mut tool)?;
+            tools.push(wrap(tool));
+        }
+    }
+    Ok(())
+}
+
+/// What the model calls a function of a namespace.
+fn qualified(namespace: &str, name: &str) -> String {
+    format!("{namespace}.{name}")
+}
+
+/// The namespace and the name of the function that the model has `called`, if one of a request's `tools` has it.
+pub fn in_namespace<'a>(tools: &'a Value, called: &str) -> Option<(&'a str, &'a str)> {
+    tools.as_array()?.iter().find_map(|tool| {
+        let namespace = tool["name"].as_str()?;
+        let mut names = tool["tools"].as_array()?.iter().filter_map(|it| it["name"].as_str());
+        Some((namespace, names.find(|name| qualified(namespace, name) == called)?))
+    })
 }
 
 /// `chat` with the text that follows a call in that call's turn, where the model wrote it. None if it has no such text.
@@ -107,8 +149,11 @@ fn add_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError>
             messages.push(json!({"role": role, "content": take_text(&mut item, "content")?}));
         }
         "function_call" => {
+            let namespace = item.take_filled::<String>("namespace", "a string")?;
             let mut string = |name| item.require::<String>(name, "a string");
-            let function = json!({"name": string("name")?, "arguments": string("arguments")?});
+            let name = string("name")?;
+            let name = namespace.map(|it| qualified(&it, &name)).unwrap_or(name);
+            let function = json!({"name": name, "arguments": string("arguments")?});
             let call = json!({"id": string("call_id")?, "function": function});
             // A turn's text and each of its calls are separate items.
             if messages.last().is_none_or(|last| last["role"] != "assistant") {
@@ -126,6 +171,7 @@ fn add_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError>
             messages.push(json!({"role": "tool", "tool_call_id": id, "content": content}));
             // The call has the same name.
             item.take::<String>("name", "a string")?;
+            item.take::<String>("namespace", "a string")?;
         }
         _ => return Err(item.invalid("type", TYPES)),
     }

@@ -31,6 +31,8 @@ pub struct Tool {
     pub name: String,
     pub parameters: Value,
     pub is_strict: bool,
+    /// The parameters that take a string. A call in XML does not say which do.
+    pub texts: Vec<String>,
 }
 
 /// All that the model is told of tools. See [`Conversation`](tollgate_model_import::Conversation).
@@ -114,7 +116,7 @@ impl Tools {
             let is_held = self.is_forced || tool.is_strict;
             (tool.name.clone(), is_held.then(|| tool.parameters.clone()))
         };
-        let CallFormat { open, middle, between, close } = format.clone();
+        let CallFormat { open, middle, between, close, .. } = format.clone();
         let is_parallel = self.is_parallel;
         let tools = self.callable.iter().map(held).collect();
         Some(Constraint::Calls(Calls {
@@ -151,9 +153,21 @@ fn tool(mut fields: Fields, described: &mut Described) -> Result<Tool, ApiError>
     if let Some(examples) = function.take_filled::<Vec<Value>>("input_examples", "a list")? {
         described.examples.insert(name.clone(), Value::from(examples).into());
     }
-    let tool = Tool { name, parameters, is_strict: function.flag("strict")? };
+    // The model is told of every tool from the start.
+    function.flag("defer_loading")?;
+    let properties = parameters["properties"].as_object().into_iter().flatten();
+    let texts = properties.filter(|it| takes_text(it.1)).map(|it| it.0.clone()).collect();
+    let tool = Tool { name, parameters, is_strict: function.flag("strict")?, texts };
     function.finish_item()?;
     fields.finish_item().map(|()| tool)
+}
+
+fn takes_text(schema: &Value) -> bool {
+    let list = |name: &str| schema[name].as_array().into_iter().flatten();
+    schema["type"] == "string"
+        || list("type").any(|it| it == "string")
+        || list("enum").chain([&schema["const"]]).any(Value::is_string)
+        || list("anyOf").chain(list("oneOf")).any(takes_text)
 }
 
 pub fn require_function(tool: &mut Fields) -> Result<(), ApiError> {

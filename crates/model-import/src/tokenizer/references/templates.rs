@@ -111,14 +111,12 @@ fn the_format_of_calls_is_learnt_from_real_templates() {
         middle: r#"", "parameters": "#.to_owned(),
         between: None,
         close: "}".to_owned(),
+        is_xml: false,
     };
     assert_eq!(learn("meta-llama-Llama-3.1-8B-Instruct.jinja"), Some(llama));
-    // One has no tools, one writes arguments as XML, and one writes each call's id.
-    for name in [
-        "google-gemma-2-2b-it.jinja",
-        "Qwen3-Coder.jinja",
-        "mistralai-Mistral-Nemo-Instruct-2407.jinja",
-    ] {
+    assert!(learn("Qwen3-Coder.jinja").unwrap().is_xml);
+    // One has no tools, and one writes each call's id.
+    for name in ["google-gemma-2-2b-it.jinja", "mistralai-Mistral-Nemo-Instruct-2407.jinja"] {
         assert_eq!(learn(name), None, "{name}");
     }
 }
