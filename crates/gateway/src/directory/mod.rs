@@ -6,6 +6,7 @@
 
 mod affinity;
 mod draw;
+mod pace;
 mod quota;
 mod reputation;
 #[cfg(test)]
@@ -29,6 +30,8 @@ use tollgate_protocol::{
 pub use self::affinity::Conversation;
 use self::affinity::{Affinities, fixed_draw};
 use self::draw::{Draw, Standing};
+use self::pace::Pace;
+pub use self::pace::Stopwatch;
 use self::reputation::Reputation;
 use crate::buyer::{Listing, OtherPrompts, Route, Service};
 
@@ -79,6 +82,7 @@ struct Entry {
     /// A timeout counts as a step proof does, since a cheater can always choose to go silent.
     has_been_overturned: bool,
     reputation: Reputation,
+    pace: Option<Pace>,
 }
 
 /// Why a purchase has no server to go to.
@@ -90,6 +94,9 @@ pub enum NoRoute {
     /// All that it lists are shunned.
     #[error("every server of this model has had an answer overturned; name one to use it anyway")]
     AllShunned,
+    /// The request has ruled out all the others.
+    #[error("`provider.ignore` and `provider.max_price` leave no server")]
+    AllExcluded,
     /// The list of names is empty.
     #[error("name at least one server, or leave `only` out")]
     NoneNamed,
@@ -106,10 +113,26 @@ pub enum NoRoute {
 pub struct Ranking {
     /// Names or keys, the most wanted first. One that does not name a single listed server is passed over.
     pub order: Arc<[String]>,
-    /// Whether the other servers come in the order of their prices.
-    pub is_by_price: bool,
+    /// What orders the other servers, if not the lot.
+    pub sort: Option<Sort>,
+    /// The names or keys of servers that it never wants.
+    pub ignored: Arc<[String]>,
+    /// Nor does it want one that asks more than this.
+    pub max_price: Option<Tariff>,
     /// Set if its server may have its prefix from an earlier request, or keep it for a later one.
     pub conversation: Option<Conversation>,
+}
+
+/// What makes a server the best. One whose pace is not known counts as the fastest, so that it is measured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sort {
+    /// The lowest price for this answer.
+    Price,
+    /// The shortest time to a first token.
+    Latency,
+    /// The most tokens a second.
+    Throughput,
 }
 
 /// One purchase's [`Route`]. Each server is drawn when it is needed, on what is known by then.
@@ -119,7 +142,8 @@ pub struct Lottery {
     named: Option<Vec<PartyKey>>,
     /// The place of each server that its request has [ranked](Ranking).
     ranks: BTreeMap<PartyKey, usize>,
-    is_by_price: bool,
+    sort: Option<Sort>,
+    max_price: Option<Tariff>,
     conversation: Option<Conversation>,
     shunned: Vec<PartyKey>,
     lengths: Lengths,
@@ -132,6 +156,7 @@ pub struct Lottery {
     tolerance: f64,
     /// How long the first server that sent a token took over it.
     pub first_token_after: Arc<OnceLock<Duration>>,
+    sale: Arc<OnceLock<(PartyKey, Duration)>>,
     /// The answer's id, and the lengths of its task, if an earlier try bought it under another.
     pub earlier_answer: Arc<Mutex<Option<(AnswerId, Lengths)>>>,
     /// See [`Route::other_prompts`].
@@ -174,7 +199,9 @@ impl Directory {
             directory: self.clone(),
             named,
             ranks: BTreeMap::new(),
-            is_by_price: false,
+            sort: None,
+            max_price: None,
+            sale: Arc::default(),
             conversation: None,
             shunned,
             lengths,
@@ -240,6 +267,7 @@ impl Directory {
         let Some(offer) = offer.filter(is_wanted) else { return false };
         let listing = Listing { server: key, endpoint: offer.endpoint, tariff: offer.tariff };
         let entry = Entry {
+            pace: entries.get(&key).and_then(|old| old.pace),
             reputation: match entries.remove(&key) {
                 Some(old) => old.into_reputation(&listing, offer_version, now),
                 None => Reputation::new(now),
@@ -332,6 +360,7 @@ impl State {
         let affordable = move |lengths| {
             self.candidates(lottery.named.as_deref()).filter(move |Entry { listing, .. }| {
                 !lottery.shunned.contains(&listing.server)
+                    && lottery.max_price.is_none_or(|most| most.covers(listing.tariff))
                     && lottery.budget.is_none_or(|budget| listing.tariff.price(lengths) <= budget)
             })
         };
@@ -427,22 +456,41 @@ impl Lottery {
         state.candidates_of(self).map(|entry| entry.listing.tariff.price(self.lengths)).max()
     }
 
-    /// The same route, on which servers come in the order of `ranking`.
-    pub fn ranked(self, ranking: &Ranking) -> Self {
+    /// The same route, on which servers come in the order of `ranking`, but for those that it rules out.
+    pub fn ranked(mut self, ranking: &Ranking) -> Self {
         let state = self.directory.state.lock();
         let found = ranking.order.iter().enumerate().rev();
         let ranks =
             found.filter_map(|(place, name)| Some((state.find(name).ok()?, place))).collect();
+        for name in ranking.ignored.iter() {
+            self.shunned.extend(name.parse::<PartyKey>());
+            self.shunned
+                .extend(state.listed().filter(|it| it.name == *name).map(|it| it.listing.server));
+        }
         drop(state);
-        let Ranking { is_by_price, conversation, .. } = *ranking;
+        let Ranking { sort, max_price, conversation, .. } = *ranking;
         // With a new tolerance at each turn, a server that is in any doubt would lose its conversations now and then.
         let tolerance = conversation.map_or(self.tolerance, |it| fixed_draw(&it, b"tolerance"));
-        Self { ranks, is_by_price, conversation, tolerance, ..self }
+        Self { ranks, sort, max_price, conversation, tolerance, ..self }
     }
 
-    fn rank(&self, Entry { listing, .. }: &Entry) -> (usize, Option<Credits>) {
+    fn rank(&self, Entry { listing, pace, .. }: &Entry) -> (usize, Option<u128>) {
         let place = self.ranks.get(&listing.server).copied().unwrap_or(usize::MAX);
-        (place, self.is_by_price.then(|| listing.tariff.price(self.lengths)))
+        let measure = |sort| match sort {
+            Sort::Price => Some(listing.tariff.price(self.lengths).0.into()),
+            Sort::Latency => Some(pace.filter(Pace::is_recent)?.first_token.as_nanos()),
+            Sort::Throughput => Some(pace.filter(Pace::is_recent)?.each_token.as_nanos()),
+        };
+        (place, self.sort.and_then(measure))
+    }
+
+    /// What tells the directory how fast its server has been.
+    pub fn stopwatch(&self) -> Stopwatch {
+        Stopwatch {
+            directory: self.directory.clone(),
+            first_token_after: self.first_token_after.clone(),
+            sale: self.sale.clone(),
+        }
     }
 
     /// The same route, without the servers that ask more than `budget`.
@@ -509,6 +557,7 @@ impl Route for Lottery {
             self.failed.lock().insert(server);
         }
         if service == Service::Sold {
+            _ = self.sale.set((server, took));
             let kept = 1.0 - 1.0 / f64::from(CRUSH);
             entries.values_mut().for_each(|entry| entry.reputation.recent_sales *= kept);
         }

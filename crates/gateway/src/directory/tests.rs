@@ -113,8 +113,8 @@ async fn a_ranked_route_takes_the_named_servers_first_and_then_the_cheapest() {
     share_from(&directory, 0);
     let ranking = Ranking {
         order: ["absent", "1"].map(String::from).into(),
-        is_by_price: true,
-        conversation: None,
+        sort: Some(Sort::Price),
+        ..Ranking::default()
     };
     for _ in 0..20 {
         let route = directory.route(None, LENGTHS).unwrap().ranked(&ranking);
@@ -555,4 +555,25 @@ async fn an_idle_gateway_checks_on_one_server_and_so_learns_when_all_have_gone()
     assert_eq!(check(false), (1, 9));
     advance(CHECK_ALL_AFTER - CHECK_ONE_AFTER).await;
     assert_eq!(check(false), (9, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sorted_route_measures_each_server_and_then_takes_the_fastest_for_a_while() {
+    let directory = market((0..3).map(|no| server(no, 2, STAKE)));
+    share_from(&directory, 0);
+    let buy = |sort| {
+        let ranking = Ranking { sort: Some(sort), ..Ranking::default() };
+        let route = directory.route(None, LENGTHS).unwrap().ranked(&ranking);
+        let listing = route.next(&[]).unwrap();
+        let (first_ms, whole_ms) = [(50, 900), (10, 800), (90, 200)][number(&listing)];
+        route.began(Duration::from_millis(first_ms));
+        route.ended(listing.server, Service::Sold, Duration::from_millis(whole_ms));
+        route.stopwatch().stop(20);
+        number(&listing)
+    };
+    for _ in 0..2 {
+        assert_eq!(BTreeSet::from([Sort::Latency; 3].map(buy)).len(), 3);
+        assert_eq!([Sort::Latency, Sort::Throughput, Sort::Latency].map(buy), [1, 2, 1]);
+        tokio::time::advance(Duration::from_secs(301)).await;
+    }
 }

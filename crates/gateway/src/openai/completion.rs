@@ -464,6 +464,7 @@ async fn buy(
     let is_abandoned = purchase.early_end.is_abandoned.clone();
     let stop_tokens = purchase.stop.clone();
     let max_tokens = purchase.max_tokens;
+    let stopwatch = purchase.servers.stopwatch();
     let (id, mut result) = buyer.make(purchase, is_retry, || waiting.strong_count() > 0).await;
     let id =
         earlier.lock().map(|it| it.0).filter(|it| it.purchase() == id.purchase()).unwrap_or(id);
@@ -478,6 +479,7 @@ async fn buy(
     }
     match &result {
         Ok(Bought { output, .. }) => {
+            stopwatch.stop(output.len() as u32);
             let has_ended = output.len() >= max_tokens as usize
                 || output.last().is_some_and(|last| stop_tokens.contains(last));
             note_outcome(

@@ -20,7 +20,7 @@ use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
 use crate::books::Nonce;
 use crate::books::{Demand, PurchaseHold, Reservation, divide};
 use crate::buyer::{Failure, JUDGE_PATIENCE};
-use crate::directory::Lottery;
+use crate::directory::{Lottery, NoRoute, Ranking};
 
 /// A purchase with a default limit holds credits for so many tokens from the start, which no faster one can take.
 const ASSURED_TOKENS: u32 = 384;
@@ -55,6 +55,10 @@ impl<'a> Pricing<'a> {
         let Model { buyer, directory, .. } = self.model;
         let servers =
             directory.route(self.request.only.as_deref(), lengths)?.ranked(&self.request.ranking);
+        let Ranking { ignored, max_price, .. } = &self.request.ranking;
+        if (max_price.is_some() || !ignored.is_empty()) && servers.lowest_price().is_none() {
+            return Err(NoRoute::AllExcluded.into());
+        }
         let audit = self.terms.map(|it| tollgate_rules::audit_price(it, buyer.manifest(), lengths));
         let audit = audit.unwrap_or_default();
         let [least, most] = [servers.lowest_live_price(), servers.highest_price()]

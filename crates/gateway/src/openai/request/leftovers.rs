@@ -95,9 +95,6 @@ pub fn objection(name: &str, value: &Value) -> Option<&'static str> {
                 if allows("int8") && allows("int4") { value.clone() } else { Value::Null };
             (neutral, "a model's name fixes its weights, of 8 or 4 bits; allow both int8 and int4")
         }
-        "ignore" | "max_price" => {
-            (Value::Null, "use `provider.only`, or the gateway's --max-price")
-        }
         // An empty schema asks for JSON, so an unknown field is not harmless for being empty.
         "extra_body" | "models" | "documents" => (Value::Null, "the gateway has no such setting"),
         _ => return Some("the gateway does not know it, and it might change the answer"),

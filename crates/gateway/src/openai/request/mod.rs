@@ -6,6 +6,7 @@ mod bounds;
 mod fields;
 mod leftovers;
 mod messages;
+mod provider;
 mod responses;
 mod steering;
 mod tools;
@@ -203,7 +204,7 @@ impl Request {
         let max_tokens = max_tokens(&mut fields)?;
         let cache_salt = fields.take::<Value>("cache_salt", "a string")?;
         let (seed, written_seed) = seed(&mut fields)?;
-        let (only, mut ranking) = servers(&mut fields)?;
+        let (only, mut ranking) = provider::servers(&mut fields)?;
         ranking.conversation = named_conversation(&mut fields)?;
         let request = Self {
             endpoint,
@@ -328,36 +329,6 @@ fn include_usage(fields: &mut Fields) -> Result<bool, ApiError> {
     let Some(mut options) = fields.object("stream_options")? else { return Ok(false) };
     let is_wanted = options.flag("include_usage")?;
     options.finish().map(|()| is_wanted)
-}
-
-/// The servers that may be used, and which to try first. OpenRouter's `order` allows others, unless fallbacks are off.
-fn servers(fields: &mut Fields) -> Result<(Option<Vec<String>>, Ranking), ApiError> {
-    const EXPECTED: &str = "a list of servers' names or keys";
-    const SORTS: &str =
-        "`price` or left out, since the gateway knows no server's latency or throughput";
-    let Some(mut provider) = fields.object("provider")? else { return Ok(Default::default()) };
-    let only: Option<Vec<String>> = provider.take_filled("only", EXPECTED)?;
-    let order: Option<Vec<String>> = provider.take_filled("order", EXPECTED)?;
-    let sort: Option<Value> = provider.take_filled("sort", SORTS)?;
-    if sort.as_ref().is_some_and(|sort| sort.get("by").unwrap_or(sort) != "price") {
-        return Err(provider.invalid("sort", SORTS));
-    }
-    let has_fallbacks = provider.take("allow_fallbacks", "true or false")?.unwrap_or(true);
-    let only = match (only, order.clone().filter(|_| !has_fallbacks)) {
-        (Some(_), Some(_)) => return Err(provider.invalid("order", "left out if `only` is given")),
-        (None, None) if sort.is_some() && !has_fallbacks => {
-            return Err(
-                provider.invalid("allow_fallbacks", "true beside `sort`, unless servers are named")
-            );
-        }
-        (only, order) => only.or(order),
-    };
-    let ranking = Ranking {
-        order: order.unwrap_or_default().into(),
-        is_by_price: sort.is_some(),
-        conversation: None,
-    };
-    provider.finish().map(|()| (only, ranking))
 }
 
 /// OpenAI's name for the requests that begin alike, or else OpenRouter's.

@@ -96,7 +96,8 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"max_tokens": 1, "max_completion_tokens": 2}), "max_tokens"),
         (json!({"provider": {"zdr": true}}), "provider.zdr"),
         (json!({"provider": {"quantizations": ["fp32", "int8"]}}), "provider.quantizations"),
-        (json!({"provider": {"sort": "latency"}}), "provider.sort"),
+        (json!({"provider": {"sort": "beauty"}}), "provider.sort"),
+        (json!({"provider": {"max_price": {"prompt": -1}}}), "provider.max_price.prompt"),
         (
             json!({"provider": {"sort": "price", "allow_fallbacks": false}}),
             "provider.allow_fallbacks",
