@@ -17,10 +17,11 @@ use anyhow::{anyhow, ensure};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{Credits, Identity};
+use tollgate_protocol::{Credits, Identity, PartyKey};
 use tollgate_wire::{check_secret, decode_text, read_key, read_text};
 
 pub use self::file::Entry;
+use crate::books::customers::{Customer, Terms};
 pub use crate::buyer::Denial;
 use crate::disk;
 
@@ -43,9 +44,35 @@ pub struct ApiKey {
     pub name: String,
     /// Who signs and pays.
     pub user: Identity,
-    /// The most that it may spend.
+    /// The most that it may ever have spent.
     pub limit: Option<Credits>,
+    /// The part of that which it had spent when its limit was last reset.
+    pub spent_before: Credits,
+    /// For a customer's key, the name of the file's key that has made it, and on what terms.
+    pub(crate) issue: Option<(String, Terms)>,
     hash: KeyHash,
+}
+
+impl ApiKey {
+    fn of_file(hash: KeyHash, name: String, user: Identity, limit: Option<Credits>) -> Self {
+        Self { name, user, limit, spent_before: Credits::ZERO, issue: None, hash }
+    }
+
+    /// Whether it can spend the whole balance. Only then may it see that, or make other keys.
+    pub fn is_manager(&self) -> bool {
+        self.limit.is_none() && self.issue.is_none()
+    }
+
+    /// Whether it may buy from the model with this name.
+    pub fn may_use(&self, model: &str) -> bool {
+        let allowed = self.issue.as_ref().and_then(|(_, terms)| terms.models.as_ref());
+        allowed.is_none_or(|it| it.iter().any(|name| name == model))
+    }
+
+    /// Its limit for the present period.
+    pub fn allowance(&self) -> Option<Credits> {
+        self.limit.map(|limit| limit - self.spent_before)
+    }
 }
 
 /// A gateway's API keys. Clones are the same keys.
@@ -54,6 +81,8 @@ pub struct ApiKeys(Arc<Shared>);
 
 struct Shared {
     keys: RwLock<KeySet>,
+    /// The customers' keys, each as the books had it at its last request here.
+    customers: RwLock<BTreeMap<KeyHash, Arc<ApiKey>>>,
     source: Option<Source>,
 }
 
@@ -61,6 +90,8 @@ struct Shared {
 struct KeySet {
     valid: BTreeMap<KeyHash, Arc<ApiKey>>,
     suspended: BTreeMap<KeyHash, Arc<ApiKey>>,
+    /// The hash of a key that may make others, by its user and its name.
+    managers: BTreeMap<(PartyKey, String), KeyHash>,
     /// How many users the valid keys have.
     users: usize,
     first_user: Option<Identity>,
@@ -102,7 +133,9 @@ impl ApiKeys {
             is_reload_due: false.into(),
             has_problems: false.into(),
         };
-        Ok(Self(Shared { keys: keys.into(), source: Some(source) }.into()))
+        Ok(Self(
+            Shared { keys: keys.into(), customers: RwLock::default(), source: Some(source) }.into(),
+        ))
     }
 
     /// Waits until the keys are those of the file as it is now.
@@ -149,10 +182,44 @@ impl ApiKeys {
     }
 
     fn find_by_hash(&self, hash: KeyHash) -> Result<Arc<ApiKey>, Denial> {
+        let customer = self.0.customers.read().get(&hash).cloned();
+        if let Some(key) = customer
+            && let Some((manager, _)) = &key.issue
+        {
+            return self.manager(key.user.key(), manager).map(|_| key.clone());
+        }
         let keys = self.0.keys.read();
         let denial =
             if keys.suspended.contains_key(&hash) { Denial::Suspended } else { Denial::Unknown };
         keys.valid.get(&hash).cloned().ok_or(denial)
+    }
+
+    fn manager(&self, user: PartyKey, name: &str) -> Result<Arc<ApiKey>, Denial> {
+        let hash = self.0.keys.read().managers.get(&(user, name.to_owned())).copied();
+        self.find_by_hash(hash.ok_or(Denial::Unknown)?)
+    }
+
+    /// Takes what the books now have under this `hash`.
+    pub(crate) fn note_customer(&self, hash: KeyHash, customer: Option<Customer>) {
+        let key =
+            customer.and_then(|Customer { key_name, manager, terms, spent_before, .. }| {
+                let user = self.manager(manager.user, &manager.key_name).ok()?.user.clone();
+                let spent_before = spent_before.unwrap_or_default();
+                let limit = terms.limit.map(|it| it + spent_before);
+                Some(ApiKey {
+                    name: key_name,
+                    user,
+                    limit,
+                    spent_before,
+                    issue: Some((manager.key_name, terms)),
+                    hash,
+                })
+            });
+        let mut customers = self.0.customers.write();
+        match key {
+            Some(key) => customers.insert(hash, key.into()),
+            None => customers.remove(&hash),
+        };
     }
 
     /// The user of each key.
@@ -181,10 +248,10 @@ impl FromIterator<(String, Identity)> for ApiKeys {
     fn from_iter<I: IntoIterator<Item = (String, Identity)>>(users: I) -> Self {
         let key = |(api_key, user): (String, _)| {
             let hash = hash(&api_key);
-            (hash, ApiKey { name: default_name(&api_key), user, limit: None, hash }.into())
+            (hash, ApiKey::of_file(hash, default_name(&api_key), user, None).into())
         };
         let keys = KeySet::new(users.into_iter().map(key).collect());
-        Self(Shared { keys: keys.into(), source: None }.into())
+        Self(Shared { keys: keys.into(), customers: RwLock::default(), source: None }.into())
     }
 }
 
@@ -289,7 +356,7 @@ impl LastRead {
                     self.identities.insert(key_file, user.clone());
                     let name = name.unwrap_or_else(|| default_name(&api_key));
                     let hash = hash(&api_key);
-                    valid.insert(hash, ApiKey { name, user, limit, hash }.into());
+                    valid.insert(hash, ApiKey::of_file(hash, name, user, limit).into());
                 }
                 Err(error) => problems.push(format!("line {line}: {error}")),
             }
@@ -301,7 +368,9 @@ impl LastRead {
 impl KeySet {
     fn new(valid: BTreeMap<KeyHash, Arc<ApiKey>>) -> Self {
         let users = BTreeSet::from_iter(valid.values().map(|key| key.user.key())).len();
-        Self { valid, suspended: BTreeMap::new(), users, first_user: None }
+        let managers = valid.values().filter(|key| key.is_manager());
+        let managers = managers.map(|key| ((key.user.key(), key.name.clone()), key.hash)).collect();
+        Self { valid, suspended: BTreeMap::new(), managers, users, first_user: None }
     }
 }
 
@@ -309,7 +378,7 @@ fn stamp(path: &Path) -> Option<Stamp> {
     fs::metadata(path).ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
 }
 
-fn hash(api_key: &str) -> KeyHash {
+pub(crate) fn hash(api_key: &str) -> KeyHash {
     blake3::hash(api_key.as_bytes()).into()
 }
 

@@ -4,6 +4,7 @@
 //! transaction on a `Database`, which is an SQLite file or PostgreSQL in production, and [`Memory`] in the simulator.
 
 mod balances;
+pub(crate) mod customers;
 mod follow;
 mod holds;
 pub mod keyless;

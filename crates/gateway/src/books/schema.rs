@@ -17,6 +17,8 @@ pub const TABLES: &[&str] = &[
     include_str!("keyless.sql"),
     // What outlasts the judge's retention.
     include_str!("proofs.sql"),
+    // The API keys that are in no file.
+    include_str!("customers.sql"),
 ];
 
 /// Format 2 listed each changed row, for a spare copy of the books to follow.

@@ -21,7 +21,8 @@ use super::{Result, Row, Sql, leases, logprobs, params};
 /// Tables whose rows are copied as they are, but for any numbers of their own. Each comes with its rows in a page, if
 /// it has an `id` to page by. What requests under way hold is left behind, and so are the purchases with no
 /// `Idempotency-Key`, which the source may yet send.
-const PLAIN_TABLES: [(&str, Option<u32>); 7] = [
+const PLAIN_TABLES: [(&str, Option<u32>); 8] = [
+    ("customers", None),
     ("requests", Some(1000)),
     ("proofs", Some(50)),
     ("signed_tokens", None),
@@ -201,6 +202,10 @@ impl<S: Store> Transfer<'_, S> {
                 }
             }
         }
+
+        let revoked = from.query("SELECT hash FROM customers WHERE is_revoked", params![])?;
+        let revoke = "UPDATE customers SET is_revoked = true WHERE hash = ?1";
+        self.copy(&revoked, |to, row| to.execute(revoke, params![row.get::<Vec<u8>>(0)?]))?;
 
         // What was spent on rows that have been pruned counts once if both sets of books have had it.
         let pruned = from

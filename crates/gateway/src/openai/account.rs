@@ -137,7 +137,14 @@ pub async fn credits(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    let user = gateway.user(&headers)?.key();
+    let key = auth::api_key(&gateway.api_keys, &headers)?;
+    let user = key.user.key();
+    if !key.is_manager() {
+        let _place = gateway.admit(user)?;
+        let spent = gateway.purchase_log.spent(spender(&key)).await?;
+        let left = key.limit.map(|limit| limit - spent.min(limit));
+        return Ok(Json(json!({"object": "credits", "balance": left, "escrowed": null})));
+    }
     let account = ask(&gateway, user, gateway.client.account(user)).await?;
     let Funds { balance, escrowed, .. } = account.map(|it| it.funds).unwrap_or_default();
     Ok(Json(json!({"object": "credits", "balance": balance, "escrowed": escrowed})))

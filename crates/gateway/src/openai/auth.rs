@@ -8,14 +8,23 @@ use axum::middleware::Next;
 use axum::response::Response;
 
 use super::error::ApiError;
+use super::{Gateway, keys};
 use crate::api_keys::{ApiKey, ApiKeys, Denial};
 
-/// Holds a request until the keys are those of their file.
-pub async fn refresh_keys(State(keys): State<ApiKeys>, request: Request, next: Next) -> Response {
-    if secrets(request.headers()).next().is_some() {
-        keys.refresh().await;
+/// Holds a request until the keys are those of their file, and its own is as the books have it.
+pub async fn refresh_keys(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let secrets = Vec::from_iter(secrets(request.headers()).map(str::to_owned));
+    if !secrets.is_empty() {
+        gateway.api_keys.refresh().await;
     }
-    next.run(request).await
+    for secret in secrets {
+        keys::look_up(&gateway, &secret).await?;
+    }
+    Ok(next.run(request).await)
 }
 
 pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiError> {

@@ -438,7 +438,7 @@ async fn route(
     }
     let Quote { servers, audit, least, .. } = pricing.quote_shortest(lengths)?;
     if available < least {
-        return Err(ApiError::unfunded(least, available));
+        return Err(payer.unfunded(least, available));
     }
     payer.limit_to(available);
     Ok(servers.within(available - audit))

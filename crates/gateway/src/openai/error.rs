@@ -123,8 +123,11 @@ impl ApiError {
     }
 
     /// A 402, for a request that has ordered nothing.
-    pub fn unfunded(needed: Credits, available: Credits) -> Self {
-        let lack = Decline::Unfunded { needed, available };
+    pub fn unfunded(needed: Credits, available: Option<Credits>) -> Self {
+        let lack = match available {
+            Some(available) => Decline::Unfunded { needed, available }.to_string(),
+            None => format!("this request can cost {needed}, which its API key's payer lacks"),
+        };
         let message = format!("{lack}; lower max_tokens, or ask the operator for credits");
         Self::new(StatusCode::PAYMENT_REQUIRED, "insufficient_quota", message)
     }
@@ -149,7 +152,10 @@ impl ApiError {
     fn of_decline(decline: &Decline) -> Self {
         let retry_after = decline.retry_after();
         match decline {
-            Decline::Unfunded { .. } => Self::unavailable("unserved", decline),
+            // Its numbers would show a limited key its payer's balance.
+            Decline::Unfunded { .. } => {
+                Self::unavailable("unserved", "the server found the balance short")
+            }
             Decline::Capped { .. } => Self { retry_after, ..Self::rate_limited(decline) },
             Decline::Busy { .. } => {
                 Self { retry_after, ..Self::unavailable("overloaded", decline) }

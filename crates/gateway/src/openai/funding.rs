@@ -174,7 +174,7 @@ impl<'a> Pricing<'a> {
             self.hold(payer.user().key(), all.iter().map(|it| it.0).collect(), need).await?;
         if let Some(balance) = hold.short_balance {
             if balance < need.least {
-                return Err(ApiError::unfunded(need.least, balance));
+                return Err(payer.unfunded(need.least, balance));
             }
             payers.iter_mut().zip(parts(balance)).for_each(|(payer, part)| payer.limit_to(part));
         }

@@ -48,7 +48,7 @@ fn is_fit(id: &HeaderValue) -> bool {
 
 fn preflight(request: &Request) -> Response {
     let allowed = [
-        (ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"),
+        (ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE"),
         (ACCESS_CONTROL_MAX_AGE, "86400"),
         (VARY, "access-control-request-headers"),
     ];

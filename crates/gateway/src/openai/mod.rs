@@ -18,6 +18,7 @@ mod idempotency;
 mod input;
 mod intake;
 mod keep_alive;
+mod keys;
 mod logprobs;
 mod models;
 mod other_prompts;
@@ -236,11 +237,13 @@ impl Gateway {
             .route("/v1/usage", get(usage::totals))
             .route("/v1/usage.csv", get(usage::export))
             .route("/v1/credits", get(account::credits))
+            .route("/v1/keys", get(keys::list).post(keys::create))
+            .route("/v1/keys/{id}", get(keys::show).delete(keys::revoke))
             .method_not_allowed_fallback(async |method, uri| {
                 no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
             })
             .fallback(async |method, uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
-            .layer(from_fn_with_state(self.api_keys.clone(), auth::refresh_keys))
+            .layer(from_fn_with_state(self.clone(), auth::refresh_keys))
             .layer(from_fn(headers::add))
             .with_state(self)
     }
@@ -309,10 +312,12 @@ async fn complete(
     let owner = Owner::Party(key.user.key());
     let connection = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
     let place = gateway.admit(key.user.key())?;
+    keys::count_request(&gateway, &key).await?;
     let body = read_body(body).await?;
     let call = Call::new(key, endpoint, &headers, &body);
     let (prepared, keyed) = intake::prepare(&gateway, endpoint, &call, &body).await?;
     drop(body);
+    keys::check_model(&call.api_key, &prepared.request().model)?;
     let payer = Payer::new(&call, &headers, &prepared);
     let request = prepared.request();
     // A stream that fails before its first token has no answer, so this reply's id is never shown.
@@ -346,8 +351,9 @@ async fn models(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    gateway.user(&headers)?;
-    let data = Vec::from_iter(gateway.models.iter().map(|model| model.describe()));
+    let key = auth::api_key(&gateway.api_keys, &headers)?;
+    let allowed = gateway.models.iter().filter(|model| key.may_use(&model.manifest().name));
+    let data = Vec::from_iter(allowed.map(|model| model.describe()));
     let [first_id, last_id] = [data.first(), data.last()].map(|it| it.map(|model| &model["id"]));
     Ok(Json(json!({"object": "list", "data": data, "has_more": false,
         "first_id": first_id, "last_id": last_id})))

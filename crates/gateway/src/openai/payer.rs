@@ -129,6 +129,11 @@ impl Payer {
         other.map_or(Ok(()), |by| Err(ApiError::of_purchase(by, &Failure::Spent { by })))
     }
 
+    /// A 402. Only a key that could spend the whole balance is told what that is.
+    pub fn unfunded(&self, needed: Credits, available: Credits) -> ApiError {
+        ApiError::unfunded(needed, self.key.is_manager().then_some(available))
+    }
+
     /// Lowers its share to `credits`.
     pub fn limit_to(&mut self, credits: Credits) {
         self.share = Some(self.share.map_or(credits, |share| share.min(credits)));
@@ -146,6 +151,7 @@ impl Payer {
         match reserved.map_err(|_| Unrecorded::OverLimit)?? {
             Ok(reservations) => Ok(reservations),
             Err(OverLimit { left }) => {
+                let limit = limit - self.key.spent_before;
                 let least: Credits = demands.iter().map(|it| it.least).sum();
                 let message = format!(
                     "this request can cost {least}, and its API key has {left} left of a limit of {limit}; \

@@ -128,6 +128,11 @@ impl Fields {
         self.finish_by(objection_in_item)
     }
 
+    /// Fails if any field is left over.
+    pub fn finish_exactly(self) -> Result<(), ApiError> {
+        self.finish_by(|_, _| Some("the gateway does not know it"))
+    }
+
     fn finish_by(
         self,
         objection: fn(&str, &Value) -> Option<&'static str>,

@@ -21,7 +21,7 @@ use tollgate_protocol::{Token, WantedLogprobs};
 
 use self::body::Room;
 pub use self::body::read_schema;
-use self::fields::Fields;
+pub use self::fields::Fields;
 pub use self::messages::day_before_now;
 pub use self::responses::{in_namespace, with_turns_joined};
 pub use self::tools::Tools;
