@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use tollgate_protocol::{AnswerId, Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
+use super::access_log::Entry;
 use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
 use super::error::{ApiError, REJECTED};
@@ -72,6 +73,7 @@ pub struct Completion {
     /// The echo, until it has been sent.
     unsent: String,
     steering: Vec<u32>,
+    entry: Arc<Entry>,
 }
 
 /// A balance that ruled servers out. It may have been in an answer that is then refunded.
@@ -159,6 +161,7 @@ impl Completion {
             earlier_answer: purchase.servers.earlier_answer.clone(),
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
+            entry: payer.entry.clone(),
             unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
             purchase: tokio::spawn(buy(
                 gateway.clone(),
@@ -204,7 +207,9 @@ impl Completion {
             let (mut completion, first) = state?;
             let step = match first {
                 Some(first) => Ok(first),
-                None => completion.step().await,
+                None => {
+                    completion.step().await.inspect_err(|it| completion.entry.note_error(it.code))
+                }
             };
             let (events, is_over) =
                 step.unwrap_or_else(|error| (vec![completion.reply.failure(&error)], true));
@@ -497,6 +502,7 @@ async fn buy(
         result = Err(Failure::Unrecorded(Unrecorded::Unavailable));
     }
     (gateway.on_purchase)(&result);
+    result.as_ref().ok().inspect(|bought| logged.payer.entry.note_answer(bought, prompt_tokens));
     (id, result)
 }
 

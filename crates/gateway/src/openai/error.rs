@@ -33,6 +33,10 @@ pub struct ApiError {
     pub retry_after: Option<Duration>,
 }
 
+/// What a response that is an error carries, for the log.
+#[derive(Clone, Copy)]
+pub struct ErrorCode(pub &'static str);
+
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
         Self { status, code, message: message.to_string(), param: None, retry_after: None }
@@ -243,6 +247,7 @@ impl IntoResponse for ApiError {
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        response.extensions_mut().insert(ErrorCode(self.code));
         response
     }
 }

@@ -3,6 +3,7 @@
 //! To follow a request, read `request` (its fields), `input` (its tokens), `idempotency` (whether it is a
 //! retry), `completion` (its purchase), `reply` (its response) and `dispatch` (whether that was sent).
 
+mod access_log;
 mod account;
 mod auth;
 mod budget;
@@ -45,6 +46,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use futures::FutureExt;
 use serde_json::{Value, json};
 use tokio::sync::{Semaphore, watch};
 use tollgate_cancel::Waiter;
@@ -53,6 +55,7 @@ use tollgate_listener::{FairSemaphore, Owner, Usage};
 use tollgate_protocol::{AnswerId, Identity, PartyKey};
 use tollgate_wire::market::Sellers;
 
+use self::access_log::{Entry, Histograms};
 use self::budget::Budgets;
 pub(crate) use self::concurrency_limit::port_capacity;
 use self::concurrency_limit::{ConcurrencyLimit, Place};
@@ -123,6 +126,7 @@ pub struct Gateway {
     /// Each request that has a purchase is subscribed.
     dispatches: watch::Sender<()>,
     on_purchase: Observer,
+    pub(crate) histograms: Histograms,
 }
 
 impl Gateway {
@@ -136,6 +140,7 @@ impl Gateway {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let idempotency = Idempotency::new(books.clone());
         let gateway = Arc::new(Self {
+            histograms: Histograms::new(models.iter().map(|model| &*model.manifest().name)),
             places: ConcurrencyLimit::new(),
             api_keys: users,
             idempotency,
@@ -219,7 +224,9 @@ impl Gateway {
     /// The API, under `/v1`.
     pub fn router(self: Arc<Self>) -> Router {
         let completes = |endpoint| {
-            post(move |gateway, tab, headers, body| complete(gateway, endpoint, tab, headers, body))
+            post(move |gateway, tab, entry, headers, body| {
+                complete(gateway, endpoint, tab, entry, headers, body)
+            })
         };
         Router::new()
             .route("/v1/chat/completions", completes(Endpoint::Chat))
@@ -244,6 +251,7 @@ impl Gateway {
             })
             .fallback(async |method, uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
             .layer(from_fn_with_state(self.clone(), auth::refresh_keys))
+            .layer(from_fn_with_state(self.histograms.clone(), access_log::begin))
             .layer(from_fn(headers::add))
             .with_state(self)
     }
@@ -304,10 +312,12 @@ async fn complete(
     State(gateway): State<Arc<Gateway>>,
     endpoint: Endpoint,
     tab: Option<Extension<Usage>>,
+    Extension(entry): Extension<Arc<Entry>>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     let key = auth::api_key(&gateway.api_keys, &headers)?;
+    entry.note_key(&key.name);
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(key.user.key());
     let connection = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
@@ -318,8 +328,9 @@ async fn complete(
     let (prepared, keyed) = intake::prepare(&gateway, endpoint, &call, &body).await?;
     drop(body);
     keys::check_model(&call.api_key, &prepared.request().model)?;
-    let payer = Payer::new(&call, &headers, &prepared);
+    let payer = Payer::new(&call, &headers, &prepared, entry.clone());
     let request = prepared.request();
+    entry.note_model(&gateway.models.named(&request.model)?.manifest().name);
     // A stream that fails before its first token has no answer, so this reply's id is never shown.
     let reply = (request.stream).then(|| {
         Reply::new(request, AnswerId([0; _]), prepared.lengths(0), Section::first(request))
@@ -328,6 +339,10 @@ async fn complete(
         Purchasing { gateway, call, payer, prepared }.respond(place, keyed, connection);
     match reply {
         Some(reply) => {
+            let responding = responding.inspect(move |response| match response {
+                Ok(_) => entry.note_first_token(),
+                Err(error) => entry.note_error(error.code),
+            });
             keep_alive::while_waiting(responding, move |error| reply.failure(error)).await
         }
         None => responding.await,

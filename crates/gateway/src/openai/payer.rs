@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, StopRule, Token, encode};
 use tollgate_wire::market::OnUnsent;
 
+use super::access_log::Entry;
 use super::budget::Hold;
 use super::error::ApiError;
 use super::headers::REQUEST_ID;
@@ -36,6 +37,8 @@ const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Payer {
     key: Arc<ApiKey>,
     origin: Origin,
+    /// Its request's line in the log.
+    pub entry: Arc<Entry>,
     /// Whether its request has one choice, and no stop string.
     is_plain: bool,
     /// Its part of the key's limit, once that has been set aside.
@@ -51,7 +54,7 @@ pub struct Payer {
 }
 
 impl Payer {
-    pub fn new(call: &Call, headers: &HeaderMap, prepared: &Prepared) -> Self {
+    pub fn new(call: &Call, headers: &HeaderMap, prepared: &Prepared, entry: Arc<Entry>) -> Self {
         let key = call.api_key.clone();
         let request = prepared.request();
         let shape =
@@ -72,6 +75,7 @@ impl Payer {
         Self {
             key,
             origin,
+            entry,
             is_plain,
             reservation: None,
             hold: None,
@@ -86,6 +90,7 @@ impl Payer {
         Self {
             key: self.key.clone(),
             origin: self.origin.clone(),
+            entry: self.entry.clone(),
             is_plain: self.is_plain,
             reservation: None,
             hold: None,

@@ -32,6 +32,7 @@ pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, clien
         "1 while some of the API keys file cannot be used",
         move || u8::from(api_keys.has_problems()).into(),
     );
+    gateway.histograms.publish(probes);
     let counted = gateway.clone();
     probes.counter(
         "answers_overturned",

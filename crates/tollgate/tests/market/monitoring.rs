@@ -73,6 +73,7 @@ fn promtool_accepts_every_roles_metrics_and_the_alerts_and_the_dashboard_use_no_
     let used = fs::read_to_string(source("deploy/alerts.yml")).unwrap() + &dashboard_as_rules();
     let words = used.split(|c: char| !c.is_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("tollgate_")) {
+        let name = name.trim_end_matches("_bucket");
         assert!(all.contains(&format!("# TYPE {name} ")), "no role publishes {name}");
     }
 }
