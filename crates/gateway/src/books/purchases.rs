@@ -146,7 +146,7 @@ impl PurchaseLog {
     /// The judge has signed a receipt for a recorded order. If this write is lost, the next look at the order makes up for it.
     /// An answer `has_one_price` if the judge would take no dearer claim of it.
     pub fn note_receipt(&self, claim: Claim, has_one_price: bool) {
-        drop(self.shared.db.write(move |db| {
+        drop(self.shared.db.write_unflushed(move |db| {
             // A row that has a claim may know more than the receipt does, and is looked at in any case.
             let known = rows::claim(db, claim.id)?.flatten();
             if known.is_none_or(|it| (it.number, it.server) != (claim.number, claim.server)) {

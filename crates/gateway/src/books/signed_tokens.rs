@@ -33,6 +33,16 @@ impl OrderStore for SignedTokensTable {
         stored(self.books.write(move |db| insert(db, attempt, from, &excerpts)))
     }
 
+    fn keep_unflushed(
+        &self,
+        attempt: Attempt,
+        from: usize,
+        excerpts: &[Signed<SignedTokens>],
+    ) -> Stored<()> {
+        let excerpts = excerpts.to_vec();
+        stored(self.books.write_unflushed(move |db| insert(db, attempt, from, &excerpts)))
+    }
+
     /// If a power cut undoes this, the next gateway only examines the claim again.
     fn forget(&self, attempt: Attempt, count: usize) {
         let delete = "DELETE FROM signed_tokens WHERE attempt = ?1 AND position < ?2";

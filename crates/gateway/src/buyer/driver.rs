@@ -349,8 +349,13 @@ impl<'a, R: Route> Driver<'a, R> {
         let Some(store) = self.buyer.store.as_ref().filter(|_| self.saved < count) else {
             return true;
         };
-        let kept =
-            store.keep(self.attempt, self.saved, &self.evidence.excerpts.borrow()[self.saved..]);
+        let kept = {
+            let excerpts = &self.evidence.excerpts.borrow()[self.saved..];
+            match self.buyer.order_book.as_ref().is_some_and(|it| it.expects_flush()) {
+                true => store.keep_unflushed(self.attempt, self.saved, excerpts),
+                false => store.keep(self.attempt, self.saved, excerpts),
+            }
+        };
         let is_saved = kept.await.is_ok();
         self.saved = if is_saved { count } else { self.saved };
         is_saved

@@ -20,6 +20,11 @@ pub trait OrderBook: Send + Sync {
     fn is_for_this_request(&self, _id: AnswerId) -> BoxFuture<'_, bool> {
         Box::pin(std::future::ready(false))
     }
+
+    /// Whether the store will be flushed in any case, between what is saved now and a client's first token.
+    fn expects_flush(&self) -> bool {
+        false
+    }
 }
 
 /// The outcome of a job that an [`OrderStore`] has already queued. Jobs take effect in the order of the calls.
@@ -33,6 +38,16 @@ pub trait OrderStore: Send + Sync {
 
     /// Durably adds `excerpts`, of which the first has the position `from` among those of its attempt.
     fn keep(&self, attempt: Attempt, from: usize, excerpts: &[Signed<SignedTokens>]) -> Stored<()>;
+
+    /// The same, but they need outlast a power cut only once the store is next flushed.
+    fn keep_unflushed(
+        &self,
+        attempt: Attempt,
+        from: usize,
+        excerpts: &[Signed<SignedTokens>],
+    ) -> Stored<()> {
+        self.keep(attempt, from, excerpts)
+    }
 
     /// Removes the first `count` excerpts of an attempt.
     fn forget(&self, attempt: Attempt, count: usize);

@@ -73,7 +73,7 @@ impl Histograms {
 /// One request's line. It is written once the request and all its purchases have dropped it.
 pub struct Entry {
     histograms: Histograms,
-    arrived: Instant,
+    pub arrived: Instant,
     method: Method,
     /// With no ids in it, and so nothing that a client has written.
     route: Option<MatchedPath>,

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, Method};
 use axum::middleware::Next;
 use axum::response::Response;
+use tollgate_listener::{Owner, Usage};
 
 use super::error::ApiError;
 use super::{Gateway, keys};
@@ -17,6 +18,14 @@ pub async fn refresh_keys(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
+    // A look at the file would be most of what a refusal costs.
+    if request.method() == Method::POST
+        && let Ok(key) = api_key(&gateway.api_keys, request.headers())
+        && let Err(full) = gateway.admit(key.user.key())
+    {
+        request.extensions().get::<Usage>().inspect(|it| it.identify(Owner::Party(key.user.key())));
+        return Err(full);
+    }
     let secrets = Vec::from_iter(secrets(request.headers()).map(str::to_owned));
     if !secrets.is_empty() {
         gateway.api_keys.refresh().await;

@@ -57,7 +57,7 @@ pub struct Budget {
     /// By their purchases. A purchase is paid for once, so all its tries share one.
     holds: Mutex<BTreeMap<Vec<Nonce>, Weak<Hold>>>,
     /// First come, first served. Only its holder asks the judge, and those behind it share the reading.
-    line: tokio::sync::Mutex<()>,
+    line: Arc<tokio::sync::Mutex<()>>,
     released: Notify,
     /// By the latest reading of any user's balance.
     is_judge_near: Arc<AtomicBool>,
@@ -157,6 +157,26 @@ impl Budget {
 
     /// Waits until the other purchases leave enough. It holds nothing if the balance is under the least needed.
     pub async fn hold(self: Arc<Self>, purchases: Vec<Nonce>, need: Need) -> Arc<Hold> {
+        self.hold_since(Instant::now(), purchases, need).await
+    }
+
+    /// Begins the reading that a request which has just `arrived` will want, so that it is read meanwhile.
+    pub fn expect_request(self: Arc<Self>, arrived: Instant) {
+        if let Ok(turn) = self.line.clone().try_lock_owned() {
+            tokio::spawn(async move {
+                self.read_if_near(arrived).await;
+                drop(turn);
+            });
+        }
+    }
+
+    /// The same as [`hold`](Self::hold), but any reading since its request `arrived` may let it go ahead.
+    pub async fn hold_since(
+        self: Arc<Self>,
+        arrived: Instant,
+        purchases: Vec<Nonce>,
+        need: Need,
+    ) -> Arc<Hold> {
         let mut since = Instant::now();
         // Those in the line may be waiting for the earlier try to end. Or that try may be among them.
         if let Some(shared) = self.of_earlier_try(&purchases, need) {
@@ -166,7 +186,7 @@ impl Budget {
         if let Some(shared) = self.of_earlier_try(&purchases, need) {
             return shared;
         }
-        self.read_if_near(since).await;
+        self.read_if_near(arrived).await;
         loop {
             let released = self.released.notified();
             let decision = self.ledger.lock().try_hold(need, since);

@@ -152,6 +152,7 @@ impl Completion {
             audit: request.audit.then_some(gateway.audit_timeout),
             ..bare_purchase(&model, &request, input, &ticket, payer.user())
         };
+        payer.is_marked = ticket.tenure().is_some();
         let buyer = payer.buyer(&model, &request, &ticket);
         let reply = Reply::new(&request, buyer.id(&purchase), lengths, first_section);
         let waiting = Arc::new(());
@@ -419,8 +420,7 @@ async fn route(
         payer.reservation = reserved.inspect_err(|_| payer.limit_to(Credits::ZERO))?.pop();
     }
     if !is_funded {
-        let (hold, mut places) =
-            pricing.hold(payer.user().key(), vec![nonce], pricing.need(lengths)?).await?;
+        let (hold, mut places) = pricing.hold(payer, vec![nonce], pricing.need(lengths)?).await?;
         (payer.hold, payer.place_in_line) = (Some(hold), places.pop());
     }
     let whole = pricing.quote(lengths)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, join_all};
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{Credits, Economics, Lengths, PartyKey};
+use tollgate_protocol::{Credits, Economics, Lengths};
 
 use super::budget::{Hold, Need};
 use super::error::ApiError;
@@ -118,34 +118,37 @@ impl<'a> Pricing<'a> {
         }
     }
 
-    /// Sets credits of `user` aside, once its other requests leave enough. Each purchase also has a hold in the
+    /// Sets credits of the payer's user aside, once its other requests leave enough. Each purchase also has a hold in the
     /// books, unless it is alone and the balance is vast.
     pub async fn hold(
         &self,
-        user: PartyKey,
+        payer: &Payer,
         purchases: Vec<Nonce>,
         need: Need,
     ) -> Result<(Arc<Hold>, Vec<PurchaseHold>), ApiError> {
         let Gateway { client, budgets, purchase_log, .. } = self.gateway;
+        let user = payer.user().key();
         let budget = budgets.of(client, user);
         let wanted = need.first + need.headroom;
         let holding = async {
-            let mut places = Vec::new();
-            if purchases.len() > 1 || !budget.is_vast(wanted) {
-                let mut line = purchase_log.join_line(user, purchases.clone(), wanted).await?;
-                let mut has_waited = false;
-                while let Some(ahead) = line.ahead()
-                    && !budget.covers(ahead + wanted).await
-                {
-                    line.advance().await?;
-                    has_waited = true;
-                }
-                if has_waited {
-                    budget.read(need.least).await;
-                }
-                places = line.own;
+            if purchases.len() == 1 && budget.is_vast(wanted) {
+                return Ok((
+                    budget.hold_since(payer.entry.arrived, purchases, need).await,
+                    Vec::new(),
+                ));
             }
-            Ok((budget.hold(purchases, need).await, places))
+            let mut line = purchase_log.join_line(user, purchases.clone(), wanted).await?;
+            let mut has_waited = false;
+            while let Some(ahead) = line.ahead()
+                && !budget.covers(ahead + wanted).await
+            {
+                line.advance().await?;
+                has_waited = true;
+            }
+            if has_waited {
+                budget.read(need.least).await;
+            }
+            Ok((budget.hold(purchases, need).await, line.own))
         };
         let message = "this user's other requests may use the rest of its balance; try again";
         timeout(LONGEST_QUEUE_WAIT, holding).await.map_err(|_| ApiError::rate_limited(message))?
@@ -170,8 +173,7 @@ impl<'a> Pricing<'a> {
             payer.reservation = Some(reservation);
         }
         let need = Need { least: sum(&shortest), first: most, headroom: Credits::ZERO, most };
-        let (hold, places) =
-            self.hold(payer.user().key(), all.iter().map(|it| it.0).collect(), need).await?;
+        let (hold, places) = self.hold(payer, all.iter().map(|it| it.0).collect(), need).await?;
         if let Some(balance) = hold.short_balance {
             if balance < need.least {
                 return Err(payer.unfunded(need.least, balance));

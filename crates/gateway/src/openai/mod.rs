@@ -322,6 +322,7 @@ async fn complete(
     let owner = Owner::Party(key.user.key());
     let connection = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
     let place = gateway.admit(key.user.key())?;
+    gateway.budgets.of(&gateway.client, key.user.key()).expect_request(entry.arrived);
     keys::count_request(&gateway, &key).await?;
     let body = read_body(body).await?;
     let call = Call::new(key, endpoint, &headers, &body);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
@@ -47,6 +48,8 @@ pub struct Payer {
     pub hold: Option<Arc<Hold>>,
     /// Shows other gateways its part of those.
     pub place_in_line: Option<PurchaseHold>,
+    /// Whether its answer is marked as sent, with a flush, before any of it goes out.
+    pub is_marked: bool,
     /// Whether it was funded together with other choices.
     pub has_company: bool,
     /// The most that it may cost, if the balance or the key's limit is short.
@@ -81,6 +84,7 @@ impl Payer {
             hold: None,
             place_in_line: None,
             has_company: false,
+            is_marked: false,
             share: None,
         }
     }
@@ -96,6 +100,7 @@ impl Payer {
             hold: None,
             place_in_line: None,
             has_company: false,
+            is_marked: false,
             share: self.share,
         }
     }
@@ -179,6 +184,7 @@ pub struct LoggedPurchase {
     stop_rule: Option<Arc<StopRule>>,
     /// The answer that it has ordered last. After a failed audit, it orders another.
     ordered: Mutex<Option<AnswerId>>,
+    has_saved_tokens: AtomicBool,
 }
 
 impl LoggedPurchase {
@@ -191,6 +197,7 @@ impl LoggedPurchase {
             stop_tokens: purchase.stop.clone(),
             stop_rule: purchase.early_end.stop_strings.as_ref().and_then(|it| it.rule()),
             ordered: Mutex::default(),
+            has_saved_tokens: false.into(),
         })
     }
 
@@ -275,6 +282,11 @@ impl OrderBook for LoggedPurchase {
         let gateway = self.gateway.clone();
         let withdraw: OnUnsent = Box::new(move || gateway.purchase_log.withdraw(order));
         self.record_order(order).map_ok(|()| withdraw).boxed()
+    }
+
+    /// An answer is marked only once its first tokens have been saved. Later ones may come after the mark.
+    fn expects_flush(&self) -> bool {
+        self.payer.is_marked && !self.has_saved_tokens.swap(true, Relaxed)
     }
 
     /// A wrong no would have the answer bought again, so this waits for books that cannot be read.

@@ -102,8 +102,8 @@ impl Sqlite {
             let written_at = self.written_at(latest);
             let followed = self.follow(latest);
             let has_opened = followed.is_ok();
-            let outcome = followed.and_then(|()| match &mut self.file {
-                Some(file) if Some(file.generation) == self.books.latest()? => {
+            let outcome = followed.and_then(|was_open| match &mut self.file {
+                Some(file) if was_open || Some(file.generation) == self.books.latest()? => {
                     work(&self.books, file)
                 }
                 _ => Ok(None),
@@ -139,16 +139,17 @@ impl Sqlite {
         self.books.add(generation + 1, |draft| draft.copy_locked(&stuck))
     }
 
-    /// Takes one step towards having the `latest` generation open.
-    fn follow(&mut self, latest: Option<u64>) -> Result<()> {
+    /// Takes one step towards having the `latest` generation open. Says whether it had that already.
+    fn follow(&mut self, latest: Option<u64>) -> Result<bool> {
         if let Some(file) = self.file.as_ref().filter(|it| Some(it.generation) >= latest) {
             if !file.is_in_place()? {
                 tracing::warn!(
                     "the books were removed or replaced while in use, so they are put back"
                 );
                 self.books.add(file.generation + 1, |draft| draft.copy(&file.db))?;
+                return Ok(false);
             }
-            return Ok(());
+            return Ok(Some(file.generation) == latest);
         }
         let progress = Progress::read(&self.books)?;
         match latest {
@@ -159,7 +160,7 @@ impl Sqlite {
                     .add(0, |draft| sources::fill(draft, &self.folders, &self.books.market))?;
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Checks a generation, and makes it ready for this gateway. None if it has been left behind meanwhile.
