@@ -13,7 +13,6 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::time::Instant;
 use tollgate_protocol::{AnswerId, PartyKey};
 use tollgate_service::Probes;
-use tracing::field::display;
 
 use super::error::ErrorCode;
 use super::headers::REQUEST_ID;

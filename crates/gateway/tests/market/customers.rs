@@ -7,13 +7,17 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use serde_json::{Value, json};
-use tollgate_gateway::books::{Memory, unix_s};
+use tollgate_gateway::books::Memory;
 use tollgate_gateway::openai::Gateway;
 use tollgate_protocol::Credits;
 use tower::ServiceExt;
 
 use crate::square::{PLENTY, PRICE, Square};
 use crate::usage::{buy, get, start, start_on, write_secret};
+
+fn unix_s() -> i64 {
+    jiff::Timestamp::now().as_second()
+}
 
 async fn call(gateway: &Arc<Gateway>, api_key: &str, route: &str, body: Value) -> (u16, Value) {
     let (method, path) = route.split_once(' ').unwrap();

@@ -176,7 +176,7 @@ async fn a_key_lists_and_exports_its_own_answers_and_no_others() {
     let rows = Vec::from_iter(csv.lines().skip(1).map(|line| Vec::from_iter(line.split(','))));
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row[0])), ids);
     assert_eq!(rows[0][2], r#""'=1+""ci""""#);
-    assert_eq!(rows[0][5..], ["4", "12", "28", "false", "false", "\"tiny\""]);
+    assert_eq!(rows[0][5..], ["4", "12", "28", "false", "false", "\"tiny\"", "0"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

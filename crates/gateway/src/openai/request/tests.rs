@@ -14,7 +14,11 @@ fn servers_are_ranked_by_price_only_if_the_request_sorts_them() {
         [(json!("price"), true), (json!({"by": "price"}), true), (Value::Null, false)]
     {
         let request = chat(&json!({"provider": {"sort": sort}})).unwrap();
-        assert_eq!(request.ranking.is_by_price, is_by_price, "{sort}");
+        assert_eq!(
+            request.ranking.sort == Some(crate::directory::Sort::Price),
+            is_by_price,
+            "{sort}"
+        );
     }
 }
 
