@@ -268,7 +268,7 @@ class Clients:
                 if got["outcome"] == "ok" or habit == "leaves":
                     return got["outcome"]
                 if got["outcome"] == "error" and got["status"] not in (429, 503, 504) and got["code"] not in (
-                        "diverged", "overloaded", "unserved", "no_servers", "no_judge", "rejected", "audit_timeout", "rate_limit_exceeded"):
+                        "diverged", "overloaded", "unserved", "no_servers", "no_judge", "rejected", "audit_timeout", "rate_limit_exceeded", "no_usage"):
                     return "refused"
                 if only and all(self.market.nodes[name].is_lost or self.market.nodes[name].role == "cheater" and tries > 5 for name in only):
                     return "no-honest-server"

@@ -1,0 +1,17 @@
+# Agents, routing and customers' keys
+
+Current. Decisions made while letting coding agents and resellers use a gateway. Each was reasoned, and none was measured against its alternative.
+
+**Namespaces** become `namespace.name`, since no chat template has them. The reply looks a call up in the request's tools, so a plain tool with a dot in its name stays plain.
+
+**Two exceptions to "honour it or refuse it".** Codex sends every provider a `web_search` for OpenAI's own index, with no way to know that it is missing, so that one form is left out. Claude Code's billing line is dropped from the system prompt, since it would change the first tokens.
+
+**XML calls** are respelt as the fallback's JSON ahead of the one parser, in place of a second parser. Values have no quotes, so the schema says which are strings. No automaton is built for XML: a forced or strict tool uses the fallback format. The format is learnt from Qwen3-Coder's real template, but that model has not been run.
+
+**Sixteen stop strings.** An order's rule keeps four, so the judge's work is unchanged. The gateway finds the others, and ends the run by a permit.
+
+**Sorting by pace** uses the gateway's own sales, since a server's word would be free to lie with. A server with no recent sale comes first, or it would never be measured. `max_price` is for a million tokens, as at OpenRouter: a client that means one token then gets a 400, where the reverse mistake would lift its limit.
+
+**Customers' keys** are read from the books at each request, with no cache that could outlast a revocation. They belong to their maker's name, so rotating the maker keeps them, and removing it ends them. Any key with no limit may make them, since it can spend the whole balance anyway. A rate is counted by the clock's minute, so twice the rate can pass across a minute's end.
+
+**The log line** is written when a request and all its purchases have ended, so a closed stream's line still has its bill. It has the route's pattern and not its path.
