@@ -29,7 +29,7 @@ CREATE TABLE IF NOT EXISTS keyless (
     -- Whether its stream may have been closed, and whether its answer is known to be whole all the same.
     is_closed BOOLEAN NOT NULL DEFAULT false,
     is_whole BOOLEAN NOT NULL DEFAULT false,
-    -- Whether the only servers that it may use have answered a retry with a claim that the judge refused.
+    -- Whether the only server that it may use has answered a retry with a claim that the judge refused.
     is_stuck BOOLEAN NOT NULL DEFAULT false
 );
 CREATE INDEX IF NOT EXISTS keyless_by_holder ON keyless (fingerprint, gateway, sendings, standing, touched_s);

@@ -5,7 +5,7 @@
 
 use tollgate_protocol::{AnswerId, AnswerNo, PartyKey};
 
-use super::{Claim, Result, Row, Spender, Sql, params, rows};
+use super::{Result, Row, Spender, Sql, params, rows};
 
 /// How long a proof is left to the gateway that has taken it on.
 const LEASE_S: i64 = 15;
@@ -50,13 +50,6 @@ pub fn save(
     let update = "UPDATE proofs SET file = coalesce(file, ?2), fetch_at_s = NULL WHERE id = ?1
         AND EXISTS (SELECT 1 FROM purchases WHERE id = ?1 AND number = ?3 AND server = ?4)";
     db.execute(update, params![id.0, file, rows::signed(number.0), server.0])
-}
-
-/// The books are about to take this `claim`. If a restore has undone another, its proof must make way.
-pub(super) fn note_claim(db: &dyn Sql, claim: &Claim) -> Result<()> {
-    let update = "UPDATE proofs SET file = NULL, fetch_at_s = 0 WHERE id = ?1
-        AND NOT EXISTS (SELECT 1 FROM purchases WHERE id = ?1 AND number = ?2 AND server = ?3)";
-    db.execute(update, params![claim.id.0, rows::signed(claim.number.0), claim.server.0])
 }
 
 pub fn find(db: &dyn Sql, id: AnswerId) -> Result<Option<KeptProof>> {

@@ -199,7 +199,10 @@ pub fn claim(db: &dyn Sql, id: AnswerId) -> Result<Option<Option<Claim>>> {
 
 /// Gives a row this claim in place of any other, and says which request it was for.
 pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
-    super::proofs::note_claim(db, claim)?;
+    // The proof of a claim that a restore has undone makes way.
+    let want_anew = "UPDATE proofs SET file = NULL, fetch_at_s = 0 WHERE id = ?1
+        AND NOT EXISTS (SELECT 1 FROM purchases WHERE id = ?1 AND number = ?2 AND server = ?3)";
+    db.execute(want_anew, params![claim.id.0, signed(claim.number.0), claim.server.0])?;
     let update = "UPDATE purchases SET number = ?1, server = ?2, prompt_tokens = ?3, completion_tokens = ?4, price = ?5,
             reserved = greatest(reserved, ?5), cost = ?6, refunded = ?7, overturned = ?8, look_at_s = NULL,
             is_withdrawn = false, cached_tokens = ?10,

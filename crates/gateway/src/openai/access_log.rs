@@ -11,12 +11,11 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::time::Instant;
-use tollgate_protocol::{AnswerId, PartyKey};
+use tollgate_protocol::{AnswerId, Credits, PartyKey};
 use tollgate_service::Probes;
 
 use super::error::ErrorCode;
 use super::headers::REQUEST_ID;
-use super::payer::cost;
 use crate::buyer::Bought;
 
 /// The status of a request whose client left before it had one, as at nginx.
@@ -152,13 +151,13 @@ impl Entry {
         self.facts.lock().error = Some(code);
     }
 
-    pub fn note_answer(&self, bought: &Bought, prompt_tokens: u32) {
+    pub fn note_answer(&self, bought: &Bought, prompt_tokens: u32, cost: Credits) {
         let mut facts = self.facts.lock();
         facts.answer.get_or_insert((bought.receipt.id, bought.server));
         facts.prompt_tokens += prompt_tokens;
         facts.cached_tokens += bought.cached_tokens;
         facts.completion_tokens += bought.receipt.output_len;
-        facts.credits = facts.credits.saturating_add(cost(bought).0);
+        facts.credits = facts.credits.saturating_add(cost.0);
     }
 }
 

@@ -8,9 +8,13 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tollgate_listener::{Owner, Usage};
 
+use super::Gateway;
 use super::error::ApiError;
-use super::{Gateway, keys};
-use crate::api_keys::{ApiKey, ApiKeys, Denial};
+use crate::api_keys::{self, ApiKey, ApiKeys, Denial};
+use crate::books::customers;
+
+/// How a customer's key begins. No other is looked for in the books.
+pub const CUSTOMER_PREFIX: &str = "sk-tg-";
 
 /// Holds a request until the keys are those of their file, and its own is as the books have it.
 pub async fn refresh_keys(
@@ -31,9 +35,29 @@ pub async fn refresh_keys(
         gateway.api_keys.refresh().await;
     }
     for secret in secrets {
-        keys::look_up(&gateway, &secret).await?;
+        look_up(&gateway, &secret).await?;
     }
     Ok(next.run(request).await)
+}
+
+/// Has the gateway's keys know `secret` as the books do now, if it may be a customer's.
+async fn look_up(gateway: &Gateway, secret: &str) -> Result<(), ApiError> {
+    if !secret.starts_with(CUSTOMER_PREFIX) {
+        return Ok(());
+    }
+    let _turn = match gateway.api_keys.find(secret) {
+        Ok(key) if key.issue.is_none() => return Ok(()),
+        Ok(_) => None,
+        // Made-up keys must not crowd purchases out of the books.
+        Err(_) => Some(gateway.strangers.acquire().await),
+    };
+    let hash = api_keys::hash(secret);
+    let mut customer = gateway.books.read(move |db| customers::find(db, hash)).await?;
+    if customer.as_ref().is_some_and(|it| it.spent_before.is_none()) {
+        customer = gateway.books.write(move |db| customers::renew(db, hash)).await?;
+    }
+    gateway.api_keys.note_customer(hash, customer);
+    Ok(())
 }
 
 pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiError> {

@@ -52,7 +52,7 @@ pub struct Completion {
     reply: Reply,
     hides_output: bool,
     wants_logprobs: bool,
-    /// Whether the request names its servers, so that it goes to them however they fail.
+    /// Whether the request names one server, so that it goes there however that fails.
     is_pinned: bool,
     /// Only if the response is streamed.
     tokens: Option<mpsc::UnboundedReceiver<Vec<Token>>>,
@@ -174,7 +174,7 @@ impl Completion {
                 (ticket.begin(), permit),
             )),
             _waiting: waiting,
-            is_pinned: request.only.is_some(),
+            is_pinned: request.only.as_ref().is_some_and(|names| names.len() == 1),
             hides_output: request.hides_output,
             wants_logprobs: request.logprobs.is_some(),
             stops,
@@ -502,7 +502,9 @@ async fn buy(
         result = Err(Failure::Unrecorded(Unrecorded::Unavailable));
     }
     (gateway.on_purchase)(&result);
-    result.as_ref().ok().inspect(|bought| logged.payer.entry.note_answer(bought, prompt_tokens));
+    if let Ok(bought) = &result {
+        logged.payer.entry.note_answer(bought, prompt_tokens, payer::cost(bought));
+    }
     (id, result)
 }
 

@@ -20,30 +20,8 @@ use crate::api_keys::{self, ApiKey};
 use crate::books::customers::{self, Customer, Terms};
 use crate::books::{self, Spender, Sql, unix_s};
 
-/// How a customer's key begins. No other is looked for in the books.
-const PREFIX: &str = "sk-tg-";
 const PAGE: u32 = 100;
 const MAX_TERMS_BYTES: usize = 4096;
-
-/// Has the gateway's keys know `secret` as the books do now, if it may be a customer's.
-pub async fn look_up(gateway: &Gateway, secret: &str) -> Result<(), ApiError> {
-    if !secret.starts_with(PREFIX) {
-        return Ok(());
-    }
-    let _turn = match gateway.api_keys.find(secret) {
-        Ok(key) if key.issue.is_none() => return Ok(()),
-        Ok(_) => None,
-        // Made-up keys must not crowd purchases out of the books.
-        Err(_) => Some(gateway.strangers.acquire().await),
-    };
-    let hash = api_keys::hash(secret);
-    let mut customer = gateway.books.read(move |db| customers::find(db, hash)).await?;
-    if customer.as_ref().is_some_and(|it| it.spent_before.is_none()) {
-        customer = gateway.books.write(move |db| customers::renew(db, hash)).await?;
-    }
-    gateway.api_keys.note_customer(hash, customer);
-    Ok(())
-}
 
 /// Counts a request for an answer against its key's rate.
 pub async fn count_request(gateway: &Gateway, key: &ApiKey) -> Result<(), ApiError> {
@@ -84,7 +62,7 @@ pub async fn create(
     let manager = manager(&gateway, &headers)?;
     let _place = gateway.admit(manager.user)?;
     let terms = read_terms(&gateway, &read_body(body).await?)?;
-    let secret = format!("{PREFIX}{}", hex::encode(tollgate_wire::random::<24>()));
+    let secret = format!("{}{}", auth::CUSTOMER_PREFIX, hex::encode(tollgate_wire::random::<24>()));
     let hash = api_keys::hash(&secret);
     // The time comes first, so that keys are listed as they were made.
     let id = format!("key_{:09x}{}", unix_s(), hex::encode(tollgate_wire::random::<8>()));

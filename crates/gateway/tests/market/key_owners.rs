@@ -184,6 +184,36 @@ async fn gets_past_a_claim_that_is_refused(refusal: Refusal) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_claims_are_refused_does_not_shut_out_another_that_is_named() {
+    let square = Square::open().await;
+    square.rogue("unsound", async |_| vec![Delivery::Declined(Refusal::WrongRoot.into())]).await;
+    let (is_back, gate) = tokio::sync::watch::channel(false);
+    let honest = square.rogue("honest", move |deal| {
+        let is_back = *gate.borrow();
+        async move {
+            if !is_back {
+                return vec![];
+            }
+            vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
+        }
+    });
+    honest.await;
+    let api = start(&square, &square.party(PLENTY).await).await.router();
+    let ask =
+        || post(api.clone(), "free", None, json!({"provider": {"only": ["unsound", "honest"]}}));
+    for _ in 0..2 {
+        assert_eq!(ask().await.0, 503);
+    }
+    is_back.send_replace(true);
+    eventually("it is sold", async || {
+        let (status, reply) = ask().await;
+        assert!(!reply.to_string().contains("once its order has expired"), "{reply}");
+        status == 200
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_further_choice_is_bought_while_an_open_order_has_the_idempotency_key() {
     let square = Square::open().await;
     let first = std::sync::OnceLock::new();
