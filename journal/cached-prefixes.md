@@ -4,7 +4,7 @@ Current.
 
 **The problem.** An agent's prompt is 86% repeated. A server kept prefixes, but the gateway drew a server for each turn, so twelve turns changed server six times. A prompt of 1,223 tokens that was cached took 0.18 s in place of 3.3, and cost the same 4,902 credits.
 
-**The result.** In twelve turns on four servers of `tiny`, a conversation kept to one server. Of its 12,009 prompt tokens 10,505 were cached, which is 87%, and it cost 2,641 credits in place of 12,093. Later conversations with the same system prompt, on that server, had 92% cached.
+**The result.** In twelve turns on four servers of `tiny`, a conversation kept to one server. Of its 12,009 prompt tokens 10,505 were cached, which is 87%, and it cost 2,641 credits in place of 12,093. Later conversations with the same system prompt, on that server, had 92% cached. On `smollm2`, in one run, 9,789 of 11,159 were cached, which is 88%, and the bill was 9,862 credits, or 22% of the undiscounted price.
 
 ## The price
 

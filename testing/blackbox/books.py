@@ -45,7 +45,7 @@ class Receiver(http.server.BaseHTTPRequestHandler):
 
 def give_keys_and_a_webhook(s: Any) -> None:
     """Gives each user its API keys, and the gateways one webhook."""
-    m, keys = s.m, s.m.dir / "keys"
+    keys = s.m.dir / "keys"
     entries = json.loads((keys / "api-keys.json").read_text())
     for api_key, key_file in list(entries.items()):
         entries |= {f"{api_key}.{it}": {"key_file": key_file, "name": it, "limit": LIMITS.get(it)} for it in NAMES}
