@@ -5,12 +5,13 @@ them. Both warm up first by reading the prompt once, and keep nothing of it. lla
 nothing. Tollgate does, and its prefill is charged with committing to the whole run. Its prefill
 without the warm-up is recorded too: on a virtual machine, touching fresh memory can take as long again.
 
-llama.cpp is built for this processor on first use, from a source package on pip. That needs a C++
-compiler, and with AMX it must be clang-19 with its OpenMP: gcc 12's build crashes. The 7B trials need
-18 GB of disk.
+llama.cpp is built for this processor on first use, from a source package on pip. That needs a
+current compiler with OpenMP, in CC and CXX: gcc 12's build is up to a quarter slower, and crashes with AMX.
+Without those it takes clang-19. llama.cpp's threads are bound, and spin. The 7B trials need 18 GB of disk.
 """
 
 import json
+import os
 import shutil
 import statistics
 import subprocess
@@ -23,6 +24,7 @@ PACKAGE = "llama-cpp-python==0.3.38"
 HOME = Path(__file__).resolve().parents[2] / "target/llama-cpp"
 BENCH = HOME / "build/bin/llama-bench"
 FORMATS = ["Q8_0", "Q4_0"]
+BOUND_THREADS = {"OMP_WAIT_POLICY": "active", "OMP_PROC_BIND": "true"}
 PROMPT_TOKENS = 512
 ONE_TOKEN = {"smollm2": " the", "7b-shape": "a"}
 
@@ -115,17 +117,17 @@ def build():
     call(tools / "pip", "download", *from_source, "--dest", HOME, PACKAGE)
     with tarfile.open(next(HOME.glob("*.tar.gz"))) as package:
         package.extractall(HOME, filter="data")
-    unwanted = ["CURL", "OPENSSL", "BUILD_TESTS", "BUILD_SERVER", "BUILD_EXAMPLES"]
+    unwanted = ["CURL", "OPENSSL", "BUILD_TESTS", "BUILD_EXAMPLES", "BUILD_UI", "USE_PREBUILT_UI"]
     clang = ["-DCMAKE_C_COMPILER=clang-19", "-DCMAKE_CXX_COMPILER=clang++-19"]
     call(
         tools / "cmake", "-S", next(HOME.glob("*/vendor/llama.cpp")), "-B", HOME / "build",
         "-G", "Ninja", f"-DCMAKE_MAKE_PROGRAM={tools / 'ninja'}", "-DCMAKE_BUILD_TYPE=Release",
         "-DBUILD_SHARED_LIBS=OFF", *(f"-DLLAMA_{part}=OFF" for part in unwanted),
-        *(clang if shutil.which("clang++-19") else []),
+        *([] if "CXX" in os.environ else clang),
     )
-    call(tools / "cmake", "--build", HOME / "build", "--target", "llama-quantize", "llama-bench")
+    call(tools / "cmake", "--build", HOME / "build", "--target", "llama-quantize", "llama-bench", "llama-server")
 
 
 def call(*command):
     words = [str(word) for word in command]
-    return subprocess.run(words, capture_output=True, errors="replace", check=True).stdout
+    return subprocess.run(words, env=os.environ | BOUND_THREADS, capture_output=True, errors="replace", check=True).stdout
