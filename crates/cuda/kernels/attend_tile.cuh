@@ -155,6 +155,14 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
 
     const auto weight = [&](u32 row, i32 score) { return attention_weight(exp2, score, best[row], work.score_bits); };
     u64 wide_totals[2] = {};
+#ifdef BLOCKS
+    // The first of a row's four lanes counts its sink.
+    const auto sink = [&](u32 row) { return own_column == 0 ? work.sink_weight(head, best[row]) : 0; };
+    UNROLL for (u32 row = 0; row < 2; row++) {
+        best[row] = work.with_sink(head, best[row]);
+        wide_totals[row] = sink(row);
+    }
+#endif
     for (u32 page = 0; page < pages; page++) {
         score_page(page, weight, 0, [&](u32 row, u32, Four four) { wide_totals[row] += sum_of(four); });
     }
@@ -168,6 +176,9 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
     const auto narrowed = [&](u32 row, i32 score) { return narrow_weight(weight(row, score), shifts[row]); };
 #endif
     u32 totals[2] = {};
+#ifdef BLOCKS
+    UNROLL for (u32 row = 0; row < 2; row++) totals[row] = work.narrowed(sink(row), 0, shifts[row]);
+#endif
     u32 sums[MIXED / DIMENSIONS][DIMENSIONS / 2] = {};
     for (u32 page = 0; page < pages; page++) {
         Fragments<PAGE> weights;

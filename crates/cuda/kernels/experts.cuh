@@ -5,6 +5,7 @@
 #include "vectors.cuh"
 
 constexpr u32 SHARE_BITS = 30;
+constexpr u32 ROUTER_BIAS_BITS = 22;
 constexpr u32 MAX_EXPERTS = 1024;
 
 struct Route {
@@ -25,21 +26,36 @@ struct Routing {
     METHOD u32 expert(u32 route) const { return min(routes[route].expert, experts - 1); }
 };
 
-// A block is one warp and has one slot. Lane number `r` keeps the route of rank `r`.
-KERNEL(32, 1) route(Activations scores, Routing routing, const Tables* tables) {
+DEVICE i32 sigmoid(const Tables* tables, i32 value) {
+    constexpr i32 MIDDLE = SIGMOID_STEPS / 2;
+    return tables->sigmoid[max(-MIDDLE, min(MIDDLE - 1, value >> (ACTIVATION_BITS - SIGMOID_BITS))) + MIDDLE];
+}
+
+// A block is one warp and has one slot. Lane number `r` keeps the route of rank `r`. Only a sigmoid router has
+// `biases`, and its scores are then replaced by what it ranks by.
+KERNEL(32, 1) route(Activations scores, Routing routing, const Tables* tables, const i32* biases, u32 shared) {
     take_turn();
     const u32 slot = blockIdx.x;
-    FOR_EACH_FOUR(column, scores.width) held(column) = scores.load(slot, column, scores.shift(slot));
+    const u32 routed = routing.experts - shared;
+    const u32 chosen = routing.active - shared;
+    FOR_EACH_FOUR(column, scores.width) {
+        Four four = scores.load(slot, column, scores.shift(slot));
+        UNROLL for (u32 i = 0; i < 4 && biases; i++) {
+            const i32 unbiased = sigmoid(tables, four.at[i]) >> (TABLE_BITS - ROUTER_BIAS_BITS);
+            four.at[i] = saturate_i32((i64)unbiased + biases[column + i]);
+        }
+        held(column) = four;
+    }
     // A key puts experts in order: by score, and then the lower number first. No key is zero.
     u64 last = ~0ull;
     i32 best = LEAST;
     u32 expert = 0, weight = 0;
-    for (u32 rank = 0; rank < routing.active; rank++) {
+    for (u32 rank = 0; rank < chosen; rank++) {
         u64 highest = 0;
         FOR_EACH_FOUR(column, scores.width) {
             UNROLL for (u32 i = 0; i < 4; i++) {
                 const u64 key = (u64)(u32)(held(column).at[i] ^ LEAST) << 32 | (MAX_EXPERTS - column - i);
-                if (column + i < routing.experts && key < last) highest = max(highest, key);
+                if (column + i < routed && key < last) highest = max(highest, key);
             }
         }
         last = across_lanes<32>(highest, Max());
@@ -50,8 +66,13 @@ KERNEL(32, 1) route(Activations scores, Routing routing, const Tables* tables) {
             weight = attention_weight(tables->exp2, score, best, ACTIVATION_BITS);
         }
     }
+    if (biases && threadIdx.x < chosen) {
+        const Four four = scores.load(slot, expert / 4 * 4, scores.shift(slot));
+        UNROLL for (u32 i = 0; i < 4; i++) weight = i == expert % 4 ? sigmoid(tables, four.at[i]) : weight;
+    }
     const i32 share = ((u64)weight << SHARE_BITS) / across_lanes<32>((u64)weight, Sum());
-    if (threadIdx.x < routing.active) routing.routes[slot * routing.active + threadIdx.x] = {expert, share};
+    const Route own = threadIdx.x < chosen ? Route{expert, share} : Route{routed + threadIdx.x - chosen, 1 << SHARE_BITS};
+    if (threadIdx.x < routing.active) routing.routes[slot * routing.active + threadIdx.x] = own;
 }
 
 // One block gives each of `routes` a place. Their order within an expert's groups is left to chance, and
@@ -91,11 +112,12 @@ KERNEL(256, 1) gather_inputs(Routing routing, Input from, Input to, u32 columns,
 }
 
 // Scales the sums of route `blockIdx.x`, and writes them among its slot's `results`, which are `width` apart.
-// `sums.scales` are those of expert 0.
+// `sums.scales` and any biases are those of expert 0.
 KERNEL(256, 1) scatter_results(Routing routing, Activations sums, i32* results, u32 width) {
     take_turn();
     const u32 slot = blockIdx.x / routing.active;
     sums.scales += routing.expert(blockIdx.x) * sums.width;
+    if (sums.biases) sums.biases += routing.expert(blockIdx.x) * sums.width;
     i32* own = results + (u64)slot * width + blockIdx.x % routing.active * sums.width;
     FOR_EACH_FOUR(row, sums.width) *(Four*)(own + row) = sums.load(routing.places[blockIdx.x], row, sums.shift(slot));
 }

@@ -62,6 +62,10 @@ struct Activations {
     u32 width;
     u32 parts;
     u64 part_length;
+#ifdef BLOCKS
+    // Added after the scales, if there are any.
+    const i32* biases;
+#endif
 
     METHOD u32 shift(u32 slot) const { return scales ? product_shift(input_shifts[slot]) : 0; }
 
@@ -83,6 +87,13 @@ struct Activations {
         UNROLL for (u32 n = 0; n < N; n++) {
             UNROLL for (u32 i = 0; i < 4; i++) fours[n].at[i] = multiply(fours[n].at[i], factors[n].at[i], shift);
         }
+#ifdef BLOCKS
+        if (!biases) return;
+        UNROLL for (u32 n = 0; n < N; n++) {
+            const Four bias = *(const Four*)(biases + column + n * step);
+            UNROLL for (u32 i = 0; i < 4; i++) fours[n].at[i] = saturate_i32((i64)fours[n].at[i] + bias.at[i]);
+        }
+#endif
     }
 
     METHOD Four load(u32 slot, u32 column, u32 shift) const {
@@ -165,6 +176,13 @@ struct Attention {
     // `fraction_step` more at each. That is rounding if they are a half and zero, and otherwise dithering.
     u32 first_fraction;
     u32 fraction_step;
+    // A further score for each head, if there are any.
+    const i32* sinks;
+
+    METHOD i32 with_sink(u32 head, i32 best) const { return sinks ? max(best, sinks[head]) : best; }
+    METHOD u32 sink_weight(u32 head, i32 best) const {
+        return sinks ? attention_weight(tables->exp2, sinks[head], best, score_bits) : 0;
+    }
 
     METHOD u32 narrowed(u32 weight, u32 position, u32 shift) const {
         return (weight + ((first_fraction + position * fraction_step) >> (32 - shift))) >> shift;

@@ -170,7 +170,12 @@ KERNEL(256, 1) adjust_heads(Activations qkv, Adjustment work) {
     for (u32 i = threadIdx.x % 32; i < work.head_size / 4; i += 32) fours[i] = normalised(factor, fours[i], gains + 4 * i);
 }
 
-KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input, i32* copy SPAN_PARAMETER) {
+#ifdef BLOCKS
+// Gates and their operands are clamped if there is a `limit`.
+KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input, i32* copy, u32 span, i32 limit) {
+#else
+KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input, i32* copy) {
+#endif
     take_turn();
     const u32 hidden = product.width / 2;
     const u32 shift = product.shift(blockIdx.x);
@@ -178,6 +183,12 @@ KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input,
         Four gate_and_up[2];
         product.load(blockIdx.x, column, hidden, shift, gate_and_up);
         auto& [gate, up] = gate_and_up;
+#ifdef BLOCKS
+        UNROLL for (u32 i = 0; i < 4 && limit; i++) {
+            gate.at[i] = min(gate.at[i], limit);
+            up.at[i] = max(-limit, min(up.at[i], limit)) + (1 << ACTIVATION_BITS);
+        }
+#endif
         UNROLL for (u32 i = 0; i < 4; i++) gate.at[i] = swiglu(tables, gate.at[i], up.at[i]);
         return gate;
     });

@@ -25,7 +25,9 @@ pub enum OpenError {
         "the {name} gets different sums for one product, and would lose its games; use other hardware"
     )]
     Inconsistent { name: String },
-    #[error("a GPU runs a mixture of experts only with blocks; leave `+rows` off the model's name")]
+    #[error(
+        "a GPU runs no mixture of experts, sinks or clamps as `+rows`; leave that off the model's name"
+    )]
     ExpertsWithoutBlocks,
     #[error("the GPU could not be set up: {0}")]
     Device(#[from] DeviceError),

@@ -1,5 +1,7 @@
 //! The nodes of a mixture of experts. `kernels/experts.cuh` says how they go about it.
 
+use std::ops::Range;
+
 use tollgate_model::backend::DeviceError;
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::Spread;
@@ -13,9 +15,18 @@ use crate::projection::Plan;
 use crate::workspace::strip_bytes;
 
 impl Pass<'_> {
-    pub fn route(&self) -> Result<(), DeviceError> {
+    pub fn route(&self, biases: &Range<usize>) -> Result<(), DeviceError> {
         let grid = Grid { threads: 32, ..self.block_for_each_slot(self.product.width as usize) };
-        launch!(self.stream, Kernel::ROUTE, grid, self.product, self.routing(), self.tables())
+        launch!(
+            self.stream,
+            Kernel::ROUTE,
+            grid,
+            self.product,
+            self.routing(),
+            self.tables(),
+            self.device.weights.region(biases),
+            u32::from(self.shape.extras.shared_experts),
+        )
     }
 
     pub fn project_experts(
@@ -45,9 +56,13 @@ impl Pass<'_> {
             * spread.rows
             * if spread.input_stride == 0 { 2 } else { 1 };
         self.product = Activations::settled(self.workspace.sums.address, width as u32);
-        let scales = self.device.weights.region(&matrix.scales) + words(spread.first_row);
+        let from_first_row = |region: &Range<usize>| match region.is_empty() {
+            true => 0,
+            false => self.device.weights.region(region) + words(spread.first_row),
+        };
         let sums = Activations {
-            scales,
+            scales: from_first_row(&matrix.scales),
+            biases: from_first_row(&matrix.biases),
             input_shifts: self.input.shifts,
             ..Activations::settled(sums, spread.rows as u32)
         };

@@ -1,6 +1,6 @@
 //! The structs that the kernels take. `kernels/layout.cuh` and its neighbours explain each.
 //!
-//! The module for rows lacks the last fields of `Attention` and `Projection`. The driver reads only as much
+//! The module for rows lacks the last fields of `Activations`, `Attention` and `Projection`. The driver reads only as much
 //! of an argument, and only as many arguments, as a kernel takes.
 
 use bytemuck::{Pod, Zeroable};
@@ -38,6 +38,7 @@ plain_data! {
         width: u32,
         parts: u32,
         part_length: u64,
+        biases: Address,
     }
     Slot { first_page: u32, position: u32, token: u32 }
     Stretch { first_slot: u32, slots: u32 }
@@ -55,6 +56,7 @@ plain_data! {
         score_bits: u32,
         first_fraction: u32,
         fraction_step: u32,
+        sinks: Address,
     }
     Adjustment {
         biases: Address,

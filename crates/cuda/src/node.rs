@@ -62,8 +62,8 @@ impl Pass<'_> {
                 self.queue(op)?;
                 self.fetch_input(shape.active_hidden(), scratch)
             }
-            Op::Route => {
-                self.send_product(&scratch.product[..shape.expert_count().next_multiple_of(4)])?;
+            Op::Route { .. } => {
+                self.send_product(&scratch.product[..shape.routed_experts().next_multiple_of(4)])?;
                 self.queue(op)?;
                 stream.download(&mut scratch.routes, workspace.experts.routes.address)
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollgate_model::backend::{DeviceError, Slot};
 use tollgate_model::spec::ops::Op;
-use tollgate_model::{Model, Shape};
+use tollgate_model::{Activation, Extras, Model, Shape};
 
 use crate::cache::{PagePool, PagedCache};
 use crate::driver::Gpu;
@@ -86,7 +86,10 @@ fn check_shape(gpu: &Gpu, shape: &Shape) -> Result<(), OpenError> {
         true => Ok(()),
         false => Err(OpenError::Unsupported { name: gpu.name.clone(), what, value, limit }),
     };
-    if shape.experts.is_some() && Module::of(shape.precision) == Module::Rows {
+    let is_plain = shape.experts.is_none()
+        && shape.extras == Extras::NONE
+        && shape.architecture.activation != Activation::ClampedSilu;
+    if !is_plain && Module::of(shape.precision) == Module::Rows {
         return Err(OpenError::ExpertsWithoutBlocks);
     }
     if !HEAD_SIZES.contains(&shape.padded_head()) {

@@ -84,12 +84,12 @@ fn plain_regions(weights: &Weights) -> impl Iterator<Item = &Range<usize>> {
         Op::AdjustHeads { biases, gains } => Some(vec![biases, gains]),
         Op::Normalise { gains } | Op::AddNormalised { gains } => Some(vec![gains]),
         Op::Project { matrix, .. } | Op::ProjectExperts { matrix, .. } => {
-            Some(vec![&matrix.scales])
+            Some(vec![&matrix.scales, &matrix.biases])
         }
+        Op::Attend { sinks, .. } => Some(vec![sinks]),
+        Op::Route { biases } => Some(vec![biases]),
         Op::Rotate { .. }
-        | Op::Attend { .. }
         | Op::Activate
-        | Op::Route
         | Op::Mix
         | Op::Steer
         | Op::Truncate

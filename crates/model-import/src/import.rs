@@ -179,7 +179,9 @@ fn safetensors(
     let weights = entry.open_or_make(open, |draft| {
         // All that can be refused without the weights is refused before they are downloaded.
         let shards = Shards::read_headers(files)?;
-        let read = |opened| Reader::of_safetensors(config, shards.tensors(opened)?, precision);
+        let read = |opened| {
+            Reader::of_safetensors(config, shards.tensors(opened, config.quantisation)?, precision)
+        };
         read(&[]).map_err(refuse)?;
         let tokenizer = Tokenizer::from_folder(files, config, outline.blueprint.shape.context)?;
         let opened = shards.open(files)?;

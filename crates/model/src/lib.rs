@@ -23,6 +23,7 @@ pub use processor::{Format, Processor, Saturation, Tally};
 pub use replay::Replay;
 pub use spec::architecture::{Activation, Architecture, Windows};
 pub use spec::experts::{Experts, Route};
+pub use spec::extras::Extras;
 pub use spec::fixed;
 pub use spec::graph::{LayerNodes, Node, NodeKind};
 pub use spec::memory::{Memory, Scratch};

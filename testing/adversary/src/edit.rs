@@ -123,7 +123,7 @@ impl Word {
             Op::Rotate { layer } => cached(layer * cache.layer_bytes, cache.layer_bytes),
             Op::Attend { .. } => input(shape.query_width()),
             Op::Activate => input(shape.hidden),
-            Op::Route => within(&scratch.routes, scratch.routes.len()).collect(),
+            Op::Route { .. } => within(&scratch.routes, scratch.routes.len()).collect(),
             Op::ProjectExperts { spread, .. } => {
                 let first = scratch.product.start / WORD_BYTES;
                 spread

@@ -3,6 +3,7 @@
 transformers saves a seeded model of each kind into DIR, and both programs then score the same tokens.
 """
 
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import Any
 import numpy as np
 import torch
 import transformers
+from safetensors.torch import load_file, save_file
 from tokenizers import Tokenizer, models, pre_tokenizers
 
 LOGITS = Path(__file__).parents[3] / "target/debug/examples/logits"
@@ -46,6 +48,17 @@ GRANITE = {
     "residual_multiplier": 0.22,
     "logits_scaling": 6.0,
 }
+GLM = {
+    "n_routed_experts": 8,
+    "num_experts_per_tok": 6,
+    "moe_intermediate_size": 48,
+    "n_shared_experts": 2,
+    "routed_scaling_factor": 2.5,
+    "attention_bias": True,
+    "use_qk_norm": True,
+}
+GPT_OSS = {"num_local_experts": 4, "num_experts_per_tok": 3, "sliding_window": 24, "intermediate_size": 96}
+FP8 = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [32, 64]}
 VISION = {"hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1, "num_attention_heads": 1}
 CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "llama": ("llama", SIZES),
@@ -57,6 +70,13 @@ CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "qwen3-moe": ("qwen3_moe", SIZES | QWEN_EXPERTS),
     "granite": ("granite", SIZES | GRANITE),
     "granite-moe": ("granitemoe", SIZES | GRANITE | {"num_local_experts": 4, "num_experts_per_tok": 3}),
+    "granite-shared": (
+        "granitemoeshared",
+        SIZES | GRANITE | {"num_local_experts": 4, "num_experts_per_tok": 3, "shared_intermediate_size": 300},
+    ),
+    "glm4-moe": ("glm4_moe", SIZES | GLM),
+    "gpt-oss": ("gpt_oss", SIZES | GPT_OSS),
+    "qwen3-fp8": ("qwen3", SIZES),
     "gemma3-text": ("gemma3_text", SIZES | GEMMA),
     "gemma3": ("gemma3", {"text_config": SIZES | GEMMA, "vision_config": VISION}),
     "ministral3": ("ministral3", SIZES | MINISTRAL),
@@ -76,6 +96,40 @@ def save_tokenizer(folder: Path) -> None:
     tokenizer.save(str(folder / "tokenizer.json"))
 
 
+def in_fp8(name: str, weights: torch.Tensor) -> dict[str, torch.Tensor]:
+    """A projection as Qwen and DeepSeek publish theirs."""
+    if not name.endswith("_proj.weight"):
+        return {name: weights}
+    blocks = weights.unflatten(1, (-1, 64)).unflatten(0, (-1, 32))
+    scales = blocks.abs().amax((1, 3), keepdim=True) / 448
+    codes = (blocks / scales).reshape(weights.shape).to(torch.float8_e4m3fn)
+    return {name: codes, f"{name}_scale_inv": scales[:, 0, :, 0].contiguous()}
+
+
+def in_mxfp4(name: str, weights: torch.Tensor) -> dict[str, torch.Tensor]:
+    """Random codes in place of gpt-oss's experts. Gates are large enough to meet their clamp."""
+    if not name.endswith(("experts.gate_up_proj", "experts.down_proj")):
+        return {name: weights}
+    experts, columns, rows = weights.shape
+    least = 122 if "gate" in name else 118
+    return {
+        f"{name}_blocks": torch.randint(256, (experts, rows, columns // 32, 16), dtype=torch.uint8),
+        f"{name}_scales": torch.randint(least, least + 2, (experts, rows, columns // 32), dtype=torch.uint8),
+    }
+
+
+def quantised(folder: Path, model: Any) -> Any:
+    """Saves `model` in 8 or 4 bits, and returns what transformers makes of those files."""
+    recode, settings = (in_fp8, FP8) if "fp8" in folder.name else (in_mxfp4, {"quant_method": "mxfp4"})
+    model.save_pretrained(folder)
+    saved = load_file(folder / "model.safetensors")
+    tensors = {name: part.clone() for whole in saved.items() for name, part in recode(*whole).items()}
+    save_file(tensors, folder / "model.safetensors")
+    config = json.loads((folder / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(config | {"quantization_config": settings}))
+    return transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32).float()
+
+
 def error(folder: Path, model_type: str, keys: dict[str, Any]) -> float:
     """How far Tollgate's logits are from those of transformers, as a share of their spread."""
     torch.manual_seed(0)
@@ -83,9 +137,13 @@ def error(folder: Path, model_type: str, keys: dict[str, Any]) -> float:
     kind = transformers.AutoModelForImageTextToText if is_multimodal else transformers.AutoModelForCausalLM
     model = kind.from_config(transformers.AutoConfig.for_model(model_type, **keys)).eval()
     # Gains and biases start as constants, which would hide a mix-up among them.
-    for vector in (it for it in model.parameters() if it.dim() == 1):
-        vector += 0.3 * torch.randn_like(vector)
-    model.save_pretrained(folder, max_shard_size="500KB")
+    for name, vector in model.state_dict().items():
+        if vector.dim() == 1 or name.endswith("bias"):
+            vector += (3 if name.endswith("sinks") else 0.3) * torch.randn_like(vector)
+    if folder.name in ["qwen3-fp8", "gpt-oss"]:
+        model = quantised(folder, model)
+    else:
+        model.save_pretrained(folder, max_shard_size="500KB")
     save_tokenizer(folder)
     tokens = torch.randint(20, 256, (1, 200))
     expected = model(tokens).logits[0].numpy()

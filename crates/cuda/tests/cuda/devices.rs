@@ -63,8 +63,8 @@ const PASSED_ON_A_GPU: [(&str, u64); 2] =
 
 /// The files that have run only on the emulator. The manual and the known issues say which they are.
 const ONLY_EMULATED: [(&str, u64); 2] = [
-    ("ampere-blocks.ptx.zlib", 0x808e_6f3f_d037_85af),
-    ("hopper-blocks.ptx.zlib", 0xfce0_2b32_1137_0baa),
+    ("ampere-blocks.ptx.zlib", 0x6004_4a39_5cdd_039b),
+    ("hopper-blocks.ptx.zlib", 0xdcb0_fc1e_c963_609d),
 ];
 
 /// The files in `ptx/` whose digests are not among the `known`.

@@ -76,9 +76,19 @@ impl<S: Source> Pass<'_, S> {
         rows: Range<usize>,
         input: &[Channel],
     ) -> Result<Vec<Channel>, S::Error> {
-        rows.into_par_iter()
-            .map(|row| Ok(dot(&self.row(tensor, row, input.len())?, input)))
-            .collect()
+        let bias = |row| match tensor {
+            Tensor::Layer(layer, matrix @ (AttentionOutput | Router | Gate | Up | Down))
+                if self.shape.extras.matrix_biases =>
+            {
+                Ok(self.row(Tensor::Bias(layer, matrix), row, 1)?[0])
+            }
+            _ => Ok::<_, S::Error>(0.0),
+        };
+        let result = |row| {
+            let bias = bias(row)?;
+            Ok(dot(&self.row(tensor, row, input.len())?, input).map(|sum| sum + bias))
+        };
+        rows.into_par_iter().map(result).collect()
     }
 
     /// RMSNorm of each `len` channels.
@@ -169,6 +179,10 @@ impl<S: Source> Pass<'_, S> {
         let values = self.heads([Value, ValueBias], None, shape.kv_heads, input)?;
         let factor = from_q32(self.blueprint.score_factor_q32)
             / (self.blueprint.score_divisor.max(1) as f64).sqrt();
+        let sinks = match shape.extras.sinks {
+            true => self.row(self.of(Sinks), 0, shape.heads)?,
+            false => Vec::new(),
+        };
         let means = queries.par_chunks(size).enumerate().flat_map_iter(|(head, queries)| {
             let own = head / shape.group() * size;
             attend(
@@ -177,6 +191,7 @@ impl<S: Source> Pass<'_, S> {
                 &values[own..][..size],
                 factor as f32,
                 shape.window(self.layer),
+                sinks.get(head).copied(),
             )
         });
         self.project(self.of(AttentionOutput), 0..shape.width, &means.collect::<Vec<_>>())
@@ -186,30 +201,41 @@ impl<S: Source> Pass<'_, S> {
         let rows = |each: usize| expert * each..(expert + 1) * each;
         let gates = self.project(self.of(Gate), rows(self.shape.hidden), input)?;
         let ups = self.project(self.of(Up), rows(self.shape.hidden), input)?;
-        let activate = |x: f32| match self.shape.architecture.activation {
-            Activation::Silu => x / (1.0 + (-x).exp()),
+        let activate = |x: f32, up: f32| match self.shape.architecture.activation {
+            Activation::Silu => x * sigmoid(x) * up,
+            Activation::ClampedSilu => {
+                x.min(7.0) * sigmoid(1.702 * x.min(7.0)) * (up.clamp(-7.0, 7.0) + 1.0)
+            }
             Activation::Gelu => {
-                x / 2.0 * (1.0 + (0.797_884_6 * (x + 0.044_715 * x.powi(3))).tanh())
+                x / 2.0 * (1.0 + (0.797_884_6 * (x + 0.044_715 * x.powi(3))).tanh()) * up
             }
         };
         let hidden =
-            gates.iter().zip(ups).map(|(gate, up)| from_fn(|at| activate(gate[at]) * up[at]));
+            gates.iter().zip(ups).map(|(gate, up)| from_fn(|at| activate(gate[at], up[at])));
         self.project(self.of(Down), rows(self.shape.width), &Vec::from_iter(hidden))
     }
 
     fn mixture(&self, input: &[Channel]) -> Result<Vec<Channel>, S::Error> {
-        let count = self.shape.expert_count();
-        let scores = self.project(self.of(Router), 0..count, input)?;
+        let (count, is_sigmoid) = (self.shape.routed_experts(), self.shape.extras.sigmoid_router);
+        let mut scores = self.project(self.of(Router), 0..count, input)?;
+        let mut biases = vec![0.0; count];
+        if is_sigmoid {
+            scores.iter_mut().for_each(|channel| *channel = channel.map(sigmoid));
+            biases = self.row(self.of(RouterBias), 0, count)?;
+        }
         let mut shares = vec![[0.0; POSITIONS]; count];
+        shares.resize(self.shape.expert_count(), [1.0; POSITIONS]);
         for at in 0..POSITIONS {
+            let merit = |expert: usize| scores[expert][at] + biases[expert];
             let mut ranked = Vec::from_iter(0..count);
-            ranked.sort_by(|&a, &b| scores[b][at].total_cmp(&scores[a][at]));
-            ranked.truncate(self.shape.active_experts());
-            let weights = softmax(&Vec::from_iter(ranked.iter().map(|&expert| scores[expert][at])));
-            ranked
-                .into_iter()
-                .zip(weights)
-                .for_each(|(expert, weight)| shares[expert][at] = weight);
+            ranked.sort_by(|&a, &b| merit(b).total_cmp(&merit(a)));
+            ranked.truncate(self.shape.chosen_experts());
+            let chosen = Vec::from_iter(ranked.iter().map(|&expert| scores[expert][at]));
+            let weights = if is_sigmoid { chosen } else { softmax(&chosen) };
+            let total = weights.iter().sum::<f32>().max(f32::MIN_POSITIVE);
+            for (expert, weight) in ranked.into_iter().zip(weights) {
+                shares[expert][at] = weight / total;
+            }
         }
         let mut mixed = vec![[0.0; POSITIONS]; self.shape.width];
         for (expert, shares) in
@@ -243,18 +269,23 @@ fn attend(
     values: &[Channel],
     factor: f32,
     window: usize,
+    sink: Option<f32>,
 ) -> Vec<Channel> {
     let mut means = vec![[0.0; POSITIONS]; values.len()];
     for at in 0..POSITIONS {
         let query = Vec::from_iter(queries.iter().map(|channel| channel[at] * factor));
         let first = (at + 1).saturating_sub(window);
-        let weights = softmax(&dot(&query, keys)[first..=at]);
+        let weights = softmax(&[&dot(&query, keys)[first..=at], sink.as_slice()].concat());
         for (mean, values) in means.iter_mut().zip(values) {
             mean[at] =
-                weights.iter().zip(&values[first..]).map(|(weight, value)| weight * value).sum();
+                weights.iter().zip(&values[first..=at]).map(|(weight, value)| weight * value).sum();
         }
     }
     means
+}
+
+fn sigmoid(x: f32) -> f32 {
+    1.0 / (1.0 + (-x).exp())
 }
 
 fn softmax(scores: &[f32]) -> Vec<f32> {

@@ -5,11 +5,13 @@
 
 use serde_json::{Map, Value as Json, json};
 
+use super::needs::missing_parts;
+use super::quantised::Quantisation;
 use crate::gguf::metadata::{Metadata, Value};
 use crate::refusal::{Refusal, missing, out_of_range};
 
 /// Each `model_type`, and its name in GGUF.
-const FAMILIES: [(&str, &str); 10] = [
+const FAMILIES: [(&str, &str); 13] = [
     ("llama", "llama"),
     ("mistral", "llama"),
     ("qwen2", "qwen2"),
@@ -20,6 +22,10 @@ const FAMILIES: [(&str, &str); 10] = [
     ("qwen3_moe", "qwen3moe"),
     ("granite", "granite"),
     ("granitemoe", "granitemoe"),
+    ("granitemoeshared", "granitemoe"),
+    // These two have names of their own, since their GGUF files are not read.
+    ("glm4_moe", "glm4_moe"),
+    ("gpt_oss", "gpt_oss"),
 ];
 
 const REQUIRED_COUNTS: [(&str, &str); 5] = [
@@ -40,17 +46,17 @@ const GRANITE_SCALES: [(&str, &str); 4] = [
     ("residual_multiplier", "residual_scale"),
 ];
 /// Each `model_type` that is a mixture of experts.
-const MIXTURES: [&str; 3] = ["mixtral", "qwen3_moe", "granitemoe"];
+const MIXTURES: [&str; 6] =
+    ["mixtral", "qwen3_moe", "granitemoe", "granitemoeshared", "glm4_moe", "gpt_oss"];
 const EXPERT_COUNTS: [&str; 3] = ["num_local_experts", "num_experts", "n_routed_experts"];
 
 /// Keys that ask for what the engine lacks, unless they are null or false.
-const MUST_BE_OFF: [&str; 8] = [
+const MUST_BE_OFF: [&str; 7] = [
     "attention_bias",
     "attn_logit_softcapping",
     "final_logit_softcapping",
     "mlp_bias",
     "per_layer_config",
-    "quantization_config",
     "rope_interleaved",
     "use_bidirectional_attention",
 ];
@@ -61,6 +67,7 @@ pub(crate) struct Config {
     pub vocabulary: usize,
     /// Whether the embedding makes the logits too, if no tensor is saved for them.
     pub may_tie_output: bool,
+    pub quantisation: Quantisation,
     /// Its `eos_token_id`: null, a token or a list of tokens.
     pub ends: Json,
     /// The file of weights, or their index, that it tells `transformers` to read.
@@ -75,15 +82,28 @@ impl Config {
         let file = Json::Object(file);
         let stated = overlaid(&[&file, &file["text_config"]]);
         let kind = stated["model_type"].as_str().ok_or_else(|| missing("model_type"))?;
+        Self::restate(&file, &stated, kind).map_err(|refusal| with_all_needs(refusal, &stated))
+    }
+
+    fn restate(file: &Json, stated: &Json, kind: &str) -> Result<Self, Refusal> {
         let is_mixture = MIXTURES.contains(&kind);
         if !is_mixture && EXPERT_COUNTS.iter().any(|&key| stated[key].as_u64() > Some(0)) {
             return Err(unsupported(format!("{kind:.64} as a mixture of experts")));
         }
         let &(_, family) = (FAMILIES.iter().find(|(known, _)| *known == kind))
             .ok_or_else(|| unsupported(format!("the architecture {kind:.64}")))?;
-        let keys = overlaid(&[&common_defaults(), &defaults(kind), &stated]);
-        check_class(&file, kind)?;
+        let keys = overlaid(&[&common_defaults(), &defaults(kind), stated]);
+        check_class(file, kind)?;
         check_layers(&keys, family)?;
+        let settings = &keys["quantization_config"];
+        let quantisation = Quantisation::read(settings)
+            .ok_or_else(|| not_handled("quantization_config", settings))?;
+        if kind == "gpt_oss" && quantisation != Quantisation::Mxfp4 {
+            return Err(Refusal::Unsupported {
+                what: "a gpt_oss whose experts are not in MXFP4".into(),
+                advice: "use the weights as OpenAI publishes them",
+            });
+        }
 
         let mut restated = Restated { family, metadata: Metadata::default() };
         restated.metadata.insert("general.architecture".into(), Value::Text(family.into()));
@@ -96,17 +116,32 @@ impl Config {
         }
         match family {
             "gemma3" => restated.gemma_attention(&keys)?,
+            "gpt_oss" => restated.gpt_oss_attention(&keys)?,
+            "glm4_moe" => restated.glm_attention(&keys)?,
             _ => restated.attention(&keys)?,
         }
         Ok(Self {
             metadata: restated.metadata,
             vocabulary: required(&keys, "vocab_size")? as usize,
-            may_tie_output: [&file, &keys].iter().any(|it| it["tie_word_embeddings"] == true),
+            may_tie_output: [file, &keys].iter().any(|it| it["tie_word_embeddings"] == true),
+            quantisation,
             ends: keys["eos_token_id"].clone(),
             weights_file: file["transformers_weights"].as_str().map(str::to_owned),
             misreading: misreading(&keys, kind),
         })
     }
+}
+
+/// A refusal names the first thing that it met. This adds whatever else the engine lacks, so that nobody
+/// mends one key only to meet the next.
+fn with_all_needs(mut refusal: Refusal, keys: &Json) -> Refusal {
+    let parts = missing_parts(keys);
+    if let Refusal::Unsupported { what, .. } | Refusal::UnsupportedModel { what, .. } = &mut refusal
+        && !parts.is_empty()
+    {
+        *what = format!("with {}, {what}", parts.join(", "));
+    }
+    refusal
 }
 
 /// A key that is restated otherwise than `transformers` reads it.
@@ -156,7 +191,9 @@ fn defaults(model_type: &str) -> Json {
         "mixtral" => {
             json!({"num_key_value_heads": 8, "rms_norm_eps": 1e-5, "rope_theta": 1_000_000})
         }
-        "granite" | "granitemoe" => GRANITE_SCALES.iter().map(|&(key, _)| (key, 1)).collect(),
+        "granite" | "granitemoe" | "granitemoeshared" => {
+            GRANITE_SCALES.iter().map(|&(key, _)| (key, 1)).collect()
+        }
         // Its default RoPE is a whole YaRN. The null makes a file state its own.
         "ministral3" => {
             json!({"num_key_value_heads": 8, "head_dim": 128, "rms_norm_eps": 1e-5, "rope_theta": null})
@@ -167,6 +204,16 @@ fn defaults(model_type: &str) -> Json {
             "hidden_activation": "gelu_pytorch_tanh", "query_pre_attn_scalar": 256,
             "rope_theta": 1_000_000, "rope_local_base_freq": 10_000,
             "sliding_window": 4096, "sliding_window_pattern": 6,
+        }),
+        "glm4_moe" => json!({
+            "num_key_value_heads": 8, "rms_norm_eps": 1e-5, "partial_rotary_factor": 0.5,
+            "n_shared_experts": 1, "first_k_dense_replace": 1, "routed_scaling_factor": 1,
+            "norm_topk_prob": true,
+        }),
+        // As with Ministral, its default RoPE is a whole YaRN, so a file must state its own.
+        "gpt_oss" => json!({
+            "num_key_value_heads": 8, "head_dim": 64, "rms_norm_eps": 1e-5, "rope_theta": 150_000,
+            "sliding_window": 128, "sliding_window_pattern": 2, "attention_bias": true,
         }),
         _ => Json::Null,
     }
@@ -191,10 +238,13 @@ fn check_class(file: &Json, kind: &str) -> Result<(), Refusal> {
 
 fn check_layers(keys: &Json, family: &str) -> Result<(), Refusal> {
     // Qwen 2 has biases, whatever its file says.
-    let is_read = |key: &&str| (family, *key) != ("qwen2", "attention_bias");
+    let has_biases = ["qwen2", "glm4_moe", "gpt_oss"].contains(&family);
+    let is_read = |key: &&str| !(has_biases && *key == "attention_bias");
     MUST_BE_OFF.into_iter().filter(is_read).try_for_each(|key| only(keys, key, false.into()))?;
     only(keys, "is_causal", true.into())?;
-    only_one(keys, "partial_rotary_factor")?;
+    if family != "glm4_moe" {
+        only_one(keys, "partial_rotary_factor")?;
+    }
     match family {
         "gemma3" => only(keys, "hidden_activation", "gelu_pytorch_tanh".into()),
         _ => only(keys, "hidden_act", "silu".into()),
@@ -219,18 +269,37 @@ impl Restated {
     }
 
     fn experts(&mut self, keys: &Json, kind: &str) -> Result<(), Refusal> {
+        const SHARED_WIDTH: &str = "expert_shared_feed_forward_length";
         let stated = EXPERT_COUNTS.into_iter().find(|&key| !keys[key].is_null());
         self.set_count("expert_count", Some(required(keys, stated.unwrap_or(EXPERT_COUNTS[0]))?));
         self.set_count("expert_used_count", count(keys, "num_experts_per_tok")?);
-        if kind != "qwen3_moe" {
-            return Ok(());
+        let optional = |key| if keys[key] == 0 { Ok(None) } else { count(keys, key) };
+        match kind {
+            "granitemoeshared" => {
+                self.set_count(SHARED_WIDTH, optional("shared_intermediate_size")?);
+                return Ok(());
+            }
+            "qwen3_moe" => {
+                only_one(keys, "decoder_sparse_step")?;
+                only(keys, "mlp_only_layers", json!([]))?;
+            }
+            "glm4_moe" => {
+                only_one(keys, "n_group")?;
+                self.set_count("leading_dense_block_count", optional("first_k_dense_replace")?);
+                self.require_float(keys, "routed_scaling_factor", "expert_weights_scale")?;
+                let each = required(keys, "moe_intermediate_size")?;
+                let width = each.checked_mul(required(keys, "n_shared_experts")?);
+                self.set_count(
+                    SHARED_WIDTH,
+                    Some(width.ok_or_else(|| out_of_range("n_shared_experts"))?),
+                );
+            }
+            _ => return Ok(()),
         }
-        // The engine's shares always add up to one, and all its layers are alike.
+        // The engine's shares always add up to one.
         if keys["norm_topk_prob"] != true {
             return Err(not_handled("norm_topk_prob", &false.into()));
         }
-        only_one(keys, "decoder_sparse_step")?;
-        only(keys, "mlp_only_layers", json!([]))?;
         self.set_count(
             "expert_feed_forward_length",
             Some(required(keys, "moe_intermediate_size")?),
@@ -266,12 +335,36 @@ impl Restated {
         self.rope(keys, &keys["rope_parameters"]["full_attention"])
     }
 
+    fn gpt_oss_attention(&mut self, keys: &Json) -> Result<(), Refusal> {
+        only(keys, "attention_bias", true.into())?;
+        if keys["swiglu_limit"].as_f64().is_some_and(|limit| limit != 7.0) {
+            return Err(not_handled("swiglu_limit", &keys["swiglu_limit"]));
+        }
+        if keys["rope_parameters"].is_null() && keys["rope_scaling"].is_null() {
+            return Err(missing("rope_scaling"));
+        }
+        self.set_count("attention.sliding_window", Some(required(keys, "sliding_window")?));
+        self.set_count("attention.sliding_window_pattern", Some(window_period(keys)?));
+        self.rope(keys, &keys["rope_parameters"])
+    }
+
+    fn glm_attention(&mut self, keys: &Json) -> Result<(), Refusal> {
+        const SHARE: &str = "partial_rotary_factor";
+        self.set_flag("attention.biases", keys, "attention_bias")?;
+        self.set_flag("attention.head_norms", keys, "use_qk_norm")?;
+        let rope = overlaid(&[keys, &keys["rope_parameters"], &keys["rope_scaling"]]);
+        self.require_float(&rope, SHARE, "rope.dimension_share")?;
+        self.rope(keys, &keys["rope_parameters"])
+    }
+
     /// Version 5 of `transformers` saves `parameters`, and version 4 `rope_theta` and `rope_scaling`.
     fn rope(&mut self, keys: &Json, parameters: &Json) -> Result<(), Refusal> {
         let base = json!({"rope_theta": keys["rope_theta"]});
         let scaling = &keys["rope_scaling"];
         let rope = &overlaid(&[&base, parameters, scaling]);
-        only_one(rope, "partial_rotary_factor")?;
+        if self.family != "glm4_moe" {
+            only_one(rope, "partial_rotary_factor")?;
+        }
         self.require_float(rope, "rope_theta", "rope.freq_base")?;
         let original = count(rope, "original_max_position_embeddings")?;
         self.set_count("rope.scaling.original_context_length", original);
@@ -294,7 +387,7 @@ impl Restated {
 
     fn yarn(&mut self, rope: &Json) -> Result<(), Refusal> {
         only(rope, "attention_factor", Json::Null)?;
-        only(rope, "truncate", true.into())?;
+        self.set_flag("rope.scaling.yarn_truncates", rope, "truncate")?;
         only_one(rope, "mscale")?;
         if !rope["mscale"].is_null() {
             self.copy_float(rope, "mscale_all_dim", "rope.scaling.yarn_log_multiplier")?;
@@ -312,6 +405,15 @@ impl Restated {
         Ok(())
     }
 
+    fn set_flag(&mut self, name: &str, keys: &Json, key: &str) -> Result<(), Refusal> {
+        match keys[key] {
+            Json::Null => {}
+            Json::Bool(flag) => self.set_count(name, Some(flag.into())),
+            _ => return Err(out_of_range(key)),
+        }
+        Ok(())
+    }
+
     fn set_count(&mut self, name: &str, count: Option<u32>) {
         self.set(name, count.map(|count| Value::Integer(count.into())));
     }
@@ -323,7 +425,7 @@ impl Restated {
     }
 }
 
-/// The distance between Gemma's global layers, which newer files give as a list of every layer's kind.
+/// The distance between global layers, which newer files give as a list of every layer's kind.
 fn window_period(keys: &Json) -> Result<u32, Refusal> {
     let Some(kinds) = keys["layer_types"].as_array() else {
         return required(keys, "sliding_window_pattern");

@@ -5,4 +5,6 @@
 
 pub(crate) mod config;
 pub(crate) mod files;
+mod needs;
+pub(crate) mod quantised;
 pub(crate) mod shards;

@@ -8,6 +8,7 @@ use safetensors::tensor::{Metadata, TensorInfo};
 use serde::Deserialize;
 
 use super::files::Files;
+use super::quantised::{MXFP4_BLOCK, Quantisation};
 use crate::error::Error;
 use crate::gguf::Tensor;
 use crate::gguf::encoding::Encoding;
@@ -85,8 +86,12 @@ impl Shards {
 
     /// The language model's tensors, by their names within it. They can be read only if `opened` is
     /// what [`Self::open`] gave.
-    pub fn tensors<'a>(&self, opened: &'a [File]) -> Result<HashMap<String, Tensor<'a>>, Refusal> {
-        let mut tensors = HashMap::new();
+    pub fn tensors<'a>(
+        &self,
+        opened: &'a [File],
+        quantisation: Quantisation,
+    ) -> Result<HashMap<String, Tensor<'a>>, Refusal> {
+        let (mut tensors, mut coded) = (HashMap::new(), Vec::new());
         for (number, shard) in self.0.iter().enumerate() {
             for full_name in shard.header.offset_keys() {
                 let name = (full_name.trim_start_matches("model."))
@@ -97,12 +102,18 @@ impl Shards {
                     continue;
                 }
                 let info = shard.header.info(&full_name).expect("the header has listed it");
-                let tensor = shard.locate(name, info, opened.get(number))?;
+                let tensor = shard.locate(name, info, quantisation, opened.get(number))?;
+                if info.dtype == Dtype::F8_E4M3
+                    || (info.dtype == Dtype::U8 && name.ends_with("_blocks"))
+                {
+                    coded.push(name.to_owned());
+                }
                 if tensors.insert(name.to_owned(), tensor).is_some() {
                     return Err(Refusal::Damaged(format!("{name:.80} appears twice")));
                 }
             }
         }
+        quantisation.attach_scales(coded, &mut tensors)?;
         Ok(tensors)
     }
 }
@@ -138,22 +149,35 @@ impl Shard {
         &self,
         name: &str,
         info: &TensorInfo,
+        quantisation: Quantisation,
         file: Option<&'a File>,
     ) -> Result<Tensor<'a>, Refusal> {
+        let is_fp8 = matches!(quantisation, Quantisation::Fp8 { .. });
+        let is_mxfp4 = |end| quantisation == Quantisation::Mxfp4 && name.ends_with(end);
+        let mut shape = info.shape.clone();
         let encoding = match info.dtype {
             Dtype::F32 => &Encoding::F32,
             Dtype::F16 => &Encoding::F16,
             Dtype::BF16 => &Encoding::BF16,
+            Dtype::F8_E4M3 if is_fp8 && shape.len() == 2 => &Encoding::E4M3,
+            Dtype::F8_E8M0 if is_fp8 => &Encoding::E8M0,
+            Dtype::U8 if is_mxfp4("_scales") => &Encoding::E8M0,
+            // The last dimension is the bytes of one block.
+            Dtype::U8 if is_mxfp4("_blocks") && shape.len() == 4 && shape[3] == 16 => {
+                shape = vec![shape[0], shape[1], shape[2].saturating_mul(MXFP4_BLOCK as usize)];
+                &Encoding::E2M1
+            }
             other => {
                 return Err(Refusal::Unsupported {
                     what: format!("the encoding of {name:.80} ({other:?})"),
-                    advice: "use weights in BF16, F16 or F32",
+                    advice: "use weights in BF16, F16 or F32, or in FP8 or MXFP4 with their quantization_config",
                 });
             }
         };
         let misshapen = || Refusal::Damaged(format!("{name:.80} is no vector or matrix"));
         let dimension = |size: usize| u32::try_from(size).map_err(|_| misshapen());
-        let (rows, columns) = match info.shape[..] {
+        let (rows, columns) = match shape[..] {
+            [] => (1, 1),
             [columns] => (1, dimension(columns)?),
             [rows, columns] => (dimension(rows)?, dimension(columns)?),
             [experts, rows, columns] => {
@@ -163,6 +187,6 @@ impl Shard {
         };
         let row_bytes = encoding.bytes_for(columns).ok_or_else(misshapen)?;
         let start = self.data_start + info.data_offsets.0 as u64;
-        Ok(Tensor { file, name: name.to_owned(), encoding, start, row_bytes, columns, rows })
+        Ok(Tensor::new(file, name.to_owned(), encoding, start, row_bytes, [rows, columns]))
     }
 }

@@ -1,4 +1,4 @@
-//! GGML's tensor encodings, decoded to Q32.
+//! The tensor encodings of GGML and of safetensors, decoded to Q32.
 //!
 //! A quantised weight is a half-precision scale times a small integer, plus perhaps another such
 //! product, so integers hold it exactly. In floats the result would depend on whether a compiler
@@ -19,7 +19,7 @@ pub(crate) struct Encoding {
 
 type DecodeBlock = fn(&[u8], &mut [i64]) -> Option<()>;
 
-static ENCODINGS: [Encoding; 14] = [
+static ENCODINGS: [Encoding; 15] = [
     Encoding::F32,
     Encoding::F16,
     Encoding::BF16,
@@ -34,12 +34,19 @@ static ENCODINGS: [Encoding; 14] = [
     Encoding::new(12, 256, 144, q4_k),
     Encoding::new(13, 256, 176, q5_k),
     Encoding::new(14, 256, 210, q6_k),
+    Encoding::new(39, 32, 17, mxfp4),
 ];
 
 impl Encoding {
     pub const F32: Self = Self::new(0, 1, 4, single);
     pub const F16: Self = Self::new(1, 1, 2, half);
     pub const BF16: Self = Self::new(30, 1, 2, brain);
+    /// FP8, with four bits of exponent. Like the next two, it has no number in GGML.
+    pub const E4M3: Self = Self::new(u32::MAX, 1, 1, e4m3);
+    /// FP4, two to a byte, from its low half.
+    pub const E2M1: Self = Self::new(u32::MAX, 2, 1, e2m1);
+    /// A power of two.
+    pub const E8M0: Self = Self::new(u32::MAX, 1, 1, e8m0);
 
     const fn new(type_id: u32, block_values: u32, block_bytes: u32, decode: DecodeBlock) -> Self {
         Self { type_id, block_values, block_bytes, decode_block: decode }
@@ -61,8 +68,13 @@ impl Encoding {
         for (block, values) in blocks.zip(values.chunks_exact_mut(self.block_values as usize)) {
             (self.decode_block)(block, values)?;
         }
-        (values.iter().fold(0, |bits, value| bits | value.unsigned_abs()) < LIMIT).then_some(())
+        are_weights(values).then_some(())
     }
+}
+
+/// Whether no value is too large to be a weight.
+pub(super) fn are_weights(values: &[i64]) -> bool {
+    values.iter().fold(0, |bits, value| bits | value.unsigned_abs()) < LIMIT
 }
 
 fn single(block: &[u8], values: &mut [i64]) -> Option<()> {
@@ -77,6 +89,37 @@ fn half(block: &[u8], values: &mut [i64]) -> Option<()> {
 
 fn brain(block: &[u8], values: &mut [i64]) -> Option<()> {
     single(&[0, 0, block[0], block[1]], values)
+}
+
+fn e4m3(block: &[u8], values: &mut [i64]) -> Option<()> {
+    let magnitude = match (block[0] >> 3 & 15, i64::from(block[0] & 7)) {
+        (15, 7) => return None,
+        (0, mantissa) => mantissa << (FRACTION_BITS - 9),
+        (exponent, mantissa) => (8 + mantissa) << (FRACTION_BITS - 10 + u32::from(exponent)),
+    };
+    fill(values, |_| if block[0] < 0x80 { magnitude } else { -magnitude })
+}
+
+/// Twice the value of each code of FP4.
+const E2M1_HALVES: [i64; 16] = [0, 1, 2, 3, 4, 6, 8, 12, 0, -1, -2, -3, -4, -6, -8, -12];
+
+fn e2m1(block: &[u8], values: &mut [i64]) -> Option<()> {
+    fill(values, |i| E2M1_HALVES[field::<4, 1>(block, i) as usize] << (FRACTION_BITS - 1))
+}
+
+fn e8m0(block: &[u8], values: &mut [i64]) -> Option<()> {
+    let value = power_of_two(block[0])?;
+    fill(values, |_| value)
+}
+
+/// Two to the power of `exponent` less 127, unless that is too large for any weight.
+fn power_of_two(exponent: u8) -> Option<i64> {
+    from_f32(u32::from(exponent) << 23).filter(|&power| power.unsigned_abs() <= LIMIT)
+}
+
+fn mxfp4(block: &[u8], values: &mut [i64]) -> Option<()> {
+    let scale = power_of_two(block[0])?;
+    fill(values, |i| scale * E2M1_HALVES[field::<4, 16>(&block[1..], i) as usize] / 2)
 }
 
 fn q4_0(block: &[u8], values: &mut [i64]) -> Option<()> {
@@ -197,6 +240,7 @@ mod tests {
     #[test]
     fn every_encoding_decodes_as_the_reference_implementation_does() {
         let cases: [(&str, u32, &[usize], u64); ENCODINGS.len()] = [
+            ("MXFP4", 39, &[], 0x85dda52dc5000000),
             ("F32", 0, &[2], 0xff4b2bbcc3cb6c70),
             ("F16", 1, &[0], 0xb20ce544d4000000),
             ("BF16", 30, &[0], 0x36dcaa163f0c0000),
@@ -219,6 +263,9 @@ mod tests {
                 .collect();
             for block in bytes.chunks_exact_mut(encoding.block_bytes as usize) {
                 floats_at.iter().for_each(|at| block[at + 1] = block[at + 1] & 0x83 | 0x3c);
+                if name == "MXFP4" {
+                    block[0] = 120 + block[0] % 8;
+                }
             }
             let mut values = [0; 1024];
             encoding.decode(&bytes, &mut values).unwrap();
@@ -229,9 +276,20 @@ mod tests {
     }
 
     #[test]
+    fn fp8_spans_its_subnormals_to_448_and_has_two_codes_for_no_number() {
+        let decode = |byte| {
+            let mut value = [0];
+            Encoding::E4M3.decode(&[byte], &mut value).map(|()| value[0] >> (FRACTION_BITS - 9))
+        };
+        let in_512ths = [0x01, 0x07, 0x08, 0x38, 0xb9, 0x7e].map(decode);
+        assert_eq!(in_512ths, [1, 7, 8, 512, -576, 448 * 512].map(Some));
+        assert_eq!([0x7f, 0xff].map(decode), [None; 2]);
+    }
+
+    #[test]
     fn the_largest_scales_are_refused_without_overflow() {
         for encoding in ENCODINGS.iter().filter(|encoding| encoding.block_values > 1) {
-            let bytes = [0xff, 0x7b].repeat(encoding.block_bytes as usize / 2);
+            let bytes = [0xff, 0x7b].repeat(encoding.block_bytes.div_ceil(2) as usize);
             let mut values = vec![0; encoding.block_values as usize];
             assert_eq!(encoding.decode(&bytes, &mut values), None);
         }

@@ -8,6 +8,7 @@ pub(crate) mod float;
 mod header;
 pub(crate) mod metadata;
 pub(crate) mod split;
+mod tensor;
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -18,6 +19,7 @@ use self::encoding::Encoding;
 use self::header::{Header, TensorEntry};
 pub(crate) use self::metadata::Element;
 use self::metadata::{Metadata, Value};
+pub(crate) use self::tensor::{BlockScales, Tensor};
 use crate::refusal::Refusal;
 
 /// An open file whose header has been checked.
@@ -143,7 +145,7 @@ impl Gguf {
         entries.sort_by_key(|entry| entry.offset);
         for entry in entries {
             let tensor = self.locate(entry, data_start)?;
-            let end = tensor.row_start(tensor.rows);
+            let end = tensor.end();
             if tensor.start < free_from || tensors.insert(entry.name.clone(), tensor).is_some() {
                 return Err(Refusal::Damaged(format!("{} overlaps another tensor", entry.name)));
             }
@@ -156,7 +158,7 @@ impl Gguf {
         let TensorEntry { name, columns, rows, type_id, offset } = entry;
         let encoding = Encoding::of(*type_id).ok_or_else(|| Refusal::Unsupported {
             what: format!("the encoding of {name} (GGML type {type_id})"),
-            advice: "use a file in F32, F16, BF16, Q8_0, Q4_0 to Q5_1 or Q2_K to Q6_K",
+            advice: "use a file in F32, F16, BF16, Q8_0, Q4_0 to Q5_1 or Q2_K to Q6_K, or MXFP4",
         })?;
         let row_bytes = (encoding.bytes_for(*columns))
             .ok_or_else(|| Refusal::Damaged(format!("the rows of {name} end inside a block")))?;
@@ -164,53 +166,13 @@ impl Gguf {
         if start.saturating_add(row_bytes.saturating_mul((*rows).into())) > self.status.len() {
             return Err(Refusal::Truncated);
         }
-        Ok(Tensor {
-            file: Some(&self.file),
-            name: name.clone(),
+        Ok(Tensor::new(
+            Some(&self.file),
+            name.clone(),
             encoding,
             start,
             row_bytes,
-            columns: *columns,
-            rows: *rows,
-        })
-    }
-}
-
-/// A matrix in a file; a vector has one row.
-pub(crate) struct Tensor<'a> {
-    /// None while only the file's header has been downloaded.
-    pub file: Option<&'a File>,
-    pub name: String,
-    pub encoding: &'static Encoding,
-    pub start: u64,
-    pub row_bytes: u64,
-    pub columns: u32,
-    pub rows: u32,
-}
-
-impl Tensor<'_> {
-    /// Decodes one row into `values`, in Q32.
-    pub fn read_row(&self, row: u32, values: &mut [i64]) -> Result<(), Refusal> {
-        assert!(row < self.rows && values.len() == self.columns as usize);
-        let mut bytes = vec![0; self.row_bytes as usize];
-        self.file.ok_or(Refusal::Truncated)?.read_exact_at(&mut bytes, self.row_start(row))?;
-        self.encoding.decode(&bytes, values).ok_or_else(|| {
-            Refusal::Damaged(format!("{} holds an infinite, undefined or huge value", self.name))
-        })
-    }
-
-    /// Some of its rows, as a tensor of their own.
-    pub fn slice(&self, rows: std::ops::Range<usize>) -> Self {
-        assert!(rows.end <= self.rows as usize);
-        Self {
-            name: self.name.clone(),
-            start: self.row_start(rows.start as u32),
-            rows: rows.len() as u32,
-            ..*self
-        }
-    }
-
-    fn row_start(&self, row: u32) -> u64 {
-        self.start + u64::from(row) * self.row_bytes
+            [*rows, *columns],
+        ))
     }
 }

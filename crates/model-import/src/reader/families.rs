@@ -1,7 +1,7 @@
 //! Every family of models that can be imported. To add one whose parts the engine has, add it here, and
 //! hold it against llama.cpp with `testing/bench/fidelity`.
 
-use tollgate_model::{Activation, Architecture, Pairing};
+use tollgate_model::{Activation, Architecture, Extras, Pairing};
 
 use super::metadata::Known;
 use super::tensors::ExpertNames;
@@ -13,6 +13,12 @@ pub(super) struct Family {
     pub name: &'static str,
     /// What its layers are made of, but for their windows.
     pub layers: Architecture,
+    /// Its rarer parts, but for shared experts, which its keys count.
+    pub extras: Extras,
+    /// Whether local layers have the RoPE of global ones.
+    pub has_one_rope: bool,
+    /// Whether its files have further layers that only draft tokens, which `transformers` passes over.
+    pub has_draft_layers: bool,
     /// As its GGUF files have it. In safetensors, every family pairs halves.
     pub pairing: Pairing,
     /// Whether its safetensors hold each of a norm's gains less one.
@@ -33,6 +39,9 @@ pub(super) struct Family {
 const LLAMA: Family = Family {
     name: "llama",
     layers: Architecture::LLAMA,
+    extras: Extras::NONE,
+    has_one_rope: false,
+    has_draft_layers: false,
     pairing: Pairing::Adjacent,
     has_centred_gains: false,
     window_period: None,
@@ -91,12 +100,12 @@ const FAMILIES: &[Family] = &[
         window_period: Some(6),
         scales_embedding: true,
         layers_with_nominal_heads: Some(62),
-        experts: None,
         own_keys: &[
             ("attention.sliding_window", Known::Read),
             ("attention.sliding_window_pattern", Known::Read),
             ("rope.freq_base_swa", Known::Read),
         ],
+        ..LLAMA
     },
     Family {
         name: "mistral3",
@@ -108,17 +117,45 @@ const FAMILIES: &[Family] = &[
     },
     GRANITE,
     Family { name: "granitemoe", experts: Some(ExpertNames::Granite), ..GRANITE },
+    Family {
+        name: "glm4_moe",
+        extras: Extras { sigmoid_router: true, ..Extras::NONE },
+        has_draft_layers: true,
+        experts: Some(ExpertNames::Qwen),
+        ..LLAMA
+    },
+    Family {
+        name: "gpt_oss",
+        layers: Architecture {
+            biases: true,
+            activation: Activation::ClampedSilu,
+            ..Architecture::LLAMA
+        },
+        extras: Extras { sinks: true, matrix_biases: true, ..Extras::NONE },
+        has_one_rope: true,
+        experts: Some(ExpertNames::GptOss),
+        ..LLAMA
+    },
 ];
 
 impl Family {
+    /// The tensors and keys of the extras are known only as safetensors have them.
+    pub fn is_read_from_gguf(&self) -> bool {
+        self.extras == Extras::NONE
+    }
+
     pub fn named(name: &str) -> Result<&'static Self, Refusal> {
         let family = FAMILIES.iter().find(|family| family.name == name);
         family.ok_or_else(|| unsupported(format!("the architecture {:.64}", name)))
     }
 }
 
-/// Refuses `what`, and names every family.
+/// Refuses `what`, and names every family that GGUF files are read of.
 pub(super) fn unsupported(what: String) -> Refusal {
-    let names: Vec<_> = FAMILIES.iter().map(|family| family.name).collect();
+    let names: Vec<_> = FAMILIES
+        .iter()
+        .filter(|family| family.is_read_from_gguf())
+        .map(|family| family.name)
+        .collect();
     Refusal::UnsupportedModel { what, supported: names.join(", ") }
 }

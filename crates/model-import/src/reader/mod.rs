@@ -11,7 +11,7 @@ use tollgate_model::{Blueprint, ImportError, Pairing, Precision, Source, Tensor}
 
 use self::families::unsupported;
 use self::settings::Settings;
-use self::tensors::{EMBEDDING, Layout, OUTPUT, Part};
+use self::tensors::{Cut, EMBEDDING, Layout, OUTPUT, Part};
 use crate::folder::config::Config;
 use crate::gguf::float::FRACTION_BITS;
 use crate::gguf::{self, Element, Gguf};
@@ -35,9 +35,18 @@ pub(crate) struct Reader<'a> {
     tensors: HashMap<Tensor, Located<'a>>,
 }
 
-/// Where a role's rows are, and what is done to their numbers.
+/// Where a role's rows are.
 struct Located<'a> {
-    parts: Vec<gguf::Tensor<'a>>,
+    /// The rows of each part.
+    height: usize,
+    /// A part that is in no file is all zeros.
+    parts: Vec<Option<Piece<'a>>>,
+}
+
+/// Some rows of a tensor, and what is done to their numbers.
+struct Piece<'a> {
+    rows: gguf::Tensor<'a>,
+    first_column: usize,
     offset: i64,
     factor_q32: u64,
 }
@@ -77,6 +86,9 @@ impl<'a> Reader<'a> {
     /// Reads only the header, and RoPE's factors.
     pub fn of_gguf(gguf: &'a Gguf, precision: Precision) -> Result<Self, Refusal> {
         let settings = Settings::new(gguf.metadata())?;
+        if !settings.family.is_read_from_gguf() {
+            return Err(unsupported(format!("the architecture {}", settings.family.name)));
+        }
         metadata::check(gguf.metadata(), settings.family.name, settings.family.own_keys)?;
         let mut named = gguf.tensors()?;
         let vocabulary =
@@ -108,18 +120,40 @@ impl<'a> Reader<'a> {
         let family = outline.settings.family;
         let is_safetensors = outline.layout == Layout::Safetensors;
         let mut tensors = HashMap::new();
-        let expected = tensors::expected(&outline.blueprint.shape, outline.layout, family.experts);
-        for Part { role, name, size, rows } in &expected {
-            let is_centred =
-                is_safetensors && family.has_centred_gains && name.ends_with("norm.weight");
-            let offset = i64::from(is_centred) << FRACTION_BITS;
-            let factor_q32 = outline.settings.factor(*role)?;
+        let shape = &outline.blueprint.shape;
+        let expected = tensors::expected(shape, outline.layout, outline.settings.mixture(shape)?);
+        for Part { role, height, cut } in &expected {
+            let locate = |cut: &Cut| {
+                let Cut { name, size, rows, row_step, first_column, factor_q32 } = cut;
+                let whole = sized(name, named.get(name), *size)?;
+                let rows = match role {
+                    Tensor::Bias(..) => whole
+                        .as_column()
+                        .ok_or_else(|| out_of_range(name))?
+                        .slice(rows.clone(), *row_step),
+                    _ => whole.slice(rows.clone(), *row_step),
+                };
+                let is_centred =
+                    is_safetensors && family.has_centred_gains && name.ends_with("norm.weight");
+                let both = u128::from(outline.settings.factor(*role)?) * u128::from(*factor_q32);
+                Ok::<_, Refusal>(Piece {
+                    rows,
+                    first_column: *first_column,
+                    offset: i64::from(is_centred) << FRACTION_BITS,
+                    factor_q32: u64::try_from(both >> FRACTION_BITS)
+                        .map_err(|_| out_of_range(name))?,
+                })
+            };
             let located =
-                tensors.entry(*role).or_insert(Located { parts: Vec::new(), offset, factor_q32 });
-            located.parts.push(sized(name, named.get(name), *size)?.slice(rows.clone()));
+                tensors.entry(*role).or_insert(Located { height: *height, parts: Vec::new() });
+            located.parts.push(cut.as_ref().map(locate).transpose()?);
         }
-        for part in &expected {
-            named.remove(&part.name);
+        for cut in expected.iter().filter_map(|part| part.cut.as_ref()) {
+            named.remove(&cut.name);
+        }
+        if family.has_draft_layers {
+            let layer = |name: &str| name.strip_prefix("layers.")?.split('.').next()?.parse().ok();
+            named.retain(|name, _| layer(name) < Some(shape.layers));
         }
         // To ignore a bias, say, would import another model under this one's name.
         match named.keys().min() {
@@ -133,9 +167,22 @@ impl Source for Reader<'_> {
     type Error = ImportFailure;
 
     fn row(&self, tensor: Tensor, row: usize, values: &mut [i64]) -> Result<(), ImportFailure> {
-        let Located { parts, offset, factor_q32 } = &self.tensors[&tensor];
-        let each = parts[0].rows as usize;
-        parts[row / each].read_row((row % each) as u32, values)?;
+        let Located { height, parts } = &self.tensors[&tensor];
+        let (piece, row) = (parts[row / height].as_ref(), (row % height) as u32);
+        let Some(Piece { rows, first_column, offset, factor_q32 }) =
+            piece.filter(|it| row < it.rows.rows)
+        else {
+            values.fill(0);
+            return Ok(());
+        };
+        if rows.columns as usize == values.len() {
+            rows.read_row(row, values)?;
+        } else {
+            let mut whole = vec![0; rows.columns as usize];
+            rows.read_row(row, &mut whole)?;
+            whole.resize(whole.len().max(first_column + values.len()), 0);
+            values.copy_from_slice(&whole[*first_column..][..values.len()]);
+        }
         if (*offset, *factor_q32) != (0, 1 << FRACTION_BITS) {
             for value in values {
                 let scaled =

@@ -2,17 +2,19 @@
 
 use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::{
-    Architecture, Blueprint, Experts, LayerTensor, MAX_ATTENDED, Model, Precision, Revision, Rope,
-    Shape, ShapeError, Tensor, Windows, Yarn,
+    Architecture, Blueprint, Experts, Extras, LayerTensor, MAX_ATTENDED, Model, Precision,
+    Revision, Rope, Shape, ShapeError, Tensor, Windows, Yarn,
 };
 use tollgate_vm::{Depths, Image, MAX_TOKENS};
 
 use super::families::{Family, unsupported};
+use super::tensors::Mixture;
 use crate::gguf::float::{FRACTION_BITS, from_f32};
 use crate::gguf::metadata::Metadata;
 use crate::refusal::{Refusal, missing, out_of_range};
 
 const ONE: u64 = 1 << FRACTION_BITS;
+const SHARED_WIDTH: &str = "expert_shared_feed_forward_length";
 const ORIGINAL_CONTEXT: &str = "rope.scaling.original_context_length";
 
 /// The keys of a file that begin with its family's name.
@@ -80,13 +82,23 @@ impl<'a> Settings<'a> {
         let heads = self.required("attention.head_count")?;
         let epsilon = self.fixed(EPSILON)?.ok_or_else(|| missing(&self.key(EPSILON)))?;
         let epsilon_q32 = epsilon.try_into().map_err(|_| out_of_range(&self.key(EPSILON)))?;
+        let hidden = match self.count("expert_feed_forward_length")? {
+            Some(hidden) => hidden,
+            None => self.required("feed_forward_length")?,
+        };
+        // A shared network is cut into experts of the usual width.
+        let shared = self.count(SHARED_WIDTH)?.unwrap_or(0).div_ceil(hidden.max(1));
+        let shared_experts =
+            u8::try_from(shared).map_err(|_| out_of_range(&self.key(SHARED_WIDTH)))?;
+        let with_shared = |Experts { count, active }| Experts {
+            count: count.saturating_add(shared_experts.into()),
+            active: active.saturating_add(shared_experts.into()),
+        };
+        let layers = self.family.layers;
         let mut shape = Shape {
             layers: self.required("block_count")?,
             width,
-            hidden: match self.count("expert_feed_forward_length")? {
-                Some(hidden) => hidden,
-                None => self.required("feed_forward_length")?,
-            },
+            hidden,
             heads,
             kv_heads: self.count("attention.head_count_kv")?.unwrap_or(heads),
             head_size: self.count("attention.key_length")?.unwrap_or(width / heads.max(1)),
@@ -100,15 +112,22 @@ impl<'a> Settings<'a> {
             inner_epsilon_q32: epsilon_q32,
             score_bits: SCORE_BITS,
             tied_output,
-            architecture: Architecture { windows: self.windows()?, ..self.family.layers },
+            architecture: Architecture {
+                biases: self.flag("attention.biases")?.unwrap_or(layers.biases),
+                head_norms: self.flag("attention.head_norms")?.unwrap_or(layers.head_norms),
+                windows: self.windows()?,
+                ..layers
+            },
             revision: Revision::LATEST,
             precision,
-            experts: self.experts()?,
+            experts: self.experts()?.map(with_shared),
+            extras: Extras { shared_experts, ..self.family.extras },
         };
         if self.count("attention.value_length")?.is_some_and(|size| size != shape.head_size) {
             let key = self.key("attention.value_length");
             return Err(unsupported(format!("a {key} other than the keys'")));
         }
+        self.mixture(&shape)?;
         // A shorter context is the same model, and its cache needs shorter proofs.
         Model::check_shape(&Shape { context: shape.context.min(1), ..shape })?;
         while is_too_long(&shape) {
@@ -127,6 +146,22 @@ impl<'a> Settings<'a> {
             _ if active > count => Err(out_of_range(&self.key(ACTIVE))),
             _ => Ok(Some(Experts { count, active })),
         }
+    }
+
+    /// What a mixture's files have besides its routed experts.
+    pub fn mixture(self, shape: &Shape) -> Result<Mixture, Refusal> {
+        let dense_layers = self.count("leading_dense_block_count")?.unwrap_or(0);
+        let dense_hidden = if dense_layers > 0 { self.required("feed_forward_length")? } else { 0 };
+        if dense_hidden > shape.active_experts().saturating_mul(shape.hidden) {
+            return Err(unsupported("a dense layer that is wider than the active experts".into()));
+        }
+        Ok(Mixture {
+            names: self.family.experts,
+            dense_layers,
+            dense_hidden,
+            shared_hidden: self.count(SHARED_WIDTH)?.unwrap_or(0),
+            routed_factor_q32: self.fixed("expert_weights_scale")?.unwrap_or(ONE),
+        })
     }
 
     /// What a tensor is multiplied by, in Q32. Granite scales what joins the residual stream, and its logits.
@@ -166,6 +201,7 @@ impl<'a> Settings<'a> {
             times(factors_q32.get(pair).copied().unwrap_or(ONE), stretch, "a RoPE factor")
         };
         let factors_q32 = (0..dimensions / 2).map(factor).collect::<Result<_, _>>()?;
+        let rope = Rope { factors_q32, ..plain.clone() };
         let score_scale = self.scale("attention.scale")?;
         let for_stretch = match stretch {
             Stretch::Linear(_) | Stretch::Llama3(_) => ONE,
@@ -176,8 +212,11 @@ impl<'a> Settings<'a> {
             // They are the tokenizer's to give.
             spellings: Vec::new(),
             shape,
-            local_rope: Rope { theta_q32: base("rope.freq_base_swa")?, ..plain.clone() },
-            rope: Rope { factors_q32, ..plain },
+            local_rope: match self.family.has_one_rope {
+                true => rope.clone(),
+                false => Rope { theta_q32: base("rope.freq_base_swa")?, ..plain },
+            },
+            rope,
             pairing: self.family.pairing,
             embedding_factor_q32: match self.family.scales_embedding {
                 true => ((shape.width as u128) << (2 * FRACTION_BITS)).isqrt() as u64,
@@ -200,7 +239,10 @@ impl<'a> Settings<'a> {
 
     pub fn rotated_dimensions(self, shape: &Shape) -> Result<usize, Refusal> {
         const DIMENSIONS: &str = "rope.dimension_count";
-        let dimensions = self.count(DIMENSIONS)?.unwrap_or(shape.head_size);
+        // Only `config.json` states a share. Its float may lie just under the fraction that it stands for.
+        let share = self.fixed("rope.dimension_share")?.unwrap_or(ONE).min(2 * ONE);
+        let of_share = ((share + (1 << 8)) * shape.head_size as u64) >> FRACTION_BITS;
+        let dimensions = self.count(DIMENSIONS)?.unwrap_or(of_share as usize);
         match dimensions <= shape.head_size && dimensions.is_multiple_of(2) {
             true => Ok(dimensions),
             false => Err(out_of_range(&self.key(DIMENSIONS))),
@@ -241,7 +283,7 @@ impl<'a> Settings<'a> {
         let stretch_q32 = factor.filter(|&factor| factor > 0).unwrap_or(ONE);
         // YaRN's magnitude goes into the scores of every layer and every dimension.
         let suits_yarn = dimensions == shape.head_size
-            && shape.architecture.windows.is_none()
+            && (shape.architecture.windows.is_none() || self.family.has_one_rope)
             && stretch_q32 >= ONE;
         match self.metadata.text(&self.key("rope.scaling.type"))?.unwrap_or("linear") {
             "none" => Ok(Stretch::Linear(ONE)),
@@ -252,6 +294,7 @@ impl<'a> Settings<'a> {
                     as u32,
                 fast_turns_q32: self.fixed("rope.scaling.yarn_beta_fast")?.unwrap_or(32 * ONE),
                 slow_turns_q32: self.fixed("rope.scaling.yarn_beta_slow")?.unwrap_or(ONE),
+                truncates: self.flag("rope.scaling.yarn_truncates")?.unwrap_or(true),
             })),
             "llama3" if stretch_q32 >= ONE => self.llama3(stretch_q32).map(Stretch::Llama3),
             other => Err(Refusal::Unsupported {
@@ -291,6 +334,11 @@ impl<'a> Settings<'a> {
 
     pub fn count(self, name: &str) -> Result<Option<usize>, Refusal> {
         Ok(self.metadata.count(&self.key(name))?.map(|count| count as usize))
+    }
+
+    /// Only `config.json` states any of these, which are restated as 0 or 1.
+    fn flag(self, name: &str) -> Result<Option<bool>, Refusal> {
+        Ok(self.count(name)?.map(|flag| flag > 0))
     }
 
     fn required(self, name: &str) -> Result<usize, Refusal> {

@@ -52,6 +52,10 @@ use crate::folder::files::Files;
 use crate::gguf::Gguf;
 use crate::refusal::Refusal;
 
+/// How a prompt ends in gpt-oss's chat format, and what then opens the answer itself, with no reasoning first.
+const HARMONY_TURN: &str = "<|end|><|start|>assistant";
+const HARMONY_ANSWER: &str = "<|channel|>final<|message|>";
+
 /// Why a tokenizer cannot take some text or tokens.
 #[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum TextError {
@@ -282,7 +286,9 @@ impl Tokenizer {
             return Err(TextError::TemplateNotRun("nobody waits for it".into()));
         }
         let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
-        for_tools.unwrap_or(&self.template).render(chat)
+        let prompt = for_tools.unwrap_or(&self.template).render(chat)?;
+        // gpt-oss would choose a channel, and the names of channels would be read as its answer.
+        Ok(if prompt.ends_with(HARMONY_TURN) { prompt + HARMONY_ANSWER } else { prompt })
     }
 
     /// A conversation that has tools, calls or results, in a form that this model's template takes, and

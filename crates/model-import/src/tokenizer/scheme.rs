@@ -32,7 +32,7 @@ const PLAIN: PreTokenizer = PreTokenizer {
     adds_start: false,
 };
 
-pub(super) const PRE_TOKENIZERS: [PreTokenizer; 7] = [
+pub(super) const PRE_TOKENIZERS: [PreTokenizer; 10] = [
     PreTokenizer {
         names: &["llama-bpe", "llama-v3", "llama3"],
         patterns: &[words::LLAMA_3],
@@ -57,6 +57,14 @@ pub(super) const PRE_TOKENIZERS: [PreTokenizer; 7] = [
     PreTokenizer { names: &["gpt-2"], patterns: &[words::GPT_2], ..PLAIN },
     PreTokenizer { names: &["command-r"], composes: true, ..PLAIN },
     PreTokenizer { names: &["deepseek-coder"], patterns: words::DEEPSEEK_CODER, ..PLAIN },
+    PreTokenizer { names: &["deepseek-v3"], patterns: words::DEEPSEEK_3, ..PLAIN },
+    PreTokenizer { names: &["qwen35"], patterns: &[words::QWEN_3_5], composes: true, ..PLAIN },
+    PreTokenizer {
+        names: &["gpt-4o", "llama4"],
+        patterns: &[words::O200K],
+        keeps_known_words: true,
+        ..PLAIN
+    },
 ];
 
 /// How text is merged into tokens, and how the vocabulary writes their bytes.
@@ -164,7 +172,7 @@ impl Scheme {
 pub(super) fn unsupported(kind: &str, name: &str) -> Refusal {
     Refusal::Unsupported {
         what: format!("{kind} {:.64}", name.escape_debug().to_string()),
-        advice: "use a model with the tokenizer of Llama 2 or 3, Qwen 2 to 3, Gemma 3, Mistral, \
-                 SmolLM, StarCoder, Command R or DeepSeek Coder",
+        advice: "use a model with the tokenizer of Llama 2 to 4, Qwen 2 to 3.5, Gemma 3, Mistral, \
+                 gpt-oss, GLM 4, SmolLM, StarCoder, Command R, or DeepSeek Coder or V3",
     }
 }

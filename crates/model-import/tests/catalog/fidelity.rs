@@ -82,7 +82,7 @@ fn a_tokenizer_not_known_to_match_llama_cpp_is_refused_by_name() {
     for pre in ["smollm", "llama-bpe", "qwen2", "tekken", "pixtral", "gpt-2"] {
         byte_pairs(pre).on_disk().tokenizer().unwrap();
     }
-    for pre in ["tekken-num3", "mpt", "falcon", "qwen35", "deepseek-llm", "default"] {
+    for pre in ["tekken-num3", "mpt", "falcon", "kimi-k2", "deepseek-llm", "default"] {
         assert_refused_unread(byte_pairs(pre), &format!("the pre-tokenizer {pre} "));
     }
     let plain = || Specimen::new(Q8_0);

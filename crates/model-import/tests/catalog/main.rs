@@ -3,6 +3,7 @@
 mod chat;
 mod digest;
 mod experts;
+mod extras;
 mod families;
 mod fidelity;
 mod folders;

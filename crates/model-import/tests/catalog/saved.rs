@@ -41,6 +41,8 @@ pub struct Saved {
     pub json: BTreeMap<&'static str, Value>,
     /// Each tensor's shape and numbers.
     pub tensors: BTreeMap<String, (Vec<usize>, Vec<f32>)>,
+    /// Further tensors, each with a type of its own, its shape and its bytes. They go in the first shard.
+    pub coded: BTreeMap<String, (Dtype, Vec<usize>, Vec<u8>)>,
     pub dtype: Dtype,
     pub shards: usize,
 }
@@ -87,7 +89,7 @@ impl Saved {
             ("tokenizer.json", tokenizer()),
             ("tokenizer_config.json", settings),
         ];
-        Self { json: json.into(), tensors, dtype: Dtype::F32, shards: 1 }
+        Self { json: json.into(), tensors, coded: BTreeMap::new(), dtype: Dtype::F32, shards: 1 }
     }
 
     /// Sets these `keys` in a JSON `file`.
@@ -113,9 +115,13 @@ impl Saved {
                 Vec::from_iter(tensors.iter().map(|(_, (_, numbers))| self.encode(numbers)));
             let views = tensors.iter().zip(&bytes).map(|((name, (shape, _)), bytes)| {
                 weight_map.insert(name.to_string(), file.as_str().into());
-                (name, TensorView::new(self.dtype, shape.clone(), bytes).unwrap())
+                (*name, TensorView::new(self.dtype, shape.clone(), bytes).unwrap())
             });
-            let content = safetensors::serialize(views, None).unwrap();
+            let coded =
+                self.coded.iter().filter(|_| shard == 0).map(|(name, (dtype, shape, bytes))| {
+                    (name, TensorView::new(*dtype, shape.clone(), bytes).unwrap())
+                });
+            let content = safetensors::serialize(views.chain(coded), None).unwrap();
             files.insert(file, content);
         }
         if self.shards > 1 {

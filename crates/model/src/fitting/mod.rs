@@ -17,6 +17,7 @@ use self::columns::{Column, balance};
 use self::profile::{Channel, Profile};
 use crate::model::Model;
 use crate::processor::Format;
+use crate::spec::architecture::Activation;
 use crate::spec::fixed::{ACTIVATION_BITS, EXPONENT_BITS, NARROW_BITS};
 use crate::spec::graph::NodeKind;
 use crate::spec::ops::Op;
@@ -113,6 +114,10 @@ impl Trial<'_> {
                 NodeKind::Rotate => (&mut layer.key_pairs, self.key_pairs(place, score_shift)),
                 NodeKind::Attend => (&mut layer.values, self.values(place)),
                 NodeKind::FeedNorm => (&mut layer.feed_input, self.input(place)),
+                // A clamp would not survive a change of scale.
+                NodeKind::Activate if shape.architecture.activation == Activation::ClampedSilu => {
+                    (&mut layer.hidden, vec![Log::default()])
+                }
                 NodeKind::Activate if shape.experts.is_some() => {
                     (&mut layer.hidden, self.hidden_of_experts(place))
                 }
@@ -145,7 +150,7 @@ impl Trial<'_> {
     fn matrix_after(&self, place: usize) -> Matrix<'_> {
         match &self.weights.ops()[place + 1..] {
             // The router has the same input, and far fewer rows.
-            [Op::Project { .. }, Op::Route, Op::ProjectExperts { matrix, .. }, ..]
+            [Op::Project { .. }, Op::Route { .. }, Op::ProjectExperts { matrix, .. }, ..]
             | [Op::Project { matrix, .. } | Op::ProjectExperts { matrix, .. }, ..] => {
                 self.weights.matrix(matrix)
             }

@@ -29,6 +29,10 @@ pub struct Queries<'a> {
     pub shape: &'a Shape,
     pub layer: usize,
     pub slots: &'a [Slot],
+    /// Those of all the layer's query heads, if it has any.
+    pub sinks: &'a [i32],
+    /// The key head's number.
+    pub number: usize,
 }
 
 impl Queries<'_> {
@@ -68,10 +72,11 @@ impl Queries<'_> {
         let rows = scores.row_mut(0).chunks_mut(padded).zip(weights.rows_mut(0..count));
         reciprocals.extend(rows.enumerate().map(|(query, (scores, weights))| {
             let position = self.slots[query / group].position;
+            let sink = self.sinks.get(self.number * group + query % group).copied();
             let visible = (position + 1).saturating_sub(window) - start..position + 1 - start;
             vectorised!(
                 self.isa,
-                elementwise::softmax(self.isa, scores, bits, visible, dithered_from, weights)
+                elementwise::softmax(self.isa, scores, sink, bits, visible, dithered_from, weights)
             )
         }));
     }
@@ -117,6 +122,7 @@ pub struct Newest<'a> {
     pub isa: Isa,
     pub shape: &'a Shape,
     pub layer: usize,
+    pub sinks: &'a [i32],
     pub slot: Slot,
     /// Those of the position, for any layer.
     pub rotations: &'a [i32],
@@ -128,7 +134,7 @@ impl Newest<'_> {
     /// Adds the position to key head `number`, and replaces the projected queries of its `group`
     /// with their means.
     pub fn attend(&self, number: usize, head: &mut Head, group: &mut [i32]) {
-        let Self { isa, shape, layer, slot, rotations, projected } = *self;
+        let Self { isa, shape, layer, sinks, slot, rotations, projected } = *self;
         let rotations = elementwise::rotations_of(shape, layer, rotations);
         let (size, mut buffers) = (shape.padded_head(), BUFFERS.take());
         let (keys, values) = projected[number * size..].split_at(shape.kv_width());
@@ -140,7 +146,7 @@ impl Newest<'_> {
             elementwise::rotate_keys_and_narrow_values(rotations, keys, values, cached);
             head.write(slot.position, &cached[..size], &cached[size..]);
         });
-        let queries = Queries { isa, shape, layer, slots: &[slot] };
+        let queries = Queries { isa, shape, layer, slots: &[slot], sinks, number };
         queries.weigh(&mut buffers, head);
         queries.mix(&mut buffers, head, &mut [group]);
         BUFFERS.set(buffers);

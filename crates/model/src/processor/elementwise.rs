@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 
 use tollgate_kernels::{ColumnPair, Exponentials, Isa};
 
+use crate::spec::architecture::Activation;
 use crate::spec::fixed::{
     self, ACTIVATION_BITS, EXPONENT_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
 };
@@ -97,13 +98,19 @@ pub fn narrow(shape: &Shape, activations: &[i32], input: &mut [i16]) -> u32 {
 /// A panel at a time: there is often only one, which a loop of unknown length would leave to its
 /// scalar tail.
 #[inline(always)]
-pub fn scale(sums: &[i32], scales: &[i32], input_shift: u32, effect: Effect, results: &mut [i32]) {
-    let shift = fixed::product_shift(input_shift);
+pub fn scale(sums: &[i32], matrix: Matrix, input_shift: u32, effect: Effect, results: &mut [i32]) {
+    let (scales, shift) = (matrix.scales, fixed::product_shift(input_shift));
+    let mut biases = matrix.biases.as_chunks::<PANEL_ROWS>().0.iter();
     let panels = sums.as_chunks::<PANEL_ROWS>().0.iter().zip(scales.as_chunks::<PANEL_ROWS>().0);
     for ((sums, scales), results) in panels.zip(results.as_chunks_mut::<PANEL_ROWS>().0) {
         let mut products = [0; PANEL_ROWS];
         for row in 0..PANEL_ROWS {
             products[row] = fixed::multiply(sums[row], scales[row], shift);
+        }
+        if let Some(biases) = biases.next() {
+            for row in 0..PANEL_ROWS {
+                products[row] = products[row].saturating_add(biases[row]);
+            }
         }
         if effect == Effect::Add {
             for row in 0..PANEL_ROWS {
@@ -227,7 +234,7 @@ static EXPONENTIALS: LazyLock<Exponentials> = LazyLock::new(|| {
     Exponentials::new(Tables::get().exp2, coarse, fine).expect("the factors are exact enough")
 });
 
-/// Turns `scores` into narrowed `weights`, and returns the reciprocal of their sum.
+/// Turns `scores` into narrowed `weights`, and returns the reciprocal of their sum with the `sink`'s.
 ///
 /// Only the `visible` ones count; the others' weights are zero. Both slices are whole panels
 /// long, so no loop has a scalar tail. A model that dithers gives the position of the first score.
@@ -235,6 +242,7 @@ static EXPONENTIALS: LazyLock<Exponentials> = LazyLock::new(|| {
 pub fn softmax(
     isa: Isa,
     scores: &mut [i32],
+    sink: Option<i32>,
     bits: u32,
     visible: Range<usize>,
     dithered_from: Option<usize>,
@@ -243,29 +251,26 @@ pub fn softmax(
     let first = scores[visible.start];
     scores[..visible.start].fill(first);
     scores[visible.end..].fill(first);
-    let best = scores.iter().fold(i32::MIN, |best, &score| best.max(score));
+    let best = scores.iter().fold(sink.unwrap_or(i32::MIN), |best, &score| best.max(score));
     // The distance from the best wraps, so this is as far behind as can be, and weighs nothing.
     scores[..visible.start].fill(best.wrapping_add(1));
     scores[visible.end..].fill(best.wrapping_add(1));
+    let sink = sink.map_or(0, |sink| fixed::attention_weight(Tables::get(), sink, best, bits));
     let total = isa.exponentials(&EXPONENTIALS, scores, best, bits - EXPONENT_BITS);
-    let (shift, mut sum) = (fixed::attention_shift(total), 0_u32);
+    let shift = fixed::attention_shift(total + sink as u64);
+    let mut sum;
     if let Some(first) = dithered_from {
-        return dither(scores, first, shift, weights);
-    }
-    for (weight, &wide) in weights.iter_mut().zip(&*scores) {
-        *weight = fixed::narrow(wide, shift);
-        sum = sum.wrapping_add(*weight as u32);
-    }
-    fixed::attention_reciprocal(sum)
-}
-
-/// The end of [`softmax`], in a model that dithers.
-#[inline(always)]
-fn dither(wide: &[i32], first_position: usize, shift: u32, weights: &mut [i16]) -> i32 {
-    let mut sum = 0_u32;
-    for (index, (weight, &wide)) in weights.iter_mut().zip(wide).enumerate() {
-        *weight = fixed::dither(wide, first_position.wrapping_add(index), shift);
-        sum = sum.wrapping_add(*weight as u32);
+        sum = fixed::dither(sink, 0, shift) as u32;
+        for (index, (weight, &wide)) in weights.iter_mut().zip(&*scores).enumerate() {
+            *weight = fixed::dither(wide, first.wrapping_add(index), shift);
+            sum = sum.wrapping_add(*weight as u32);
+        }
+    } else {
+        sum = fixed::narrow(sink, shift) as u32;
+        for (weight, &wide) in weights.iter_mut().zip(&*scores) {
+            *weight = fixed::narrow(wide, shift);
+            sum = sum.wrapping_add(*weight as u32);
+        }
     }
     fixed::attention_reciprocal(sum)
 }
@@ -282,9 +287,22 @@ pub fn means(sums: &[i32; PANEL_ROWS], reciprocal: i32) -> [i32; PANEL_ROWS] {
 
 /// Replaces each gate with its activation.
 #[inline(always)]
-pub fn activate(tables: &Tables, gates: &mut [i32], ups: &[i32]) {
-    for (gate, &up) in gates.iter_mut().zip(ups) {
-        *gate = fixed::swiglu(tables, *gate, up);
+pub fn activate(activation: Activation, gates: &mut [i32], ups: &[i32]) {
+    activate_by(Tables::of(activation), activation == Activation::ClampedSilu, gates, ups);
+}
+
+/// As an argument, `tables` is known not to overlap the gates, and the loop vectorises.
+#[inline(always)]
+fn activate_by(tables: &Tables, clamps: bool, gates: &mut [i32], ups: &[i32]) {
+    if clamps {
+        for (gate, &up) in gates.iter_mut().zip(ups) {
+            let (clamped, up) = fixed::clamp_factors(*gate, up);
+            *gate = fixed::swiglu(tables, clamped, up);
+        }
+    } else {
+        for (gate, &up) in gates.iter_mut().zip(ups) {
+            *gate = fixed::swiglu(tables, *gate, up);
+        }
     }
 }
 

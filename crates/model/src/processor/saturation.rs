@@ -142,7 +142,8 @@ impl Saturation {
                     self.count(Format::RowScale, weights.matrix(matrix).scales);
                 }
                 Op::Project { matrix, .. } | Op::ProjectExperts { matrix, .. } => {
-                    self.count(Format::RowScale, weights.matrix(matrix).scales)
+                    self.count(Format::RowScale, weights.matrix(matrix).scales);
+                    self.count(Format::Activation, weights.matrix(matrix).biases);
                 }
                 Op::Normalise { gains } | Op::AddNormalised { gains } => {
                     self.count::<i32>(Format::Gain, weights.numbers(gains));
@@ -151,10 +152,14 @@ impl Saturation {
                     self.count::<i32>(Format::Activation, weights.numbers(biases));
                     self.count::<i32>(Format::Gain, weights.numbers(gains));
                 }
+                Op::Attend { sinks, .. } => {
+                    self.count::<i32>(Format::Score, weights.numbers(sinks))
+                }
+                Op::Route { biases } => {
+                    self.count::<i32>(Format::Activation, weights.numbers(biases))
+                }
                 Op::Rotate { .. }
-                | Op::Attend { .. }
                 | Op::Activate
-                | Op::Route
                 | Op::Mix
                 | Op::Steer
                 | Op::Truncate

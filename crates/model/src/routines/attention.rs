@@ -1,5 +1,7 @@
 //! The nodes that write the cache and read it.
 
+use std::ops::Range;
+
 use tollgate_vm::{LANES, Op, Segment, Value};
 
 use super::Author;
@@ -63,7 +65,7 @@ impl<'r> Author<'r> {
         to.increase(size_of::<i16>());
     }
 
-    pub(super) fn attend(&self) {
+    pub(super) fn attend(&self, sinks: &Range<usize>) {
         let (shape, size) = (self.shape, self.shape.padded_head());
         let (query, keys) = (self.scratch(&self.scratch.query), self.first_keys());
         let first = self.first_seen();
@@ -76,12 +78,15 @@ impl<'r> Author<'r> {
         };
         let means = self.scratch(&self.scratch.product);
         self.clear(means.copy(), shape.query_width() / LANES);
+        let sinks = (!sinks.is_empty()).then(|| self.weights(sinks));
         self.code.repeat(shape.kv_heads, || {
             self.code.repeat(shape.group(), || {
-                let shift = self.weigh(&seen, self.score(&seen, &query, keys.copy()));
+                let sink = sinks.as_ref().map(Value::read::<i32>);
+                let shift =
+                    self.weigh(&seen, self.score(&seen, &query, keys.copy()), sink.as_ref());
                 let values = &keys + shape.kv_width() * size_of::<i16>();
                 let reciprocal =
-                    self.fixed.attention_reciprocal(self.mix(&seen, values, shift, &means));
+                    self.fixed.attention_reciprocal(self.mix(&seen, values, shift, &means, sink));
                 self.code.repeat(size, || {
                     means.write::<i32>(
                         self.fixed.attention_mean(&means.load::<i32>(0), &reciprocal),
@@ -109,9 +114,14 @@ impl<'r> Author<'r> {
         best
     }
 
-    /// Turns the listed scores into weights, and returns the shift that narrows those.
-    fn weigh(&self, seen: Seen, best: Value<'r>) -> Shift<'r> {
+    /// Turns the listed scores and the `sink` into weights, and returns the shift that narrows those.
+    fn weigh(&self, seen: Seen, best: Value<'r>, sink: Option<&Value<'r>>) -> Shift<'r> {
         let (list, sum) = (self.scratch(&self.scratch.work), self.code.constant(0));
+        if let Some(sink) = sink {
+            best.update(Op::Max, sink);
+            sink.set(&self.fixed.attention_weight(sink.copy(), &best, self.shape.score_bits));
+            sum.set(sink);
+        }
         seen(&|| {
             let weight =
                 self.fixed.attention_weight(list.load::<i32>(0), &best, self.shape.score_bits);
@@ -122,9 +132,22 @@ impl<'r> Author<'r> {
     }
 
     /// Adds each position's values, times its weight, to `sums`, and empties the list. Returns the
-    /// sum of the weights.
-    fn mix(&self, seen: Seen, values: Value<'r>, shift: Shift<'r>, sums: &Value<'r>) -> Value<'r> {
+    /// sum of the weights, with that of the `sink`.
+    fn mix(
+        &self,
+        seen: Seen,
+        values: Value<'r>,
+        shift: Shift<'r>,
+        sums: &Value<'r>,
+        sink: Option<Value<'r>>,
+    ) -> Value<'r> {
         let (list, total) = (self.scratch(&self.scratch.work), self.code.constant(0));
+        if let Some(sink) = sink {
+            total.set(&match self.shape.dithers() {
+                true => self.fixed.dither(sink, &self.code.constant(0), &shift),
+                false => self.fixed.narrow(sink, &shift),
+            });
+        }
         let to_next_row = self.rest_of_row();
         let first = || self.first_seen().unwrap_or_else(|| self.code.constant(0));
         let dithered_position = self.shape.dithers().then(first);

@@ -7,9 +7,9 @@ use std::mem::offset_of;
 use tollgate_vm::{Op, Routine, Segment, Value};
 
 use crate::spec::fixed::{
-    ACTIVATION_BITS, ATTENTION_SUM_BITS, COARSE_BITS, EXPONENT_BITS, GAIN_BITS, GOLDEN_Q32,
-    NARROW_BITS, NARROW_SUM_BITS, RECIPROCAL_BITS, SCALE_BITS, SIGMOID_BITS, TABLE_BITS, TAU_Q28,
-    VALUE_BITS,
+    ACTIVATION_BITS, ATTENTION_SUM_BITS, COARSE_BITS, EXPONENT_BITS, FACTOR_LIMIT, GAIN_BITS,
+    GOLDEN_Q32, NARROW_BITS, NARROW_SUM_BITS, RECIPROCAL_BITS, SCALE_BITS, SIGMOID_BITS,
+    TABLE_BITS, TAU_Q28, VALUE_BITS,
 };
 use crate::spec::tables::{EXP2_STEPS, SIGMOID_STEPS, SINE_STEPS, Tables};
 
@@ -153,12 +153,20 @@ impl<'r> Fixed<'r> {
         self.multiply(sum, reciprocal, &shift)
     }
 
-    pub fn swiglu(&self, gate: &Value<'r>, up: &Value<'r>) -> Value<'r> {
+    pub fn sigmoid(&self, value: &Value<'r>) -> Value<'r> {
         const MIDDLE: i32 = SIGMOID_STEPS as i32 / 2;
-        let step = (gate >> (ACTIVATION_BITS - SIGMOID_BITS)).max(-MIDDLE).min(MIDDLE - 1);
+        let step = (value >> (ACTIVATION_BITS - SIGMOID_BITS)).max(-MIDDLE).min(MIDDLE - 1);
         let middle = offset_of!(Tables, sigmoid) + MIDDLE as usize * size_of::<i32>();
-        let silu = self.multiply(gate, &self.entry(middle, step), &Shift::Known(TABLE_BITS));
+        self.entry(middle, step)
+    }
+
+    pub fn swiglu(&self, gate: &Value<'r>, up: &Value<'r>) -> Value<'r> {
+        let silu = self.multiply(gate, &self.sigmoid(gate), &Shift::Known(TABLE_BITS));
         self.multiply(&silu, up, &Shift::Known(ACTIVATION_BITS))
+    }
+
+    pub fn clamp_factors(&self, gate: Value<'r>, up: Value<'r>) -> [Value<'r>; 2] {
+        [gate.min(FACTOR_LIMIT), up.max(-FACTOR_LIMIT).min(FACTOR_LIMIT) + (1 << ACTIVATION_BITS)]
     }
 
     /// The entry `index` places on from `offset` in the tables.

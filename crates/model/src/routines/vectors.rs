@@ -6,6 +6,7 @@ use tollgate_merkle::LEAF_BYTES;
 use tollgate_vm::{LANES, Op, Value};
 
 use super::Author;
+use crate::spec::architecture::Activation;
 use crate::spec::layout::{MatrixLayout, PANEL_ROWS};
 use crate::spec::precision::{BLOCK_COLUMNS, Precision};
 
@@ -94,7 +95,11 @@ impl<'r> Author<'r> {
         let (len, gates) = (self.shape.active_hidden(), self.scratch(&self.scratch.product));
         let ups = &gates + len * size_of::<i32>();
         self.set_input(len, self.shape.padded_hidden(), || {
-            self.fixed.swiglu(&gates.read::<i32>(), &ups.read::<i32>())
+            let [mut gate, mut up] = [gates.read::<i32>(), ups.read::<i32>()];
+            if self.shape.architecture.activation == Activation::ClampedSilu {
+                [gate, up] = self.fixed.clamp_factors(gate, up);
+            }
+            self.fixed.swiglu(&gate, &up)
         });
     }
 
@@ -174,7 +179,15 @@ impl<'r> Author<'r> {
             });
             let sum = sums.copy();
             self.code.repeat(PANEL_ROWS, || {
-                take(self.fixed.multiply(&sum.read::<i32>(), &scales.read::<i32>(), &shift));
+                // Both keep their registers to the end. A model's root binds which are used.
+                let (sum, scale) = (sum.read::<i32>(), scales.read::<i32>());
+                let result = self.fixed.multiply(&sum, &scale, &shift);
+                if matrix.biases.is_empty() {
+                    return take(result);
+                }
+                // The biases follow the scales, whose pointer has just passed this row's.
+                let distance = matrix.biases.start - matrix.scales.start - size_of::<i32>();
+                take(self.fixed.saturate_i32(result + (&scales + distance).load::<i32>(0)));
             });
             self.clear(sums.copy(), 1);
         });

@@ -22,13 +22,15 @@ pub struct Architecture {
     pub windows: Option<Windows>,
 }
 
-/// A function of the form `x * gate(x)`. Each is only another table of gates.
+/// A function of the form `x * gate(x)`. Each has its own table of gates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Activation {
     /// The gate is the sigmoid.
     Silu,
     /// The gate is the normal distribution, in the usual approximation by tanh.
     Gelu,
+    /// The gate is the sigmoid of 1.702 times `x`, and both factors are [clamped](super::fixed::clamp_factors).
+    ClampedSilu,
 }
 
 /// Sliding-window attention. The last layer of each period is *global*, and sees every position. The

@@ -8,11 +8,13 @@ use std::cmp::Reverse;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 
-use super::fixed::{self, ACTIVATION_BITS};
+use super::fixed::{self, ACTIVATION_BITS, TABLE_BITS};
 use super::tables::Tables;
 
 /// The fractional bits of an expert's share.
 pub const SHARE_BITS: u32 = 30;
+/// The fractional bits of a sigmoid router's biases.
+pub const ROUTER_BIAS_BITS: u32 = 22;
 
 /// How many experts a layer has. Each has a hidden vector of [`Shape::hidden`](super::shape::Shape::hidden).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,20 +42,36 @@ impl Route {
     }
 }
 
-/// Fills `routes` with the experts that have the highest `scores`, from the best down. Of two with the same
-/// score, the lower number comes first. Their shares are in proportion to `2^score`, and add up to about 1.
-pub fn route(scores: &[i32], routes: &mut [Route]) {
-    let mut ranked: Vec<_> = scores.iter().map(|&score| Reverse(score)).zip(0..).collect();
+/// Fills `routes` with the experts that have the highest `scores`, from the best down, and then with the `shared`
+/// ones. Of two with the same score, the lower number comes first. A shared expert's share is 1. The others' are
+/// in proportion to `2^score`, and add up to about 1.
+///
+/// A sigmoid router has `biases`. It ranks by the sigmoid of each score plus its bias, and shares by the sigmoid.
+pub fn route(scores: &[i32], biases: &[i32], shared: usize, routes: &mut [Route]) {
+    let (routes, of_shared) = routes.split_at_mut(routes.len() - shared);
+    let sigmoid = |expert: usize| fixed::sigmoid(Tables::get(), scores[expert]);
+    let merit = |expert: usize| match biases.get(expert) {
+        Some(&bias) => bias.saturating_add(sigmoid(expert) >> (TABLE_BITS - ROUTER_BIAS_BITS)),
+        None => scores[expert],
+    };
+    let mut ranked = Vec::from_iter((0..scores.len()).map(|it| (Reverse(merit(it)), it)));
     ranked.select_nth_unstable(routes.len() - 1);
     ranked.truncate(routes.len());
     ranked.sort_unstable();
     let (Reverse(best), _) = ranked[0];
-    let weight = |Reverse(score)| {
-        fixed::attention_weight(Tables::get(), score, best, ACTIVATION_BITS) as u64
+    let weight = |expert: usize| match biases.is_empty() {
+        true => {
+            fixed::attention_weight(Tables::get(), scores[expert], best, ACTIVATION_BITS) as u64
+        }
+        false => sigmoid(expert) as u64,
     };
-    let total: u64 = ranked.iter().map(|&(score, _)| weight(score)).sum();
-    for (route, (score, expert)) in routes.iter_mut().zip(ranked) {
-        *route = Route { expert, share: ((weight(score) << SHARE_BITS) / total) as i32 };
+    let total: u64 = ranked.iter().map(|&(_, expert)| weight(expert)).sum();
+    for (route, (_, expert)) in routes.iter_mut().zip(ranked) {
+        let share = ((weight(expert) << SHARE_BITS) / total) as i32;
+        *route = Route { expert: expert as u32, share };
+    }
+    for (route, expert) in of_shared.iter_mut().zip(scores.len() as u32..) {
+        *route = Route { expert, share: 1 << SHARE_BITS };
     }
 }
 

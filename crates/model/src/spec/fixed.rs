@@ -45,6 +45,9 @@ pub const ATTENTION_SUM_BITS: u32 = 16;
 /// The reciprocal of that sum.
 pub const RECIPROCAL_BITS: u32 = 44;
 
+/// The limit of [`clamp_factors`], which is 7.
+pub const FACTOR_LIMIT: i32 = 7 << ACTIVATION_BITS;
+
 /// The nearest `i32`.
 #[inline(always)]
 pub fn saturate_i32(value: i64) -> i32 {
@@ -205,11 +208,23 @@ pub fn attention_mean(sum: i32, reciprocal: i32) -> i32 {
     multiply(sum, reciprocal, RECIPROCAL_BITS + VALUE_BITS - ACTIVATION_BITS)
 }
 
-/// `gate * sigmoid(gate) * up`, where the sigmoid is that of the model's activation.
+/// The sigmoid of the model's activation.
+#[inline(always)]
+pub fn sigmoid(tables: &Tables, value: i32) -> i32 {
+    const MIDDLE: i32 = SIGMOID_STEPS as i32 / 2;
+    let step = (value >> (ACTIVATION_BITS - SIGMOID_BITS)).clamp(-MIDDLE, MIDDLE - 1) + MIDDLE;
+    tables.sigmoid[step as usize]
+}
+
+/// `gate * sigmoid(gate) * up`.
 #[inline(always)]
 pub fn swiglu(tables: &Tables, gate: i32, up: i32) -> i32 {
-    const MIDDLE: i32 = SIGMOID_STEPS as i32 / 2;
-    let step = (gate >> (ACTIVATION_BITS - SIGMOID_BITS)).clamp(-MIDDLE, MIDDLE - 1) + MIDDLE;
-    let silu = multiply(gate, tables.sigmoid[step as usize], TABLE_BITS);
+    let silu = multiply(gate, sigmoid(tables, gate), TABLE_BITS);
     multiply(silu, up, ACTIVATION_BITS)
+}
+
+/// What gpt-oss does to a gate and its operand before [`swiglu`].
+#[inline(always)]
+pub fn clamp_factors(gate: i32, up: i32) -> (i32, i32) {
+    (gate.min(FACTOR_LIMIT), up.clamp(-FACTOR_LIMIT, FACTOR_LIMIT) + (1 << ACTIVATION_BITS))
 }

@@ -8,6 +8,7 @@ use tollgate_merkle::LEAF_BYTES;
 
 use super::architecture::Architecture;
 use super::experts::Route;
+use super::extras::Extras;
 use super::precision::{BLOCK_COLUMNS, Precision};
 use super::sampling::Sample;
 pub use super::shape::PANEL_ROWS;
@@ -28,11 +29,22 @@ impl Regions {
     }
 
     fn matrix(&mut self, rows: usize, columns: usize, precision: Precision) -> MatrixLayout {
+        self.biased_matrix(rows, columns, precision, false)
+    }
+
+    fn biased_matrix(
+        &mut self,
+        rows: usize,
+        columns: usize,
+        precision: Precision,
+        has_biases: bool,
+    ) -> MatrixLayout {
         MatrixLayout {
             rows,
             columns,
             precision,
             scales: self.take::<i32>(rows),
+            biases: self.take::<i32>(if has_biases { rows } else { 0 }),
             multipliers: self.take::<i8>(precision.multipliers(rows * columns)),
             panels: self.take::<i8>(rows * columns / precision.codes_per_byte()),
         }
@@ -54,6 +66,8 @@ pub struct MatrixLayout {
     pub precision: Precision,
     /// An `i32` for each row.
     pub scales: Range<usize>,
+    /// An activation for each row, which is added to its result, unless this is empty.
+    pub biases: Range<usize>,
     /// An `i8` for each block, if it has blocks; see [`multiplier_index`].
     pub multipliers: Range<usize>,
     /// A code for each weight; see [`panel_index`] and [`nibble_index`].
@@ -90,14 +104,18 @@ pub struct LayerLayout {
     pub biases: Range<usize>,
     /// `i32` gains for any query head, and then for any key head.
     pub head_norms: Range<usize>,
+    /// A score for each query head.
+    pub sinks: Range<usize>,
     /// From the heads back to the residual stream.
     pub attention_output: MatrixLayout,
     /// `i32` gains.
     pub attention_post_norm: Range<usize>,
     /// `i32` gains.
     pub feed_norm: Range<usize>,
-    /// A row for each expert, which gives its score. It carries softmax's factor of log2(e).
+    /// A row for each routed expert, which gives its score. For softmax it carries the factor of log2(e).
     pub router: MatrixLayout,
+    /// A sigmoid router's bias for each routed expert.
+    pub router_biases: Range<usize>,
     /// All gate rows, expert by expert, and then all up rows.
     pub gate_up: MatrixLayout,
     /// From the hidden vector back to the residual stream, expert by expert.
@@ -148,19 +166,27 @@ impl WeightLayout {
         let only_if = |is_needed: bool, count: usize| if is_needed { count } else { 0 };
         let embedding_gains = regions.take::<i32>(only_if(shape.shares_embedding(), width));
         let Architecture { biases, head_norms, post_norms, .. } = shape.architecture;
-        let experts = shape.expert_count();
-        let router_rows = only_if(shape.experts.is_some(), experts.next_multiple_of(PANEL_ROWS));
+        let Extras { sigmoid_router, sinks, matrix_biases, .. } = shape.extras;
+        let (experts, routed) = (shape.expert_count(), shape.routed_experts());
+        let router_rows = only_if(shape.experts.is_some(), routed.next_multiple_of(PANEL_ROWS));
         let layer = |_| LayerLayout {
             attention_norm: regions.take::<i32>(width),
             qkv: regions.matrix(shape.qkv_width(), width, precision),
             biases: regions.take::<i32>(only_if(biases, shape.qkv_width())),
             head_norms: regions.take::<i32>(only_if(head_norms, 2 * shape.padded_head())),
-            attention_output: regions.matrix(width, shape.query_width(), precision),
+            sinks: regions.take::<i32>(only_if(sinks, shape.heads)),
+            attention_output: regions.biased_matrix(
+                width,
+                shape.query_width(),
+                precision,
+                matrix_biases,
+            ),
             attention_post_norm: regions.take::<i32>(only_if(post_norms, width)),
             feed_norm: regions.take::<i32>(width),
-            router: regions.matrix(router_rows, width, sensitive),
-            gate_up: regions.matrix(2 * experts * hidden, width, precision),
-            down: regions.matrix(experts * width, hidden, precision),
+            router: regions.biased_matrix(router_rows, width, sensitive, matrix_biases),
+            router_biases: regions.take::<i32>(only_if(sigmoid_router, router_rows)),
+            gate_up: regions.biased_matrix(2 * experts * hidden, width, precision, matrix_biases),
+            down: regions.biased_matrix(experts * width, hidden, precision, matrix_biases),
             feed_post_norm: regions.take::<i32>(only_if(post_norms, width)),
         };
         let layers = (0..shape.layers).map(layer).collect();

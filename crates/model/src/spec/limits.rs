@@ -3,6 +3,7 @@
 use tollgate_merkle::{LEAF_BYTES, MAX_DEPTH};
 use tollgate_vm::MAX_TOKENS;
 
+use super::architecture::Activation;
 use super::fixed::{EXPONENT_BITS, SCORE_BITS};
 use super::layout::{CacheLayout, WeightLayout};
 use super::shape::{
@@ -36,6 +37,13 @@ impl Shape {
             self.active_experts(),
             most_active.min(self.expert_count()),
         )?;
+        let unshared = self.active_experts().saturating_sub(self.extras.shared_experts.into());
+        within("count of experts that the router chooses", unshared, most_active)?;
+        let has_silu_experts =
+            self.experts.is_some() && self.architecture.activation == Activation::Silu;
+        if self.extras.sigmoid_router && !has_silu_experts {
+            return Err(ShapeError::SigmoidRouterWithoutSilu);
+        }
         if self.experts.is_some() && self.architecture.post_norms {
             return Err(ShapeError::ExpertsWithPostNorms);
         }

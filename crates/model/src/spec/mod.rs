@@ -7,6 +7,7 @@ pub mod architecture;
 pub mod automaton;
 pub mod byte_inputs;
 pub mod experts;
+pub mod extras;
 pub mod fixed;
 pub mod graph;
 pub mod layout;

@@ -56,11 +56,16 @@ pub enum Op {
     Attend {
         /// The part of each row that it reads, and [how many rows](Shape::window).
         layer: usize,
+        /// A further score for each head's softmax, unless this is empty.
+        sinks: Range<usize>,
     },
     /// Makes the input from the product's gates and their operands.
     Activate,
     /// [Chooses](super::experts::route) the experts by the scores at the start of the product.
-    Route,
+    Route {
+        /// Those of a sigmoid router, and otherwise empty.
+        biases: Range<usize>,
+    },
     /// Multiplies each chosen expert's rows of a matrix by the input, into the product.
     ProjectExperts {
         /// The weights of all experts.
@@ -142,7 +147,7 @@ impl NodeKind {
                 Op::AdjustHeads { biases: block.biases.clone(), gains: block.head_norms.clone() }
             }
             Self::Rotate => Op::Rotate { layer },
-            Self::Attend => Op::Attend { layer },
+            Self::Attend => Op::Attend { layer, sinks: block.sinks.clone() },
             Self::AttentionOutput => {
                 project_back(&block.attention_output, &block.attention_post_norm)
             }
@@ -150,7 +155,7 @@ impl NodeKind {
             Self::FeedNorm => normalise(&block.feed_norm),
             Self::GateUp => project(&block.gate_up, Target::Product),
             Self::Router => project(&block.router, Target::Product),
-            Self::Route => Op::Route,
+            Self::Route => Op::Route { biases: block.router_biases.clone() },
             Self::ExpertGate => experts(&block.gate_up, gates),
             Self::ExpertUp => {
                 let (first_row, first_result) = (block.gate_up.rows / 2, shape.active_hidden());
@@ -184,10 +189,10 @@ impl Op {
     /// The layer of the cache that it reads or writes, if any.
     pub fn cache_layer(&self) -> Option<usize> {
         match *self {
-            Self::Rotate { layer } | Self::Attend { layer } => Some(layer),
+            Self::Rotate { layer } | Self::Attend { layer, .. } => Some(layer),
             Self::Embed { .. } | Self::Normalise { .. } | Self::Project { .. } => None,
             Self::AdjustHeads { .. } | Self::AddNormalised { .. } => None,
-            Self::Route | Self::ProjectExperts { .. } | Self::Mix => None,
+            Self::Route { .. } | Self::ProjectExperts { .. } | Self::Mix => None,
             Self::Activate | Self::Steer | Self::Truncate | Self::Sample | Self::Finish => None,
         }
     }

@@ -2,6 +2,7 @@
 
 use tollgate_vm::NodeIndex;
 
+use super::architecture::Activation;
 use super::automaton::START;
 use super::byte_inputs::{self, Step};
 use super::experts;
@@ -47,11 +48,16 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
         Op::Rotate { layer } => {
             rotate(weights, node.position, *layer, scratch, &mut cache[node.position]);
         }
-        Op::Attend { layer } => {
-            attend(shape, *layer, cache, shape.first_seen(*layer, node.position), scratch);
+        Op::Attend { layer, sinks } => {
+            let first = shape.first_seen(*layer, node.position);
+            attend(shape, *layer, weights.numbers(sinks), cache, first, scratch);
         }
         Op::Activate => activate(shape, scratch),
-        Op::Route => experts::route(&scratch.product[..shape.expert_count()], &mut scratch.routes),
+        Op::Route { biases } => {
+            let scores = &scratch.product[..shape.routed_experts()];
+            let shared = shape.extras.shared_experts.into();
+            experts::route(scores, weights.numbers(biases), shared, &mut scratch.routes);
+        }
         Op::ProjectExperts { matrix, spread } => {
             project_experts(shape, weights.matrix(matrix), spread, scratch);
         }
@@ -137,7 +143,9 @@ fn product(matrix: Matrix, scratch: &Scratch, first: usize) -> Vec<i32> {
     let row = |row| {
         let term = |column| (matrix.weight(row, column), scratch.input[first + column]);
         let sum = dot((0..matrix.columns).map(term));
-        fixed::multiply(sum, matrix.scales[row], fixed::product_shift(scratch.input_shift))
+        let shift = fixed::product_shift(scratch.input_shift);
+        let bias = matrix.biases.get(row).copied().unwrap_or(0);
+        fixed::multiply(sum, matrix.scales[row], shift).saturating_add(bias)
     };
     (0..matrix.rows()).map(row).collect()
 }
@@ -227,7 +235,14 @@ fn rotate(
 }
 
 /// The query sees the rows of `cache` from the `first` on.
-fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], first: usize, scratch: &mut Scratch) {
+fn attend(
+    shape: &Shape,
+    layer: usize,
+    sinks: &[i32],
+    cache: &[Vec<i16>],
+    first: usize,
+    scratch: &mut Scratch,
+) {
     let cache = &cache[first..];
     let size = shape.padded_head();
     let mut means = Vec::new();
@@ -235,7 +250,10 @@ fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], first: usize, scratch
         let key = layer * 2 * shape.kv_width() + head / shape.group() * size;
         let value = key + shape.kv_width();
         let score = |row: &Vec<i16>| dot((0..size).map(|i| (query[i], row[key + i])));
-        let weights = softmax(shape, &cache.iter().map(score).collect::<Vec<_>>(), first);
+        // A sink comes last, where it meets no value. It is dithered as position 0 is.
+        let sink = sinks.get(head).map(|&sink| (sink, 0));
+        let scores = Vec::from_iter(cache.iter().map(score).zip(first..).chain(sink));
+        let weights = softmax(shape, &scores);
         let reciprocal = fixed::attention_reciprocal(weights.iter().map(|&w| w as u32).sum());
         for i in 0..size {
             let sum = dot(weights.iter().zip(cache).map(|(&weight, row)| (weight, row[value + i])));
@@ -245,23 +263,31 @@ fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], first: usize, scratch
     set_input(shape, &means, means.len(), scratch);
 }
 
-/// Weights in proportion to `2^score`, not yet divided by their sum.
-fn softmax(shape: &Shape, scores: &[i32], first_position: usize) -> Vec<i16> {
+/// Weights in proportion to `2^score`, not yet divided by their sum. Each score comes with its position.
+fn softmax(shape: &Shape, scores: &[(i32, usize)]) -> Vec<i16> {
     let bits = shape.score_bits;
-    let best = scores.iter().copied().fold(i32::MIN, i32::max);
-    let weights =
-        || scores.iter().map(|&score| fixed::attention_weight(Tables::get(), score, best, bits));
+    let best = scores.iter().map(|&(score, _)| score).fold(i32::MIN, i32::max);
+    let weights = || {
+        scores.iter().map(|&(score, _)| fixed::attention_weight(Tables::get(), score, best, bits))
+    };
     let shift = fixed::attention_shift(weights().map(|weight| weight as u64).sum());
-    let narrow = |(weight, position)| match shape.dithers() {
+    let narrow = |(weight, &(_, position))| match shape.dithers() {
         true => fixed::dither(weight, position, shift),
         false => fixed::narrow(weight, shift),
     };
-    weights().zip(first_position..).map(narrow).collect()
+    weights().zip(scores).map(narrow).collect()
 }
 
 fn activate(shape: &Shape, scratch: &mut Scratch) {
     let (gates, ups) = scratch.product.split_at(shape.active_hidden());
-    let activated = |i| fixed::swiglu(Tables::of(shape.architecture.activation), gates[i], ups[i]);
+    let activation = shape.architecture.activation;
+    let activated = |i| {
+        let (gate, up) = match activation {
+            Activation::Silu | Activation::Gelu => (gates[i], ups[i]),
+            Activation::ClampedSilu => fixed::clamp_factors(gates[i], ups[i]),
+        };
+        fixed::swiglu(Tables::of(activation), gate, up)
+    };
     let activations = Vec::from_iter((0..gates.len()).map(activated));
     set_input(shape, &activations, shape.padded_hidden(), scratch);
 }

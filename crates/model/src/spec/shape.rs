@@ -5,6 +5,7 @@ use tollgate_vm::{MAX_TOKENS, Token};
 
 use super::architecture::{Architecture, Windows};
 use super::experts::Experts;
+use super::extras::Extras;
 use super::fixed::SCORE_BITS;
 use super::precision::Precision;
 use super::revision::Revision;
@@ -62,8 +63,10 @@ pub struct Shape {
     pub revision: Revision,
     /// How its weights are kept.
     pub precision: Precision,
-    /// Whether its feed-forward networks are mixtures. Files store the fields in this order, and then zeros.
+    /// Whether its feed-forward networks are mixtures.
     pub experts: Option<Experts>,
+    /// Its rarer parts. Files store the fields in this order, and then zeros.
+    pub extras: Extras,
 }
 
 /// A shape that the engine cannot run.
@@ -78,6 +81,8 @@ pub enum ShapeError {
     OddHeadSize(usize),
     #[error("a mixture of experts cannot have post-norms; use another model")]
     ExpertsWithPostNorms,
+    #[error("a sigmoid router needs experts whose activation is SiLU; use another model")]
+    SigmoidRouterWithoutSilu,
     #[error("the model does not fit the machine's address space; use a smaller one")]
     TooLarge,
     #[error(
@@ -106,6 +111,7 @@ impl Shape {
         revision: Revision::First,
         precision: Precision::Rows,
         experts: None,
+        extras: Extras::NONE,
     };
 
     /// The built-in `micro`: one narrow local layer, so that a position costs the same however long the
@@ -143,6 +149,7 @@ impl Shape {
         revision: Revision::First,
         precision: Precision::Rows,
         experts: None,
+        extras: Extras::NONE,
     };
 
     /// The residual stream's stored length.
@@ -171,7 +178,17 @@ impl Shape {
         }
     }
 
-    /// The stored length of all their hidden vectors.
+    /// How many experts the router chooses among. The shared ones come after them.
+    pub const fn routed_experts(&self) -> usize {
+        self.expert_count() - self.extras.shared_experts as usize
+    }
+
+    /// How many of those it chooses.
+    pub const fn chosen_experts(&self) -> usize {
+        self.active_experts() - self.extras.shared_experts as usize
+    }
+
+    /// The stored length of the active experts' hidden vectors.
     pub const fn active_hidden(&self) -> usize {
         self.active_experts() * self.padded_hidden()
     }

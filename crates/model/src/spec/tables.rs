@@ -47,9 +47,12 @@ impl Tables {
     pub fn of(activation: Activation) -> &'static Self {
         static SILU: LazyLock<Tables> = LazyLock::new(|| Tables::make(sigmoid));
         static GELU: LazyLock<Tables> = LazyLock::new(|| Tables::make(normal_distribution));
+        static CLAMPED: LazyLock<Tables> =
+            LazyLock::new(|| Tables::make(|x| sigmoid(times(x, divide(1702, 1000)))));
         match activation {
             Activation::Silu => &SILU,
             Activation::Gelu => &GELU,
+            Activation::ClampedSilu => &CLAMPED,
         }
     }
 

@@ -11,6 +11,7 @@ use super::format::{ImportError, preamble};
 use super::quantise::Panel;
 use super::scales::{Log, Scales};
 use super::source::{Blueprint, LayerTensor, SOURCE_BITS, Source, Tensor};
+use crate::spec::experts::ROUTER_BIAS_BITS;
 use crate::spec::fixed::{ACTIVATION_BITS, GAIN_BITS, round_shift, saturate_i32};
 use crate::spec::layout::{PANEL_ROWS, WeightLayout};
 use crate::spec::precision::Precision;
@@ -106,6 +107,11 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         if shape.architecture.head_norms {
             self.write_vector(&[(of(QueryNorm), &query), (of(KeyNorm), &key)], GAIN_BITS)?;
         }
+        if shape.extras.sinks {
+            let bits = self.scales.apply(shape).score_bits;
+            let sinks = Axis::padded(shape.heads).times_q32(LOG2_E_Q32);
+            self.write_vector(&[(of(Sinks), &sinks)], bits)?;
+        }
         self.write_way_back(of(AttentionOutput), 1, &means, of(AttentionPostNorm))
     }
 
@@ -116,8 +122,12 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         let (width, hidden) = (Axis::padded(shape.width), Axis::padded(shape.hidden));
         self.write_gains(of(FeedNorm), &width.times_each(&scales.feed_input))?;
         let (experts, input) = (shape.expert_count(), width.over_each(&scales.feed_input));
-        if shape.experts.is_some() {
-            self.write_sensitive(of(Router), &Axis::padded(experts).times_q32(LOG2_E_Q32), &input)?;
+        let routed = Axis::padded(shape.routed_experts());
+        if shape.extras.sigmoid_router {
+            self.write_sensitive(of(Router), &routed, &input)?;
+            self.write_vector(&[(of(RouterBias), &routed)], ROUTER_BIAS_BITS)?;
+        } else if shape.experts.is_some() {
+            self.write_sensitive(of(Router), &routed.times_q32(LOG2_E_Q32), &input)?;
         }
         let (gates, ups) =
             (hidden.heads(experts), hidden.times_each(&scales.hidden).heads(experts));
@@ -183,6 +193,14 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
             .flat_map(|&(tensor, rows)| rows.0.chunks(PANEL_ROWS).map(move |rows| (tensor, rows)))
             .collect();
         let (source, width) = (self.source, columns.0.len());
+        let extras = self.blueprint.shape.extras;
+        let bias_of = |tensor| match tensor {
+            Tensor::Layer(_, LayerTensor::Query | LayerTensor::Key | LayerTensor::Value) => None,
+            Tensor::Layer(layer, matrix) if extras.matrix_biases => {
+                Some(Tensor::Bias(layer, matrix))
+            }
+            _ => None,
+        };
         let quantised = panels.into_par_iter().map(|(tensor, rows)| {
             let mut panel = Panel::zero(width, precision);
             let mut values = vec![0; columns.source_len()];
@@ -194,11 +212,19 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
                     *stored = column.source.map_or(0, |from| row.scale(column.scale(values[from])));
                 }
                 panel.set_row(place, &mut stored);
+                if let Some(biases) = bias_of(tensor) {
+                    let mut bias = [0];
+                    source.row(biases, index, &mut bias)?;
+                    panel.biases[place] = with_bits(row.scale(bias[0]), ACTIVATION_BITS);
+                }
             }
             Ok(panel)
         });
         let panels = quantised.collect::<Result<Vec<_>, S::Error>>()?;
         self.write_pieces(panels.iter().map(|panel| cast_slice(&panel.scales)))?;
+        if bias_of(parts[0].0).is_some() {
+            self.write_pieces(panels.iter().map(|panel| cast_slice(&panel.biases)))?;
+        }
         self.write_pieces(panels.iter().map(|panel| cast_slice(&panel.multipliers)))?;
         self.write_pieces(panels.iter().map(|panel| cast_slice(&panel.codes)))
     }
@@ -224,7 +250,12 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
 fn fixed_point(values: &[i64], axis: &Axis, bits: u32) -> Vec<i32> {
     let stored =
         axis.0.iter().map(|entry| entry.source.map_or(0, |from| entry.scale(values[from])));
-    stored.map(|value| saturate_i32(round_shift(value / 2, SOURCE_BITS - bits - 1))).collect()
+    stored.map(|value| with_bits(value, bits)).collect()
+}
+
+/// One of a source's numbers, with so many fractional `bits`.
+fn with_bits(value: i64, bits: u32) -> i32 {
+    saturate_i32(round_shift(value / 2, SOURCE_BITS - bits - 1))
 }
 
 /// Usually log2(e) / sqrt(head size). With that in the queries, a score is the exponent of its weight.

@@ -14,6 +14,8 @@ pub struct Matrix<'a> {
     pub precision: Precision,
     /// What one unit of each row is worth.
     pub scales: &'a [i32],
+    /// What is added to each row's result, unless there are none.
+    pub biases: &'a [i32],
     /// That of each block, if it has blocks; see [`multiplier_index`].
     pub multipliers: &'a [i8],
     /// The codes; see [`panel_index`] and [`nibble_index`].
@@ -47,6 +49,7 @@ impl Matrix<'_> {
         let (start, end) = (rows.start * self.columns, rows.end * self.columns);
         let Self { precision, .. } = self;
         Self {
+            biases: if self.biases.is_empty() { &[] } else { &self.biases[rows.clone()] },
             scales: &self.scales[rows],
             multipliers: &self.multipliers
                 [precision.multipliers(start)..precision.multipliers(end)],

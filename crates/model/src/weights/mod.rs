@@ -109,7 +109,15 @@ impl Weights {
     /// One of the layout's matrices.
     pub fn matrix(&self, layout: &MatrixLayout) -> Matrix<'_> {
         let (scales, panels) = (self.numbers(&layout.scales), self.numbers(&layout.panels));
-        let multipliers = self.numbers(&layout.multipliers);
-        Matrix { columns: layout.columns, precision: layout.precision, scales, multipliers, panels }
+        let (biases, multipliers) =
+            (self.numbers(&layout.biases), self.numbers(&layout.multipliers));
+        Matrix {
+            columns: layout.columns,
+            precision: layout.precision,
+            scales,
+            biases,
+            multipliers,
+            panels,
+        }
     }
 }

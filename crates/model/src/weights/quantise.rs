@@ -17,6 +17,8 @@ const ROW_LENGTH: u64 = MAX_ROW_LENGTH - 2000;
 pub struct Panel {
     precision: Precision,
     pub scales: [i32; PANEL_ROWS],
+    /// Zeros, unless the matrix has biases.
+    pub biases: [i32; PANEL_ROWS],
     pub multipliers: Vec<i8>,
     pub codes: Vec<i8>,
 }
@@ -27,6 +29,7 @@ impl Panel {
         Self {
             precision,
             scales: [0; PANEL_ROWS],
+            biases: [0; PANEL_ROWS],
             multipliers: vec![0; precision.multipliers(weights)],
             codes: vec![0; weights / precision.codes_per_byte()],
         }

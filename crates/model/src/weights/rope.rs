@@ -26,6 +26,8 @@ pub struct Yarn {
     pub fast_turns_q32: u64,
     /// A pair that made fewer is slowed by the whole stretch. Times 2^32.
     pub slow_turns_q32: u64,
+    /// Whether the mix between those two begins and ends at whole pairs.
+    pub truncates: bool,
 }
 
 impl Rope {
@@ -45,10 +47,13 @@ impl Yarn {
     /// What the frequency of `pair` is divided by, times 2^32. Between the fast pairs and the slow ones, the
     /// frequency is a straight mix of the old one and the stretched one.
     pub fn factor_q32(&self, rope: &Rope, pair: usize) -> u64 {
-        let first = (self.pair_that_makes(self.fast_turns_q32, rope) >> BITS).max(0);
-        let last = -(-self.pair_that_makes(self.slow_turns_q32, rope) >> BITS);
-        let span = (last.min(rope.dimensions as i128 - 1) - first).max(1);
-        let slowed = (pair as i128 - first).clamp(0, span);
+        const FINE_BITS: u32 = 16;
+        let dropped = if self.truncates { BITS } else { BITS - FINE_BITS };
+        let unit = 1 << (BITS - dropped);
+        let first = (self.pair_that_makes(self.fast_turns_q32, rope) >> dropped).max(0);
+        let last = -(-self.pair_that_makes(self.slow_turns_q32, rope) >> dropped);
+        let span = (last.min((rope.dimensions as i128 - 1) * unit) - first).max(1);
+        let slowed = (pair as i128 * unit - first).clamp(0, span);
         let stretched = (1_i128 << 96) / i128::from(self.stretch_q32.max(ONE_Q32));
         let mixed = (stretched * slowed + (1 << 64) * (span - slowed)) / span;
         u64::try_from((1 << 96) / mixed).unwrap_or(u64::MAX)

@@ -72,6 +72,9 @@ impl Source for Seeded {
             Tensor::Embedding => (0, 0, ONE),
             Tensor::OutputNorm => (1, ONE, ONE / 4),
             Tensor::Output => (2, 0, 2 * keeping_size),
+            Tensor::Bias(layer, tensor) => {
+                ((32 * (layer as u64 + 1) + tensor as u64) << 48, 0, ONE / 2)
+            }
             Tensor::Layer(layer, tensor) => {
                 let number = 16 * (layer as u64 + 1) + tensor as u64;
                 match tensor {
@@ -80,6 +83,8 @@ impl Source for Seeded {
                     QueryBias | KeyBias | ValueBias => (number, 0, ONE),
                     // Its number would otherwise be that of the next layer's first tensor.
                     Router => (number << 32, 0, 2 * keeping_size),
+                    RouterBias => (number << 32, 0, ONE / 4),
+                    Sinks => (number << 32, 0, 4 * ONE),
                     // Sharp and loud attention, or the prompt would average away to nothing.
                     Query | Value => (number, 0, 2 * keeping_size),
                     Key | AttentionOutput | Gate | Up | Down => (number, 0, keeping_size),

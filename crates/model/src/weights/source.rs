@@ -59,6 +59,8 @@ pub enum Pairing {
 pub enum Tensor {
     Embedding,
     Layer(usize, LayerTensor),
+    /// One column, with the [bias](crate::Extras::matrix_biases) of each row of a layer's matrix.
+    Bias(usize, LayerTensor),
     OutputNorm,
     /// Never asked for where the output is tied to the embedding.
     Output,
@@ -66,7 +68,7 @@ pub enum Tensor {
 
 /// A tensor of one transformer block. Those after `Down` are asked for only if the architecture has them.
 ///
-/// In a mixture, `Gate`, `Up` and `Down` each have the rows of every expert in turn.
+/// In a mixture, `Gate`, `Up` and `Down` each have the rows of every expert in turn, the shared ones last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub enum LayerTensor {
@@ -87,6 +89,9 @@ pub enum LayerTensor {
     AttentionPostNorm,
     FeedPostNorm,
     Router,
+    /// What a sigmoid router adds to each expert's sigmoid before it chooses.
+    RouterBias,
+    Sinks,
 }
 
 /// Where a model's numbers come from. Rows are asked for from many threads.

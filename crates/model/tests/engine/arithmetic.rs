@@ -28,6 +28,10 @@ fn every_table_entry_is_the_nearest_to_its_function() {
         let x = (i + 0.5 - SIGMOID_STEPS as f64 / 2.0) / f64::from(1 << SIGMOID_BITS);
         1.0 / (1.0 + (-x).exp())
     });
+    check(&Tables::of(Activation::ClampedSilu).sigmoid, |i| {
+        let x = (i + 0.5 - SIGMOID_STEPS as f64 / 2.0) / f64::from(1 << SIGMOID_BITS);
+        1.0 / (1.0 + (-1.702 * x).exp())
+    });
     check(&Tables::of(Activation::Gelu).sigmoid, |i| {
         let x = (i + 0.5 - SIGMOID_STEPS as f64 / 2.0) / f64::from(1 << SIGMOID_BITS);
         0.5 + 0.5 * ((4.0 / TAU).sqrt() * (x + 0.044_715 * x.powi(3))).tanh()
@@ -48,6 +52,7 @@ fn yarn_keeps_fast_pairs_stretches_slow_ones_and_mixes_those_between() {
         original_context: 32_768,
         fast_turns_q32: 32 << 32,
         slow_turns_q32: 1 << 32,
+        truncates: true,
     };
     let real = |q32: u64| q32 as f64 / 2_f64.powi(32);
     let pair_that_makes = |turns: f64| 64.0 * (32_768.0 / turns / TAU).ln() / 1e6_f64.ln();
@@ -111,7 +116,7 @@ proptest! {
     #[test]
     fn no_setting_of_yarn_panics(numbers: [u64; 5], shifts: [u8; 5], original_context: u32, dimensions in 0_usize..1 << 16, pair in 0_usize..4) {
         let [theta_q32, stretch_q32, fast_turns_q32, slow_turns_q32, strength] = std::array::from_fn(|i| numbers[i] >> (shifts[i] % 64));
-        let yarn = Yarn { stretch_q32, original_context, fast_turns_q32, slow_turns_q32 };
+        let yarn = Yarn { stretch_q32, original_context, fast_turns_q32, slow_turns_q32, truncates: stretch_q32 % 2 == 0 };
         yarn.factor_q32(&Rope { theta_q32, dimensions, factors_q32: Vec::new() }, pair);
         yarn.magnitude_q32(strength);
     }

@@ -91,7 +91,7 @@ proptest! {
         active in 1_usize..=8,
     ) {
         let mut routes = vec![Route::default(); active];
-        route(&Vec::from_iter(quarters.iter().map(|it| it << (fixed::ACTIVATION_BITS - 2))), &mut routes);
+        route(&Vec::from_iter(quarters.iter().map(|it| it << (fixed::ACTIVATION_BITS - 2))), &[], 0, &mut routes);
         let mut ranked = Vec::from_iter(0..quarters.len());
         ranked.sort_by_key(|&expert| -quarters[expert]);
         let weight = |&expert: &usize| (f64::from(quarters[expert]) / 4.0).exp2();

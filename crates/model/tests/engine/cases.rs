@@ -8,8 +8,8 @@ use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{
-    Activation, Architecture, Blueprint, Experts, MAX_ATTENDED, Precision, Revision, Shape, Source,
-    Tensor, Weights, Windows,
+    Activation, Architecture, Blueprint, Experts, Extras, MAX_ATTENDED, Precision, Revision, Shape,
+    Source, Tensor, Weights, Windows,
 };
 use tollgate_model::{Boundary, Engine, ImportError, Kernels, Memory, Model, Rope, Run};
 use tollgate_vm::{NodeIndex, Salt, Sampling, Task, Token, tokens_root};
@@ -167,6 +167,7 @@ fn shapes() -> impl Strategy<Value = Shape> {
                     revision,
                     precision: Precision::Rows,
                     experts: None,
+                    extras: Extras::NONE,
                 }
             },
         )
@@ -209,7 +210,8 @@ pub fn recipes() -> impl Strategy<Value = Recipe> {
     prop_oneof![row_recipes(), mixed_recipes(&Precision::ALL)]
 }
 
-/// Models of these `precisions`. Most are mixtures of experts, and some have a context that makes them dither.
+/// Models of these `precisions`. Most are mixtures of experts, some have a context that makes them dither, and
+/// most have some extras.
 pub fn mixed_recipes(precisions: &'static [Precision]) -> impl Strategy<Value = Recipe> {
     let experts = (prop_oneof![3 => 1_u32..7, 1 => 31_u32..36], 1_u32..5)
         .prop_map(|(count, active)| Experts { count, active: active.min(count) });
@@ -217,10 +219,22 @@ pub fn mixed_recipes(precisions: &'static [Precision]) -> impl Strategy<Value = 
         row_recipes(),
         prop::sample::select(precisions),
         prop::option::weighted(0.6, experts),
-        any::<bool>(),
+        any::<([bool; 5], u8)>(),
     );
-    parts.prop_map(|(recipe, precision, experts, is_long)| {
+    parts.prop_map(|(recipe, precision, experts, (flags, shared))| {
+        let [is_long, sigmoid_router, sinks, matrix_biases, clamps] = flags;
         let mut shape = Shape { precision, experts, ..recipe.shape };
+        shape.extras = Extras {
+            shared_experts: shared % shape.active_experts() as u8,
+            sigmoid_router: sigmoid_router && experts.is_some(),
+            sinks,
+            matrix_biases,
+        };
+        if shape.extras.sigmoid_router {
+            shape.architecture.activation = Activation::Silu;
+        } else if clamps {
+            shape.architecture.activation = Activation::ClampedSilu;
+        }
         shape.architecture.post_norms &= experts.is_none();
         if is_long && precision.allows_long_attention() {
             shape.context = MAX_ATTENDED + 1;

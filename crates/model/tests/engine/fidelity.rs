@@ -161,6 +161,7 @@ impl Transformer {
     fn activate(&self, x: f64) -> f64 {
         match self.shape.architecture.activation {
             Activation::Silu => x / (1.0 + (-x).exp()),
+            Activation::ClampedSilu => unreachable!("an import's distance from float covers it"),
             Activation::Gelu => {
                 x / 2.0 * (1.0 + (0.797_884_56 * (x + 0.044_715 * x.powi(3))).tanh())
             }

@@ -41,7 +41,7 @@ proptest! {
         let (rows, leaves) = (rows(&engine(&model), &mut run), model.cache_layout().layer_bytes / LEAF_BYTES);
         let mut replay = Replay::of_run(&engine(&model), run);
         for (node, op) in (recipe.shape.first_node(length - 1).0..).zip(model.weights().ops()) {
-            let &Op::Attend { layer } = op else { continue };
+            let &Op::Attend { layer, .. } = op else { continue };
             let past = replay.rom(NodeIndex(node)).past;
             for (position, row) in rows[..length - 1].iter().enumerate() {
                 for index in layer * leaves..(layer + 1) * leaves {

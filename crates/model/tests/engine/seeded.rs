@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use tollgate_model::{Engine, Kernels, Model, Shape, Weights};
+use tollgate_model::{
+    Architecture, Engine, Experts, Kernels, Model, Precision, Revision, Shape, Weights, Windows,
+};
 use tollgate_vm::Sampling;
 
 use crate::cases::{engine, finished, prompt, task};
@@ -65,4 +67,35 @@ fn seven_billion_weights_need_under_a_gibibyte_besides_themselves_and_the_cache(
     let needed = model.weights().bytes().len() + run.position() * model.cache_layout().row_bytes;
     println!("peak {} MiB; weights and cache {} MiB", peak >> 20, needed >> 20);
     assert!(peak <= needed + (1 << 30));
+}
+
+/// A root binds every instruction of the program, down to which registers it uses.
+#[test]
+fn the_program_of_every_shape_that_a_release_could_register_is_unchanged() {
+    let mut digest = 0_u64;
+    for precision in [Precision::Rows, Precision::Blocks, Precision::Nibbles] {
+        for (parts, revision) in (0..64).flat_map(|parts| Revision::ALL.map(|it| (parts, it))) {
+            let has = |part: u32| parts >> part & 1 == 1;
+            let architecture = Architecture {
+                biases: has(0),
+                head_norms: has(0),
+                post_norms: has(1) && !has(2),
+                windows: has(3).then_some(Windows { positions: 64, period: 2 }),
+                ..Architecture::LLAMA
+            };
+            let shape = Shape {
+                architecture,
+                precision,
+                revision,
+                experts: has(2).then_some(Experts { count: 8, active: 2 }),
+                tied_output: has(4),
+                context: if has(5) && precision != Precision::Rows { 1 << 17 } else { 4096 },
+                ..if has(1) { Shape::LLAMA_2_7B } else { Shape::TINY }
+            };
+            let (image, graph) = Model::outline(&shape).unwrap();
+            let fold = |digest: u64, byte: u8| digest.wrapping_mul(257).wrapping_add(byte.into());
+            digest = format!("{} {graph:?}", image.root).bytes().fold(digest, fold);
+        }
+    }
+    assert_eq!(digest, 0x513b_266c_59e2_ab44);
 }

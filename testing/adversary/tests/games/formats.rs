@@ -1,7 +1,10 @@
 //! Games on models with blocks, with experts, and with the longest context.
 
 use tollgate_adversary::{Edit, Forgery, Rng, Word};
-use tollgate_model::{Engine, Experts, Kernels, Model, NodeKind, Precision, Shape, Weights};
+use tollgate_model::{
+    Activation, Architecture, Engine, Experts, Extras, Kernels, Model, NodeKind, Precision, Shape,
+    Weights,
+};
 use tollgate_protocol::{Interval, NodeIndex, Sampling, StepIndex};
 use tollgate_vm::MAX_TOKENS;
 
@@ -29,8 +32,15 @@ fn first(shape: &Shape, kind: NodeKind, position: usize) -> NodeIndex {
 
 #[test]
 fn a_lie_in_any_node_of_a_mixture_is_overturned_and_an_attack_there_fails() {
-    for precision in Precision::ALL {
-        let engine = engine(Shape { precision, ..MIXTURE }, 1);
+    let like_glm = Extras { shared_experts: 1, sigmoid_router: true, ..Extras::NONE };
+    let like_gpt_oss = Shape {
+        architecture: Architecture { activation: Activation::ClampedSilu, ..Architecture::LLAMA },
+        extras: Extras { sinks: true, matrix_biases: true, ..Extras::NONE },
+        ..MIXTURE
+    };
+    let plain = Precision::ALL.map(|precision| Shape { precision, ..MIXTURE });
+    for shape in plain.into_iter().chain([Shape { extras: like_glm, ..MIXTURE }, like_gpt_oss]) {
+        let engine = engine(shape, 1);
         let (mut table, mut rng) =
             (Table::on(engine, 32, &[72, 105], Sampling::GREEDY, 2), Rng::new(2, &[]));
         let truth = table.assignment().truth();

@@ -6,7 +6,7 @@ use base64::prelude::*;
 use serde::Deserialize;
 use tollgate_vm::Token;
 
-use super::packages::{TEKKEN, downloaded, llama_cpp_models, or_skip};
+use super::packages::{DEEPSEEK, LLAMA_4, TEKKEN, downloaded, llama_cpp_models, or_skip};
 use super::pip::{GEMMA3, SMOLLM2};
 use super::{cases, digest, recorded};
 use crate::gguf::Gguf;
@@ -48,8 +48,9 @@ fn every_tokenizer_is_refused_or_matches_llama_cpps_vectors() {
         matched.insert(name);
     }
     assert!(matched.contains("llama-spm"));
-    // llama.cpp has no vectors for tekken, which is held against Mistral's own program.
-    for pre in PRE_TOKENIZERS.iter().filter(|pre| !pre.names.contains(&"tekken")) {
+    // llama.cpp has no vectors for these, which the tests below hold against other programs.
+    let recorded_only = ["tekken", "gpt-4o", "deepseek-v3"];
+    for pre in PRE_TOKENIZERS.iter().filter(|pre| !recorded_only.contains(&pre.names[0])) {
         assert!(pre.names.iter().any(|&name| matched.contains(name)), "{:?}", pre.names);
     }
 }
@@ -92,7 +93,6 @@ fn smollm2s_own_tokenizer_json_gives_the_recorded_tokens() {
     assert_as_recorded("smollm", |text| tokenizer.encode(text).unwrap());
 }
 
-/// Mistral ranks tokens, and a GGUF file has every pair that spells one, in that order.
 fn tekken_as_converted(path: &Path) -> Vocabulary {
     const CONTROL_TOKENS: usize = 1_000;
     const TOKENS: usize = 131_072;
@@ -105,23 +105,29 @@ fn tekken_as_converted(path: &Path) -> Vocabulary {
         token_bytes: String,
     }
     let File { vocab } = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let ranked = vocab.iter().map(|entry| entry.token_bytes.as_str());
+    as_converted(CONTROL_TOKENS, ranked.take(TOKENS - CONTROL_TOKENS))
+}
+
+/// Tokens are `ranked`, each in base64, and a GGUF file has every pair that spells one, in that order.
+fn as_converted<'a>(control_tokens: usize, ranked: impl Iterator<Item = &'a str>) -> Vocabulary {
     let characters = byte_characters();
-    let spell = |entry: &Entry| {
-        let bytes = BASE64_STANDARD.decode(&entry.token_bytes).unwrap();
+    let spell = |token| {
+        let bytes = BASE64_STANDARD.decode(token).unwrap();
         bytes.into_iter().map(|byte| characters[usize::from(byte)]).collect::<String>()
     };
-    let control = (0..CONTROL_TOKENS).map(|token| format!("<SPECIAL_{token}>"));
-    let texts: Vec<_> = control.chain(vocab.iter().map(spell)).take(TOKENS).collect();
+    let control = (0..control_tokens).map(|token| format!("<SPECIAL_{token}>"));
+    let texts: Vec<_> = control.chain(ranked.map(spell)).collect();
     let ranks: HashMap<&str, u32> = texts.iter().map(String::as_str).zip(0..).collect();
     let mut merges = Vec::new();
-    for text in &texts[CONTROL_TOKENS..] {
+    for text in &texts[control_tokens..] {
         let halves = text.char_indices().map(|(place, _)| text.split_at(place));
         let rank = |(left, right)| Some((ranks.get(left)?, ranks.get(right)?, left, right));
         let pairs: BTreeSet<_> = halves.filter_map(rank).collect();
         merges.extend(pairs.into_iter().map(|(_, _, left, right)| format!("{left} {right}")));
     }
-    let mut kinds = vec![Kind::Control; CONTROL_TOKENS];
-    kinds.resize(TOKENS, Kind::Normal);
+    let mut kinds = vec![Kind::Control; control_tokens];
+    kinds.resize(texts.len(), Kind::Normal);
     Vocabulary { texts, kinds, scores: Vec::new(), merges }
 }
 
@@ -131,6 +137,30 @@ fn awkward_text_gets_the_tokens_that_mistrals_program_gives() {
     let algorithm = Algorithm::BytePairs(PreTokenizer::named("tekken").unwrap());
     let encoder = TrainedEncoder::new(&tekken_as_converted(&path), algorithm).unwrap();
     assert_as_recorded("tekken", |text| encoder.encode(text, None).unwrap());
+}
+
+#[test]
+fn awkward_text_gets_the_tokens_that_metas_program_gives_for_llama_4() {
+    let Some(path) = downloaded(&LLAMA_4) else { return };
+    let lines = fs::read_to_string(path).unwrap();
+    let vocabulary = as_converted(0, lines.lines().map(|line| line.split_once(' ').unwrap().0));
+    let algorithm = Algorithm::BytePairs(PreTokenizer::named("llama4").unwrap());
+    let encoder = TrainedEncoder::new(&vocabulary, algorithm).unwrap();
+    assert_as_recorded("llama4", |text| encoder.encode(text, None).unwrap());
+}
+
+#[test]
+fn deepseeks_tokenizer_json_gives_the_recorded_tokens() {
+    let Some(path) = downloaded(&DEEPSEEK) else { return };
+    let folder = tempfile::tempdir().unwrap();
+    let config = serde_json::json!({
+        "model_type": "llama", "num_hidden_layers": 1, "hidden_size": 32, "intermediate_size": 32,
+        "num_attention_heads": 1, "max_position_embeddings": 64, "vocab_size": 129_280, "eos_token_id": 1,
+    });
+    fs::write(folder.path().join("config.json"), config.to_string()).unwrap();
+    fs::copy(path, folder.path().join("tokenizer.json")).unwrap();
+    let tokenizer = Catalog::from_env().tokenizer(&ModelName::Gguf(folder.path().into())).unwrap();
+    assert_as_recorded("deepseek-v3", |text| tokenizer.encode(text).unwrap());
 }
 
 /// In quadratic time, any of these would take hours.

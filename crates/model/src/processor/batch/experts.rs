@@ -20,12 +20,13 @@ use crate::weights::Matrix;
 const PIECES_PER_THREAD: usize = 4;
 
 impl Batch<'_, '_> {
-    pub(super) fn route(&mut self) {
+    pub(super) fn route(&mut self, biases: &[i32]) {
         let shape = self.weights.shape();
         let Grids { product, routes, .. } = &mut self.grids;
         let slots = routes.chunks_mut(shape.active_experts()).take(self.live).enumerate();
         self.pass.for_each(self.live * shape.expert_count() * 32, slots, |(slot, routes)| {
-            experts::route(&product.row(slot)[..shape.expert_count()], routes);
+            let scores = &product.row(slot)[..shape.routed_experts()];
+            experts::route(scores, biases, shape.extras.shared_experts.into(), routes);
         });
     }
 

@@ -11,14 +11,14 @@ use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 
 impl Batch<'_, '_> {
-    pub(super) fn rotate_and_attend(&mut self, layer: usize) {
+    pub(super) fn rotate_and_attend(&mut self, layer: usize, sinks: &[i32]) {
         let is_one_each = self.slots.iter().map(|slot| slot.run).eq(0..self.caches.len());
         let is_decoding = is_one_each && self.samplers == self.slots.len();
         if is_decoding && self.samplers >= self.pass.threads() {
-            return self.rotate_and_attend_run_by_run(layer);
+            return self.rotate_and_attend_run_by_run(layer, sinks);
         }
         self.rotate(layer);
-        self.attend(layer);
+        self.attend(layer, sinks);
     }
 
     /// Every slot's keys and values are needed. The queries of those that are not live are rubbish.
@@ -70,7 +70,7 @@ impl Batch<'_, '_> {
     }
 
     /// A piece of work is one key head, for a few neighbouring slots.
-    pub(super) fn attend(&mut self, layer: usize) {
+    pub(super) fn attend(&mut self, layer: usize, sinks: &[i32]) {
         let (isa, shape, slots) = (self.isa, self.weights.shape(), &self.slots[..self.live]);
         let Grids { query, product, .. } = &mut self.grids;
         let together = isa.queries_together(shape.padded_head());
@@ -80,9 +80,11 @@ impl Batch<'_, '_> {
         blocks.sort_by_key(|block| (slots[block.rows.start].run, block.columns.start));
         self.pass.for_each(cycles(shape, layer, slots), &mut blocks, |block| {
             let cache = &self.caches[slots[block.rows.start].run];
-            let head = cache.head(layer, block.columns.start / shape.group_width());
+            let number = block.columns.start / shape.group_width();
+            let head = cache.head(layer, number);
             let groups = block.rows.clone().map(|slot| &query.row(slot)[block.columns.clone()]);
-            let queries = Queries { isa, shape, layer, slots: &slots[block.rows.clone()] };
+            let queries =
+                Queries { isa, shape, layer, slots: &slots[block.rows.clone()], sinks, number };
             queries.attend(groups, head, &mut block.parts);
         });
         self.set_inputs(shape.query_width(), shape.query_width(), |_, _| {});
@@ -90,7 +92,7 @@ impl Batch<'_, '_> {
 
     /// Where every run decodes one position and there are enough to go round, a piece of work is a
     /// run. The threads then meet once, where the two nodes would make them meet three times.
-    fn rotate_and_attend_run_by_run(&mut self, layer: usize) {
+    fn rotate_and_attend_run_by_run(&mut self, layer: usize, sinks: &[i32]) {
         let (isa, shape, slots) = (self.isa, self.weights.shape(), self.slots);
         let Grids { inputs, product, rotations, .. } = &mut self.grids;
         let rows = product.rows_mut(0..slots.len()).zip(inputs.rows_mut(slots.len()));
@@ -99,7 +101,7 @@ impl Batch<'_, '_> {
             let (product, input) = row;
             let (means, projected) = product.split_at_mut(shape.query_width());
             let (slot, rotations) = (slots[index], rotations.row(index));
-            let newest = Newest { isa, shape, layer, slot, rotations, projected };
+            let newest = Newest { isa, shape, layer, sinks, slot, rotations, projected };
             let heads = &mut cache.heads_mut()[layer * shape.kv_heads..];
             for (number, (group, head)) in
                 means.chunks_mut(shape.group_width()).zip(heads).enumerate()

@@ -79,8 +79,8 @@ impl<'a, 'b> Batch<'a, 'b> {
                     self.project_and_activate(weights.matrix(matrix));
                     2
                 }
-                [Op::Rotate { layer }, Op::Attend { layer: read }, ..] if read == layer => {
-                    self.rotate_and_attend(*layer);
+                [Op::Rotate { layer }, Op::Attend { layer: read, sinks }, ..] if read == layer => {
+                    self.rotate_and_attend(*layer, weights.numbers(sinks));
                     2
                 }
                 [op, ..] => {
@@ -112,9 +112,9 @@ impl<'a, 'b> Batch<'a, 'b> {
             Op::Normalise { gains } => self.normalise(weights.numbers(gains)),
             Op::Project { matrix, into } => self.project(weights.matrix(matrix), *into),
             Op::Rotate { layer } => self.rotate(*layer),
-            Op::Attend { layer } => self.attend(*layer),
+            Op::Attend { layer, sinks } => self.attend(*layer, weights.numbers(sinks)),
             Op::Activate => self.activate(),
-            Op::Route => self.route(),
+            Op::Route { biases } => self.route(weights.numbers(biases)),
             Op::ProjectExperts { matrix, spread } => {
                 self.project_experts(weights.matrix(matrix), spread)
             }

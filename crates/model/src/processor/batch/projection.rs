@@ -10,9 +10,9 @@ use crate::processor::elementwise::{self, Effect};
 use crate::processor::grid::{Block, Grid, cut};
 use crate::processor::inputs::Inputs;
 use crate::processor::product;
+use crate::spec::architecture::Activation;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
-use crate::spec::tables::Tables;
 use crate::weights::Matrix;
 
 /// A band is the positions that share one reading of the weights. If every thread can have one this
@@ -34,7 +34,8 @@ impl Batch<'_, '_> {
     /// Gates and their operands are multiplied together, so only their activations leave the cache.
     pub(super) fn project_and_activate(&mut self, both: Matrix) {
         let hidden = both.rows() / 2;
-        let operands = (both.slice(hidden..both.rows()), self.weights.tables());
+        let operands =
+            (both.slice(hidden..both.rows()), self.weights.shape().architecture.activation);
         self.multiply(both, Some(operands), 0..hidden, self.live, Target::Product);
         self.set_inputs(hidden, hidden, |_, _| {});
     }
@@ -90,8 +91,8 @@ impl Batch<'_, '_> {
     }
 }
 
-/// The rows that a matrix of gates has its operands from, and the tables of its activation.
-type Operands<'a> = (Matrix<'a>, &'a Tables);
+/// The rows that a matrix of gates has its operands from, and its activation.
+type Operands<'a> = (Matrix<'a>, Activation);
 
 /// What all the blocks of one product have in common.
 pub(super) struct Projection<'a> {
@@ -121,10 +122,10 @@ impl Projection<'_> {
             vectorised!(self.isa, {
                 let sums = sums.row(0).chunks_exact(matrix.rows());
                 for ((sums, &shift), part) in sums.zip(shifts).zip(&mut block.parts) {
-                    elementwise::scale(sums, matrix.scales, shift, self.effect, &mut part[start..]);
+                    elementwise::scale(sums, matrix, shift, self.effect, &mut part[start..]);
                 }
             });
-            let Some((operands, tables)) = self.operands else { continue };
+            let Some((operands, activation)) = self.operands else { continue };
             let matrix = operands.slice(rows);
             sums.reshape(1, (1 + vectors.count) * matrix.rows());
             let (ups, sums) = sums.row_mut(0).split_at_mut(matrix.rows());
@@ -132,8 +133,8 @@ impl Projection<'_> {
             let sums = sums.chunks_exact(matrix.rows());
             vectorised!(self.isa, {
                 for ((sums, &shift), part) in sums.zip(shifts).zip(&mut block.parts) {
-                    elementwise::scale(sums, matrix.scales, shift, Effect::Replace, ups);
-                    elementwise::activate(tables, &mut part[start..], ups);
+                    elementwise::scale(sums, matrix, shift, Effect::Replace, ups);
+                    elementwise::activate(activation, &mut part[start..], ups);
                 }
             });
         }

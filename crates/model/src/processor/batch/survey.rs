@@ -55,7 +55,7 @@ impl Batch<'_, '_> {
             Op::Attend { .. } => shape.query_width(),
             Op::Activate if shape.experts.is_some() => shape.active_hidden(),
             Op::Activate => shape.hidden,
-            Op::Route => return,
+            Op::Route { .. } => return,
             Op::ProjectExperts { spread, .. } => spread.results(shape.active_experts()).end,
             Op::Steer | Op::Truncate | Op::Sample | Op::Finish => 0,
         };

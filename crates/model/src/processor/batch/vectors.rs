@@ -39,14 +39,15 @@ impl Batch<'_, '_> {
     }
 
     pub(super) fn activate(&mut self) {
-        let (hidden, tables) = (self.weights.shape().active_hidden(), self.weights.tables());
+        let shape = self.weights.shape();
+        let hidden = shape.active_hidden();
         self.set_inputs(
             hidden,
-            self.weights.shape().padded_hidden(),
+            shape.padded_hidden(),
             #[inline(always)]
             |_, product| {
                 let (gates, ups) = product.split_at_mut(hidden);
-                elementwise::activate(tables, gates, ups);
+                elementwise::activate(shape.architecture.activation, gates, ups);
             },
         );
     }

@@ -8,9 +8,9 @@ use super::exchange::Member;
 use crate::processor::elementwise::{self, Effect};
 use crate::processor::inputs::Inputs;
 use crate::processor::product;
+use crate::spec::architecture::Activation;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
-use crate::spec::tables::Tables;
 use crate::weights::Matrix;
 
 /// A product is cut into at least so many pieces for each thread, if it has the panels.
@@ -69,11 +69,18 @@ impl Input {
     ) {
         let sums = &mut [0; MAX_PANELS * PANEL_ROWS][..results.len()];
         product::multiply(isa, piece, self.vector(first_column, piece.columns), None, sums);
-        vectorised!(isa, elementwise::scale(sums, piece.scales, self.shift(), effect, results));
+        vectorised!(isa, elementwise::scale(sums, piece, self.shift(), effect, results));
     }
 
     /// Leaves in `gates` the activation of a panel of gates and the panel of their operands.
-    pub fn activate(&self, isa: Isa, tables: &Tables, gate: Matrix, up: Matrix, gates: &mut [i32]) {
+    pub fn activate(
+        &self,
+        isa: Isa,
+        activation: Activation,
+        gate: Matrix,
+        up: Matrix,
+        gates: &mut [i32],
+    ) {
         let [mut gate_sums, mut up_sums, mut ups] = [[0; PANEL_ROWS]; 3];
         product::multiply_twins(
             isa,
@@ -82,9 +89,9 @@ impl Input {
             [&mut gate_sums, &mut up_sums],
         );
         vectorised!(isa, {
-            elementwise::scale(&gate_sums, gate.scales, self.shift(), Effect::Replace, gates);
-            elementwise::scale(&up_sums, up.scales, self.shift(), Effect::Replace, &mut ups);
-            elementwise::activate(tables, gates, &ups);
+            elementwise::scale(&gate_sums, gate, self.shift(), Effect::Replace, gates);
+            elementwise::scale(&up_sums, up, self.shift(), Effect::Replace, &mut ups);
+            elementwise::activate(activation, gates, &ups);
         });
     }
 

@@ -96,13 +96,16 @@ impl Walk<'_> {
                     self.project_into_residual(matrix, ahead)?;
                 }
                 Step::Project(matrix, Target::Logits) => self.project_into_logits(matrix),
-                Step::RotateAndAttend { layer } => {
-                    self.rotate_and_attend(layer, &heads[layer * kv_heads..][..kv_heads], ahead)?;
+                Step::RotateAndAttend { layer, sinks } => {
+                    let heads = &heads[layer * kv_heads..][..kv_heads];
+                    self.rotate_and_attend(layer, sinks, heads, ahead)?;
                 }
                 Step::ProjectAndActivate { gate, up } => {
                     self.project_and_activate(&[gate], &[up], ahead)?;
                 }
-                Step::Experts(matrices) => self.consult_experts(matrices, ahead)?,
+                Step::Experts { biases, matrices } => {
+                    self.consult_experts(biases, matrices, ahead)?
+                }
             }
         }
         Some(())
@@ -170,13 +173,21 @@ impl Walk<'_> {
     fn rotate_and_attend(
         &mut self,
         layer: usize,
+        sinks: &[i32],
         heads: &[Mutex<&mut Head>],
         ahead: &[Matrix],
     ) -> Option<()> {
         let (isa, shape, slot) = (self.isa, self.weights.shape(), self.slot);
         let (means, projected) = self.rows.product.row_mut(0).split_at_mut(shape.query_width());
-        let newest =
-            Newest { isa, shape, layer, slot, rotations: self.rows.rotations.row(0), projected };
+        let newest = Newest {
+            isa,
+            shape,
+            layer,
+            sinks,
+            slot,
+            rotations: self.rows.rotations.row(0),
+            projected,
+        };
         self.member.contribute(means, shape.group_width(), |columns, means| {
             let number = columns.start / shape.group_width();
             let mut head = heads[number].lock().unwrap_or_else(PoisonError::into_inner);
@@ -189,12 +200,14 @@ impl Walk<'_> {
 
     fn consult_experts(
         &mut self,
+        biases: &[i32],
         matrices: [(&MatrixLayout, &Spread); 3],
         ahead: &[Matrix],
     ) -> Option<()> {
         let (weights, shape) = (self.weights, self.weights.shape());
         let mut routes = vec![Route::default(); shape.active_experts()];
-        experts::route(&self.rows.product.row(0)[..shape.expert_count()], &mut routes);
+        let scores = &self.rows.product.row(0)[..shape.routed_experts()];
+        experts::route(scores, biases, shape.extras.shared_experts.into(), &mut routes);
         let [gates, ups, downs] = matrices.map(|(matrix, spread)| {
             let own =
                 |route: &Route| weights.matrix(matrix).slice(spread.rows_of(route.expert as usize));
@@ -217,11 +230,11 @@ impl Walk<'_> {
         ahead: &[Matrix],
     ) -> Option<()> {
         let (isa, Rows { input, product, .. }) = (self.isa, &mut self.rows);
-        let tables = self.weights.tables();
+        let activation = self.weights.shape().architecture.activation;
         let activations = &mut product.row_mut(0)[..gates.len() * gates[0].rows()];
         self.member.contribute(activations, PANEL_ROWS, |rows, activations| {
             let [gate, up] = [gates, ups].map(|experts| piece_among(experts, rows.clone()).1);
-            input.activate(isa, tables, gate, up, activations);
+            input.activate(isa, activation, gate, up, activations);
         });
         self.member.collect(activations, ahead)?;
         input.set(isa, self.weights.shape(), activations, gates[0].rows());

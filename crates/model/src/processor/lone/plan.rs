@@ -21,13 +21,17 @@ pub enum Step<'a> {
     Project(Matrix<'a>, Target),
     RotateAndAttend {
         layer: usize,
+        sinks: &'a [i32],
     },
     ProjectAndActivate {
         gate: Matrix<'a>,
         up: Matrix<'a>,
     },
     /// All from the choice of experts to their mix, with their gates, operands and ways back. It has two meetings.
-    Experts([(&'a MatrixLayout, &'a Spread); 3]),
+    Experts {
+        biases: &'a [i32],
+        matrices: [(&'a MatrixLayout, &'a Spread); 3],
+    },
 }
 
 /// The steps up to the logits.
@@ -49,7 +53,7 @@ impl<'a> Plan<'a> {
                 Step::Project(matrix, _) => plan.matrices.push(matrix),
                 Step::ProjectAndActivate { gate, up } => plan.matrices.extend([gate, up]),
                 Step::Embed { .. } | Step::Normalise(_) | Step::RotateAndAttend { .. } => {}
-                Step::AdjustHeads { .. } | Step::AddNormalised(_) | Step::Experts(_) => {}
+                Step::AdjustHeads { .. } | Step::AddNormalised(_) | Step::Experts { .. } => {}
             }
             plan.steps.push((step, plan.matrices.len()));
             ops = &ops[nodes..];
@@ -70,7 +74,7 @@ impl<'a> Plan<'a> {
             Step::Project(matrix, _) => [matrix.rows(), 0],
             Step::RotateAndAttend { .. } => [shape.query_width(), 0],
             Step::ProjectAndActivate { gate, .. } => [gate.rows(), 0],
-            Step::Experts(_) => {
+            Step::Experts { .. } => {
                 [shape.active_hidden(), shape.active_experts() * shape.padded_width()]
             }
         });
@@ -97,18 +101,21 @@ impl<'a> Step<'a> {
                 (Self::ProjectAndActivate { gate, up }, 2)
             }
             [Op::Project { matrix, into }, ..] => (Self::Project(weights.matrix(matrix), *into), 1),
-            [Op::Rotate { layer }, Op::Attend { layer: read }, ..] if read == layer => {
-                (Self::RotateAndAttend { layer: *layer }, 2)
+            [Op::Rotate { layer }, Op::Attend { layer: read, sinks }, ..] if read == layer => {
+                (Self::RotateAndAttend { layer: *layer, sinks: weights.numbers(sinks) }, 2)
             }
             [
-                Op::Route,
+                Op::Route { biases },
                 Op::ProjectExperts { matrix: gate, spread: gates },
                 Op::ProjectExperts { matrix: up, spread: ups },
                 Op::Activate,
                 Op::ProjectExperts { matrix: down, spread: downs },
                 Op::Mix,
                 ..,
-            ] => (Self::Experts([(gate, gates), (up, ups), (down, downs)]), 6),
+            ] => {
+                let matrices = [(gate, gates), (up, ups), (down, downs)];
+                (Self::Experts { biases: weights.numbers(biases), matrices }, 6)
+            }
             _ => return None,
         })
     }
