@@ -3,7 +3,7 @@
 //! A lane is one engine and the runs that it advances together, a position of each at a time. A new
 //! run joins at the next batch. Its prompt is read a piece with each batch, so the other streams keep
 //! flowing. A run that no lane can start on promptly, or [finish in time](crate::pace), is refused, and its order
-//! waits in the queue.
+//! waits in the queue. A lane that then slows down hands back the runs that it can no longer finish.
 
 use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,7 +17,7 @@ use tollgate_model::{Engine, Replay, Run, Score};
 use tollgate_protocol::{CachedPrefix, FloorSpeed, Lengths, Logprob, Side, WantedLogprobs};
 
 use crate::early_end::Next;
-use crate::pace::{Pace, needed_speed};
+use crate::pace::{Outlook, Pace, needed_speed};
 use crate::runner::{Finished, Job, Progress, Runner};
 
 /// The most runs in a lane. Beyond it a batch gains nothing, and every stream slows.
@@ -153,6 +153,7 @@ struct Slot<'a> {
     share: Share<'a>,
     /// Its position when the lane last measured its pace.
     measured: usize,
+    began_at: Instant,
     reported: usize,
     reported_at: Instant,
     /// Whether it is waiting for its sale to cover more tokens.
@@ -212,6 +213,7 @@ fn work(
                 job,
                 share,
                 measured: 0,
+                began_at: reported_at,
                 reported: 0,
                 reported_at,
                 is_waiting: false,
@@ -244,6 +246,7 @@ fn work(
         }
         if spell.busy >= REPORT_INTERVAL || slots.iter().any(|slot| slot.run.is_finished()) {
             measure(&mut slots, floor, std::mem::take(&mut spell), load);
+            hand_back(&mut slots, floor, load);
         }
         let is_over = |slot: &mut Slot| slot.run.is_finished() || slot.job.progress.is_closed();
         slots.extract_if(.., is_over).for_each(|slot| slot.leave(engine, defence));
@@ -277,6 +280,26 @@ fn measure(
         most_needed = most_needed.max(need_of(&slot.job, left, now));
     }
     load.pace.lock().handle_progress(work, busy, most_needed);
+}
+
+/// Drops the runs that would make others late. Their sales decline, and their buyers order them again.
+fn hand_back(slots: &mut Vec<Slot>, floor: FloorSpeed, load: &Load) {
+    let now = Instant::now();
+    let outlook = |Slot { job, run, began_at, .. }: &Slot| {
+        let left = work_left(floor, job, run.position());
+        Outlook {
+            work_done: work_left(floor, job, 0).saturating_sub(left),
+            work_left: if run.is_finished() { Duration::ZERO } else { left },
+            time_spent: now - *began_at,
+            time_left: job.deadline.map_or(Duration::MAX, |at| at.saturating_duration_since(now)),
+        }
+    };
+    let outlooks = Vec::from_iter(slots.iter().map(outlook));
+    let mut lost = load.pace.lock().to_hand_back(&outlooks);
+    lost.sort_unstable();
+    for index in lost.into_iter().rev() {
+        let _ = slots.remove(index).job.progress.send(Progress::HandedBack);
+    }
 }
 
 impl Slot<'_> {

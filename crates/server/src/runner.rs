@@ -66,6 +66,8 @@ pub enum Progress {
     Reused(u32),
     /// The run will finish before its length limit, and is to be claimed under this permit.
     Shortened(Box<Signed<EndPermit>>),
+    /// The runner has slowed down too much to finish it, and has dropped it.
+    HandedBack,
     /// The run is over, and all its tokens have been reported.
     Finished(Finished),
 }

@@ -284,6 +284,10 @@ impl Sale {
                     Progress::Logprobs(more) => logprobs.extend(more),
                     Progress::Reused(tokens) => running.reused = tokens,
                     Progress::Shortened(under) => permit = Some(under),
+                    Progress::HandedBack => {
+                        self.note_loss(streamed);
+                        return Err(CROWDED);
+                    }
                     Progress::Finished(run) => finished = Some(run),
                 }
             }

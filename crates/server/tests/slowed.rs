@@ -72,10 +72,9 @@ fn tokens_until_one_is_finished(reports: &mut UnboundedReceiver<Progress>) -> us
     }
 }
 
-/// Known issue B190. The runs are due in twice the time that they take, and the lane loses three quarters of that.
+/// The runs are due in twice the time that they take, and the lane loses three quarters of that.
 /// What is left would do for some of them. It is counted in tokens, so that the machine's speed decides nothing.
 #[test]
-#[should_panic(expected = "all of its runs are late together")]
 fn a_lane_that_has_time_left_for_half_of_its_work_finishes_a_run() {
     let engine = Engine::single_threaded(Arc::new(Model::tiny()));
     let manifest = tollgate_player::manifest(engine.model(), "tiny");
