@@ -16,6 +16,7 @@ and [rejoining](rejoining.md).
 | [fitting](fitting.md) | Rescaling each model to suit those formats, and weights that survive outlying columns |
 | [blocks](blocks.md) | Scales for blocks, 4 bits, mixtures of experts, and attention to 131,072 positions |
 | [byte-inputs](byte-inputs.md) | Inputs of 8 bits: their accuracy beside FP8, and products at twice the rate |
+| [more-families](more-families.md) | gpt-oss and GLM with no new node, FP8 and MXFP4, and what Gemma 4 would take |
 | [architectures](architectures.md) | Qwen, Gemma and Mistral as entries in a table, held against llama.cpp |
 | [hub-models](hub-models.md) | Safetensors and Hugging Face through the one importer, old markets' models, and `micro` |
 | [steering](steering.md) | Penalties, biases and structured output as words after the prompt; an automaton over bytes, against one over tokens |
@@ -547,7 +548,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |
 | [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | No |
 | [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | No |
-| [B190](bug-B190-lane-that-slows-down.md) | A server that slows down loses the runs that it has taken | [Yes](../README.md#known-issues) |
+| [B190](bug-B190-lane-that-slows-down.md) | A server that slows down loses the runs that it has taken | No |
 | [B191](bug-B191-real-market.md) | `real-market` has never passed | [Yes](../README.md#known-issues) |
 | [Leads about selling](leads-selling.md) | Prices, joined sales and quotes | No |
 | [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | [Yes](../README.md#known-issues) |

@@ -1,6 +1,6 @@
 # Weights in blocks, experts, and long attention
 
-**Decision.** An imported weight is a code of 8 or 4 bits, times an integer multiplier for its block of 32, times its row's scale. The earlier numbers stay as `NAME+rows`.
+**Current for `NAME+q8` and `NAME+q4`.** The default now has [inputs of 8 bits](byte-inputs.md). An imported weight is a code of 8 or 4 bits, times an integer multiplier for its block of 32, times its row's scale. The earlier numbers stay as `NAME+rows`.
 
 ## The problem
 

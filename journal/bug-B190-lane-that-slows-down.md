@@ -1,4 +1,6 @@
-# B190: a server that slows down loses the runs that it has taken (open)
+# B190: a server that slows down loses the runs that it has taken
+
+**Current.** A lane [hands back](#the-fix) the runs that it cannot finish. That has been tested on a real lane, but the table below has not been run again.
 
 **Found by** an independent test under load. Its batch of 256 calls for 4,000 tokens is served whole on quiet cores, and once had 3 served on starved ones.
 
@@ -20,4 +22,16 @@ In the third row all calls ended within 12 s, which is about a buyer's patience 
 **The attempt that failed.** After ten seconds in which some runs were too slow to end in time, the youngest of those gave way, and went back to their gateway's queue.
 Side by side on one lane, that served 41 against 46: the old build lost no run there, and so there was nothing to save. On seven starved lanes 51 were still lost. It showed no gain, so I undid it.
 
-**Test,** expected to fail: server `a_lane_that_has_time_left_for_half_of_its_work_finishes_a_run`. A real lane loses three quarters of its time, and still advances its four runs in step. It had made 11,985 of their 12,000 tokens before one was finished.
+## The fix
+
+A run is *overdue* once over half of its time is gone, and a smaller part of its work. A lane that keeps its speed has none, since it admits with a margin of two. If an overdue run's share of the measured speed will not do either, the lane keeps as many such runs as it has twice the speed for, and at least one. Those that need the least stay. The others decline as busy, as a run that gives way for memory does, and their gateways order them again.
+
+| Option | Verdict |
+|---|---|
+| Hand back as soon as the projection is late | Not built. The projection is to the length limit, and most answers end long before it |
+| Pause the late runs, and keep them | Not built. A silent stream is left by its gateway anyway, and later |
+| **Hand back only overdue runs** | Chosen. A run that is nearly done outlasts a stall, and a young one may still end early |
+
+**What it cannot do.** A small batch of a large model is bound by memory, so its step is no quicker with fewer runs. The runs that stay may then still be late. They were late before too.
+
+**Tests.** server `a_lane_that_has_time_left_for_half_of_its_work_finishes_a_run` was expected to fail, with 11,985 of 12,000 tokens made before a run was finished. It now passes unchanged. `a_lane_hands_back_only_overdue_runs_that_it_has_no_speed_for` holds the choice. The simulator has no lanes, so it has no scenario.

@@ -14,7 +14,7 @@ pub(crate) const CACHE_VARIABLE: &str = "TOLLGATE_CACHE";
 pub enum Error {
     /// The name is neither built in nor a file.
     #[error(
-        "there is no model {0}; use tiny, micro, smollm2, gemma3, 7b-shape or the path of a GGUF file or of a folder of safetensors, or hf:ORG/NAME, each perhaps followed by +q4 or +rows"
+        "there is no model {0}; use tiny, micro, smollm2, gemma3, 7b-shape or the path of a GGUF file or of a folder of safetensors, or hf:ORG/NAME, each perhaps followed by +a8, +q8, +q4 or +rows"
     )]
     Unknown(PathBuf),
     /// What follows `hf:` is no repository's name.

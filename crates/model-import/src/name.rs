@@ -11,9 +11,13 @@ use tollgate_model::{Precision, Revision, Shape};
 use crate::gguf::split;
 use crate::legacy::{self, Legacy};
 
-/// What a name may end in, to ask for another precision than blocks of 8 bits.
-const SUFFIXES: [(&str, Precision); 3] =
-    [("+a8", Precision::ByteInputs), ("+q4", Precision::Nibbles), ("+rows", Precision::Rows)];
+/// What a name may end in, to ask for a precision. The first is a trained model's usual one.
+const SUFFIXES: [(&str, Precision); 4] = [
+    ("+a8", Precision::ByteInputs),
+    ("+q8", Precision::Blocks),
+    ("+q4", Precision::Nibbles),
+    ("+rows", Precision::Rows),
+];
 
 /// A built-in model, or one to import. In settings and on the command line it is one string.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,7 +43,7 @@ pub enum ModelName {
     Gguf(PathBuf),
     /// `PATH@legacy`: a GGUF file as earlier releases imported it, with no counter in its steering.
     LegacyGguf(PathBuf),
-    /// `NAME+a8`, `NAME+q4` or `NAME+rows`: a model that is imported at another precision than the usual one.
+    /// `NAME+a8`, `NAME+q8`, `NAME+q4` or `NAME+rows`: a model that is imported at that precision.
     Requantised(Box<ModelName>, Precision),
 }
 
@@ -79,7 +83,7 @@ impl ModelName {
     pub(crate) fn precision(&self) -> Precision {
         match self {
             Self::Requantised(_, precision) => *precision,
-            Self::Smollm2 | Self::Gemma3 | Self::Hub(_) | Self::Gguf(_) => Precision::Blocks,
+            Self::Smollm2 | Self::Gemma3 | Self::Hub(_) | Self::Gguf(_) => Precision::ByteInputs,
             Self::Tiny | Self::Micro | Self::SevenBShape => Precision::Rows,
             Self::LegacySmollm2 | Self::LegacyGemma3 | Self::LegacyGguf(_) => Precision::Rows,
         }
@@ -96,6 +100,26 @@ impl ModelName {
             Self::Smollm2 => Self::LegacySmollm2,
             Self::Gemma3 => Self::LegacyGemma3,
             Self::Gguf(path) if !path.is_dir() => Self::LegacyGguf(path.clone()),
+            other => other.clone(),
+        }
+    }
+
+    /// What this name meant to the releases that had no inputs of 8 bits.
+    pub fn before_byte_inputs(&self) -> Self {
+        self.or_with(Precision::Blocks)
+    }
+
+    /// The same model, by a name whose meaning no release changes.
+    pub fn with_its_precision(&self) -> Self {
+        self.or_with(self.precision())
+    }
+
+    /// The name with this `precision`, if it leaves that to the release.
+    fn or_with(&self, precision: Precision) -> Self {
+        match self {
+            Self::Smollm2 | Self::Gemma3 | Self::Hub(_) | Self::Gguf(_) => {
+                Self::Requantised(self.clone().into(), precision)
+            }
             other => other.clone(),
         }
     }
@@ -226,7 +250,8 @@ mod tests {
         let long = format!("{}+q4", "m".repeat(70));
         let cut = format!("{}+q4", "m".repeat(61));
         for (written, title, precision) in [
-            ("smollm2", "smollm2", Precision::Blocks),
+            ("smollm2", "smollm2", Precision::ByteInputs),
+            ("smollm2+q8", "smollm2+q8", Precision::Blocks),
             ("smollm2+rows", "smollm2+rows", Precision::Rows),
             ("smollm2+a8", "smollm2+a8", Precision::ByteInputs),
             ("hf:a/b@main+q4", "hf:a/b+q4", Precision::Nibbles),

@@ -49,7 +49,9 @@ pub enum Refusal {
     )]
     Split(String),
     /// The engine's predictions are this far from the model's own.
-    #[error("it would answer too unlike the original: {0}; use a finer precision or another model")]
+    #[error(
+        "it would answer too unlike the original: {0}; use a finer precision, such as +q8, or another model"
+    )]
     Inexact(String),
     /// No scales make its numbers fit the engine, whose answers would not be the model's.
     #[error(

@@ -10,6 +10,9 @@ use crate::spec::revision::Revision;
 use crate::spec::shape::{Shape, ShapeError};
 use crate::weights::Weights;
 
+/// With inputs of 8 bits, `output-norm` has over so many times the steps of `embed`, and otherwise under.
+const BYTE_INPUT_STEPS: u32 = 6;
+
 /// All that is the same in every run of a model.
 pub struct Model {
     weights: Weights,
@@ -59,6 +62,13 @@ impl Model {
             Some(steps(&like)?.abs_diff(steps(graph)?))
         };
         Revision::ALL.into_iter().min_by_key(distance).unwrap_or(Revision::First)
+    }
+
+    /// Whether a model of which only the `graph` is at hand has inputs of 8 bits. The steps of the nodes `embed` and
+    /// `output-norm` both grow with the width, and the transform more than doubles the second's.
+    pub fn has_byte_inputs(graph: &Graph) -> bool {
+        let closing = graph.nodes_per_position().saturating_sub(NodeKind::CLOSING.len() as u32);
+        graph.steps(NodeIndex(closing)) / BYTE_INPUT_STEPS > graph.steps(NodeIndex(0))
     }
 
     /// The built-in `tiny`.

@@ -36,11 +36,16 @@ pub fn name_among<'a>(
     name: &ModelName,
     models: impl IntoIterator<Item = &'a Manifest>,
 ) -> ModelName {
-    name.in_market(
-        models
-            .into_iter()
-            .map(|manifest| (manifest.name.as_str(), manifest.root(), revision(manifest))),
-    )
+    let models = Vec::from_iter(models);
+    let name = name.in_market(models.iter().map(|it| (it.name.as_str(), it.root(), revision(it))));
+    let own = match models[..] {
+        [only] => Some(only),
+        _ => models.into_iter().find(|manifest| manifest.name == name.title()),
+    };
+    match own {
+        Some(manifest) if !Model::has_byte_inputs(&manifest.graph) => name.before_byte_inputs(),
+        _ => name,
+    }
 }
 
 /// The revision of a registered model's routines.
@@ -48,32 +53,48 @@ pub fn revision(manifest: &Manifest) -> Revision {
     Model::revision_of(&manifest.graph, manifest.vocabulary, manifest.context)
 }
 
-/// What `name` means in the market of `client`, or for its one model with this `title`. Only a name that
-/// has had two meanings waits for the judge.
-pub async fn name_in_market(client: &Client, name: &ModelName, title: Option<&str>) -> ModelName {
+/// What `name` means for the tokenizer of the model with this `title`, in the market of `client`. Only a name
+/// that has had two tokenizers waits for the judge.
+pub async fn name_in_market(client: &Client, name: &ModelName, title: &str) -> ModelName {
     if name.before_the_hub() == *name {
         return name.clone();
     }
-    let models = client.models().await;
-    name_among(name, models.iter().filter(|model| title.is_none_or(|title| model.name == title)))
+    name_among(name, client.models().await.iter().filter(|model| model.name == title))
 }
 
 /// The model that is called `name` in the market of `client`.
 pub async fn weights(client: &Client, name: ModelName) -> anyhow::Result<Arc<Model>> {
-    let name = name_in_market(client, &name, None).await;
-    let legacy = name.before_the_hub();
-    let model = import(name.clone()).await?;
-    if legacy == name || !matches!(legacy, ModelName::LegacyGguf(_)) {
+    if name.before_byte_inputs() == name {
+        return import(name).await;
+    }
+    let models = client.models().await;
+    if let Some(namesake) = models.iter().find(|manifest| manifest.name == name.title()) {
+        return import(name_among(&name, [namesake])).await;
+    }
+    // It has been registered under a name other than its own, or not yet. Any model of its size may be it.
+    let likeliest =
+        name.in_market(models.iter().map(|it| (it.name.as_str(), it.root(), revision(it))));
+    let model = import(likeliest.clone()).await?;
+    let is_registered = |model: &Model| models.iter().any(|it| it.root() == model.root());
+    if is_registered(&model) {
         return Ok(model);
     }
-    // An earlier release may have registered the file under a name other than its own.
-    let models = client.models().await;
-    let may_be_it = |manifest: &Manifest| {
-        manifest.vocabulary as usize == model.shape().vocabulary
-            && revision(manifest) == Revision::First
-    };
-    let is_registered = models.iter().any(|manifest| manifest.root() == model.root());
-    if is_registered || !models.iter().any(may_be_it) { Ok(model) } else { import(legacy).await }
+    let mut tried = vec![likeliest];
+    for manifest in models.iter().filter(|it| it.vocabulary as usize == model.shape().vocabulary) {
+        let meaning = match (revision(manifest), name.before_the_hub()) {
+            (Revision::First, legacy @ ModelName::LegacyGguf(_)) => legacy,
+            (Revision::First, _) => continue,
+            _ => name_among(&name, [manifest]),
+        };
+        if !tried.contains(&meaning) {
+            let earlier = import(meaning.clone()).await?;
+            if is_registered(&earlier) {
+                return Ok(earlier);
+            }
+            tried.push(meaning);
+        }
+    }
+    Ok(model)
 }
 
 async fn import(name: ModelName) -> anyhow::Result<Arc<Model>> {
@@ -185,6 +206,27 @@ mod tests {
             stake(&party, None, 10, &Probes::default()).await;
             let (sent, _) = judge.transactions.lock().unwrap().pop().unwrap();
             assert_eq!(sent, Transaction::Stake { total: Credits(total * 1000) });
+        }
+    }
+
+    #[test]
+    fn a_name_keeps_the_precision_that_its_market_registered() {
+        use tollgate_model::{Precision, Shape};
+
+        let registered = |name, precision| {
+            let shape = Shape { precision, revision: Revision::Second, ..Shape::TINY };
+            tollgate_player::outline(&shape, name).unwrap()
+        };
+        let earlier = registered("hf:a/b", Precision::Blocks);
+        let later = registered("hf:a/c", Precision::ByteInputs);
+        for (name, models, meaning) in [
+            ("hf:a/b", vec![&later, &earlier], "hf:a/b+q8"),
+            ("hf:a/c", vec![&earlier, &later], "hf:a/c"),
+            ("hf:a/b+q4", vec![&earlier], "hf:a/b+q4"),
+            ("renamed.gguf", vec![&earlier], "renamed.gguf+q8"),
+            ("hf:a/new", vec![], "hf:a/new"),
+        ] {
+            assert_eq!(name_among(&name.parse().unwrap(), models).to_string(), meaning);
         }
     }
 }

@@ -18,7 +18,8 @@ use tollgate_model_import::{Catalog, Error, ModelName};
 use crate::specimen::{Q8_0, Specimen, count, text};
 
 /// A change here means that old and new builds would dispute each other's answers.
-const SMOLLM2_ROOT: &str = "2c538623c422f3b0987d7642bade61cfaabccfb50804eec110e8d5bdd11b4e8d";
+const SMOLLM2_ROOT: &str = "357f9984cb5d372616da2b5fa3428cfa139d3cc50c747c0450c5f4c4e7caaf30";
+const SMOLLM2_Q8_ROOT: &str = "2c538623c422f3b0987d7642bade61cfaabccfb50804eec110e8d5bdd11b4e8d";
 const SMOLLM2_ROWS_ROOT: &str = "3e3de49acd048facbb62314eebcd1ebf6f48ef2be69bc3475b5765fb550c4531";
 const LEGACY_GEMMA3_ROOT: &str = "ff4c69657ec6d518b4aca71cda73d3e22354d0734b23858f279af4b51cd6fb0e";
 const LEGACY_SMOLLM2_ROOT: &str =
@@ -82,6 +83,7 @@ fn smollm2_names_the_capital_of_france_under_its_golden_root_on_any_kernels_and_
         let text = "The capital of France is Paris. It is a city known for its historical landmarks, \
                     cultural institutions, and cultural attractions. Paris is a major global city, and";
         assert_names_the_capital("smollm2+rows", text, SMOLLM2_ROWS_ROOT);
+        assert_names_the_capital("smollm2+q8", "The capital of France is Paris.", SMOLLM2_Q8_ROOT);
         assert_names_the_capital("smollm2", "The capital of France is Paris.", SMOLLM2_ROOT);
     }
 }
@@ -113,6 +115,7 @@ fn smollm2_is_within_one_percent_of_the_perplexity_of_float32() {
     // Float32 scores 19.355. To beat it by much, a position would have to see its own future.
     if has_smollm2() {
         assert_perplexity("smollm2", 19.16..=19.54);
+        assert_perplexity("smollm2+q8", 19.16..=19.54);
     }
     // On the 4-bit weights it scores 24.973.
     if has_legacy(&pip::SMOLLM2) {

@@ -120,7 +120,7 @@ if __name__ == "__main__":
         if name.endswith("several files"):
             path = min(directory.glob("case-00001-of-*.gguf"))
         exact = log_softmax(next(of_llama(path, tokens, 2)))
-        distance = lambda path: divergence(exact, np.concatenate(list(of_tollgate(path, tokens, 1, len(WORDS))))).mean()
+        distance = lambda path: divergence(exact, np.concatenate(list(of_tollgate(f"{path}+q8", tokens, 1, len(WORDS))))).mean()
         print(f"{name}: {(ours := distance(path)):.5f}")
         is_right &= ours <= TOLERANCE
         for title, change in controls:

@@ -148,7 +148,7 @@ def error(folder: Path, model_type: str, keys: dict[str, Any]) -> float:
     tokens = torch.randint(20, 256, (1, 200))
     expected = model(tokens).logits[0].numpy()
     words = tokens.numpy().astype("<u4").tobytes()
-    output = subprocess.run([LOGITS, folder, "2"], input=words, stdout=subprocess.PIPE, check=True).stdout
+    output = subprocess.run([LOGITS, f"{folder}+q8", "2"], input=words, stdout=subprocess.PIPE, check=True).stdout
     found = np.frombuffer(output, "<i4").reshape(expected.shape) / 2**ACTIVATION_BITS
     return float((found - expected).std() / expected.std())
 

@@ -75,7 +75,7 @@ if __name__ == "__main__":
         assert len(tokens) == length
         engines = []
         for exact, coarse in files.values():
-            engines += [of_tollgate(exact, tokens, THREADS, vocabulary), of_llama(coarse, tokens, THREADS, F16)]
+            engines += [of_tollgate(f"{exact}+q8", tokens, THREADS, vocabulary), of_llama(coarse, tokens, THREADS, F16)]
         totals = np.zeros(len(engines))
         for exact, *others in zip(of_llama(files["as-it-is"][0], tokens, THREADS), *engines, strict=True):
             exact = log_softmax(exact)

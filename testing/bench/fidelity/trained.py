@@ -2,8 +2,8 @@
 
     trained.py FOLDER DIRECTORY [TOKENS] [--biases] [--all]
 
-Float32 is `transformers`. It fails unless each KL divergence is at most twice Q8_0's.
-With --biases, a Llama gets biases as large as Qwen's. With --all, it also tries `+rows`, `+q4` and Q4_0.
+Float32 is `transformers`. It fails unless each KL divergence of `+q8` is at most twice Q8_0's.
+With --biases, a Llama gets biases as large as Qwen's. With --all, it also tries the default, `+rows`, `+q4` and Q4_0.
 """
 
 import json
@@ -145,7 +145,8 @@ def main() -> None:
     tokenizer = transformers.AutoTokenizer.from_pretrained(folder)
     if "--biases" in sys.argv:
         folder = with_biases(folder, directory / f"{folder.name}-biases")
-    suffixes, encodings = (["", "+rows", "+q4"], ["Q8_0", "Q4_0"]) if "--all" in sys.argv else ([""], ["Q8_0"])
+    is_all = "--all" in sys.argv
+    suffixes, encodings = (["+q8", "", "+rows", "+q4"], ["Q8_0", "Q4_0"]) if is_all else (["+q8"], ["Q8_0"])
     torch.set_grad_enabled(False)
     torch.set_num_threads(THREADS)
     samples = {name: tokenizer(text).input_ids[:length] for name, text in texts(tokenizer).items()}
@@ -158,7 +159,7 @@ def main() -> None:
         engines = {f"Tollgate{end}": of_tollgate(f"{folder}{end}", tokens, THREADS, vocabulary) for end in suffixes}
         engines |= {kind: of_llama(as_gguf(folder, directory, kind), tokens, THREADS, F16) for kind in encodings}
         found = {who: divergence(exact[name], np.concatenate(list(logits))).mean() for who, logits in engines.items()}
-        is_met &= found["Tollgate"] <= 2 * found["Q8_0"]
+        is_met &= found["Tollgate+q8"] <= 2 * found["Q8_0"]
         perplexity = np.exp(-exact[name][range(len(tokens) - 1), tokens[1:]].mean())
         figures = ", ".join(f"{who} {figure:.5f}" for who, figure in found.items())
         print(

@@ -147,7 +147,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         link::publish(probes, &client, &directory);
         let mut tokenizers = Vec::new();
         for (model, wanted) in args.model.iter().zip(&wanted) {
-            let model = name_in_market(&client, model, Some(&wanted.title)).await;
+            let model = name_in_market(&client, model, &wanted.title).await;
             let read = move || Catalog::from_env().tokenizer(&model);
             tokenizers.push(tokio::task::spawn_blocking(read).await??);
         }

@@ -166,8 +166,15 @@ fn a_model_that_would_saturate_is_rescaled_until_nothing_does() {
         &[("blk.0.attn_k", 400.0)],
         &[("blk.0.attn_v", 200.0)],
     ];
-    for factors in cases {
-        let model = scaled(factors).model().unwrap_or_else(|error| panic!("{factors:?}: {error}"));
+    for (factors, suffix) in cases.into_iter().flat_map(|it| [(it, "+q8"), (it, "")]) {
+        let file = scaled(factors);
+        // With logits in the thousands, the rounding of an input to 8 bits changes the likeliest token.
+        if (factors, suffix) == (cases[1], "") {
+            assert_refused(file, "use a finer precision, such as +q8,");
+            continue;
+        }
+        let (catalog, name) = file.named(suffix);
+        let model = catalog.model(&name).unwrap_or_else(|error| panic!("{factors:?}: {error}"));
         let engine = Engine::new(Arc::new(model), Kernels::best(), 1);
         let mut saturation = engine.weights_saturation();
         engine.score(&Vec::from_iter(100..160), &mut saturation, |_, _| {}).unwrap();
@@ -185,7 +192,7 @@ fn a_model_that_saturates_however_it_is_scaled_is_refused_and_told_where() {
     for ((expected, factors), in_blocks) in cases.into_iter().zip(in_blocks) {
         let file = scaled(factors);
         // Blocks make a row's scale smaller, so there it is the row's result that does not fit.
-        for (suffix, expected) in [("+rows", expected), ("", in_blocks)] {
+        for (suffix, expected) in [("+rows", expected), ("+q8", in_blocks)] {
             let (catalog, name) = file.named(suffix);
             match catalog.model(&name).err() {
                 Some(Error::Refused { cause: Refusal::Saturated { format, .. }, .. }) => {
@@ -196,7 +203,7 @@ fn a_model_that_saturates_however_it_is_scaled_is_refused_and_told_where() {
             // A second attempt finds nothing in the cache to slip by with.
             assert_fails(catalog.model(&name), &format!("{expected} saturate"));
         }
-        assert_refused(file, &format!("{in_blocks} saturate"));
+        assert_refused(file, &format!("{expected} saturate"));
     }
 }
 

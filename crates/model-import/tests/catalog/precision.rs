@@ -10,7 +10,8 @@ use crate::specimen::{F32, Specimen, Tensor, VOCABULARY, count};
 fn each_precision_is_a_model_of_its_own_and_all_stay_in_the_cache() {
     let file = Specimen::new(F32).with("llama.context_length", count(1 << 20)).on_disk();
     for (suffix, precision, context) in [
-        ("", Precision::Blocks, MAX_TOKENS),
+        ("", Precision::ByteInputs, MAX_TOKENS),
+        ("+q8", Precision::Blocks, MAX_TOKENS),
         ("+a8", Precision::ByteInputs, MAX_TOKENS),
         ("+q4", Precision::Nibbles, MAX_TOKENS),
         ("+rows", Precision::Rows, MAX_ATTENDED),

@@ -31,6 +31,21 @@ fn the_root_of_a_model_with_byte_inputs_never_changes() {
     );
 }
 
+#[test]
+fn a_graph_shows_whether_its_model_has_byte_inputs() {
+    let widths = (32..=512).step_by(32).chain([2880, 4096, (1 << 16) - 32, 1 << 16]);
+    for (width, precision) in widths.flat_map(|width| Precision::ALL.map(|it| (width, it))) {
+        for (tied_output, vocabulary) in [(false, 1), (true, 1), (false, 1 << 18), (true, 1 << 18)]
+        {
+            let shape = Shape { width, precision, tied_output, vocabulary, ..Shape::TINY };
+            // The widest logits take more steps than a node may have.
+            let Ok((_, graph)) = Model::outline(&shape) else { continue };
+            let expected = precision == Precision::ByteInputs;
+            assert_eq!(Model::has_byte_inputs(&graph), expected, "{shape:?}: {graph:?}");
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn the_transform_is_its_own_inverse_but_for_the_span(seed: u64, stages in 5..=MAX_SPAN.ilog2()) {

@@ -6,7 +6,7 @@ use tollgate_model_import::{Catalog, ModelName};
 
 use super::Office;
 use crate::output::Output;
-use crate::party::{manifest, name_in_market};
+use crate::party::{manifest, name_among};
 use crate::patience::patiently;
 
 /// Admit a model to the market, for good
@@ -31,7 +31,8 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let operator = office.party()?;
     let name = args.name.unwrap_or_else(|| args.model.title());
     let client = operator.client();
-    let model = patiently(client, name_in_market(client, &args.model, Some(&name))).await?;
+    let registered = patiently(client, client.models()).await?;
+    let model = name_among(&args.model, registered.iter().filter(|model| model.name == name));
     Catalog::from_env().check_meaning(&model)?;
     let manifest = manifest(&model, &name)?;
     let root = manifest.image.root;

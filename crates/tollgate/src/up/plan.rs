@@ -71,7 +71,7 @@ pub struct Plan {
     format: Format,
     pub model: ModelName,
     /// What that name meant when the cluster was founded. Releases that fetched no model from the hub
-    /// wrote none.
+    /// wrote none, and those with no inputs of 8 bits left out its precision.
     #[serde(default)]
     founded_on: Option<ModelName>,
     pub servers: u8,
@@ -135,7 +135,9 @@ impl Wishes {
         let new = Plan {
             format: Format::First,
             model: model.clone().unwrap_or(ModelName::Tiny),
-            founded_on: model.as_ref().map(|model| Catalog::from_env().resolve(model)),
+            founded_on: model
+                .as_ref()
+                .map(|model| Catalog::from_env().resolve(model).with_its_precision()),
             servers: 1,
             cheaters: 0,
             cheater_play: None,
@@ -175,7 +177,8 @@ impl Plan {
 
     /// The model that the cluster's judge has registered, or is about to.
     pub fn registered_model(&self) -> ModelName {
-        self.founded_on.clone().unwrap_or_else(|| self.model.before_the_hub())
+        let name = self.founded_on.clone().unwrap_or_else(|| self.model.before_the_hub());
+        name.before_byte_inputs()
     }
 
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
