@@ -58,6 +58,7 @@ A little. An entry with a proof was decoded twice, which cost about 11 ms. Makin
 - **The payout's bonds were the cost of a verdict.** Its deferred steps were as large a part: a game of six rounds took about 32, most of them to take backing away from an answer that had fallen.
 - **Challenges come 256 to a transaction.** They came 11 to 23 to one, so the prefetching within a transaction seldom gets going.
 - **The replay would show the real cost.** The thread takes 1.7 times as long in a replica, in both builds. There it shares two virtual cores, and so their caches, with Raft and the connections.
+- **The table of held disputes could be filled when it was first needed.** That took the first check after a start to half as many instructions again as it had paid for, which the `work` test caught. It is filled when the rules open.
 - **A busy machine would do for processor time.** The same replay took 516 to 1,027 ms there.
 
 ## What stands in the way

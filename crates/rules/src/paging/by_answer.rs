@@ -19,7 +19,7 @@ struct Block<T> {
 
 /// It keeps no block that is empty.
 pub(super) struct ByAnswer<T> {
-    /// Empty until it is first needed.
+    /// It is whole from the start, so that no check has to fill it.
     table: Vec<Option<Box<Block<T>>>>,
     displaced: BTreeMap<u64, Box<Block<T>>>,
     /// Those of all blocks.
@@ -28,7 +28,8 @@ pub(super) struct ByAnswer<T> {
 
 impl<T> Default for ByAnswer<T> {
     fn default() -> Self {
-        Self { table: Vec::new(), displaced: BTreeMap::new(), numbers: BTreeSet::new() }
+        let table = std::iter::repeat_with(|| None).take(PLACES).collect();
+        Self { table, displaced: BTreeMap::new(), numbers: BTreeSet::new() }
     }
 }
 
@@ -63,7 +64,6 @@ impl<T> ByAnswer<T> {
         let (number, slot) = split(no);
         if self.numbers.insert(number) {
             let block = Box::new(Block { number, slots: Default::default() });
-            self.table.resize_with(PLACES, || None);
             match &mut self.table[place(number)] {
                 Some(_) => _ = self.displaced.insert(number, block),
                 free => *free = Some(block),
@@ -96,7 +96,7 @@ impl<T> ByAnswer<T> {
 
     #[inline]
     fn block(&self, number: u64) -> Option<&Block<T>> {
-        match self.table.get(place(number))? {
+        match &self.table[place(number)] {
             Some(block) if block.number == number => Some(block),
             Some(_) | None => self.displaced.get(&number).map(|block| &**block),
         }
@@ -104,7 +104,7 @@ impl<T> ByAnswer<T> {
 
     #[inline]
     fn block_mut(&mut self, number: u64) -> Option<&mut Block<T>> {
-        match self.table.get_mut(place(number))? {
+        match &mut self.table[place(number)] {
             Some(block) if block.number == number => Some(block),
             Some(_) | None => self.displaced.get_mut(&number).map(|block| &mut **block),
         }
