@@ -36,3 +36,12 @@ These choices were made by reasoning. Only the design that won was built.
 ## In the simulator
 
 Three parties in four dial lines, and the seed says which. Both ends and the loop are the shipped code, over one stream of packets. So a late or lost packet now holds up all of a party's calls, as it does on a real connection. The fourth party keeps the older model, a call at a time, and stands for gRPC.
+
+**What that found.** One crowd run in 16 froze log time for 5.6 s. Two replicas had lost power, and the crowd's idle lines to them never spoke, so they never learned of the restart. The crowd then left, and the judge waited for it, as in [X44](bug-X44-clock-waits-for-a-crowd-that-left.md). The older model had hidden this, since it drove every connection twice a second, which real HTTP/2 does not. A line's party now has a timer, and says by itself that it is deaf after 1.5 s.
+
+The trace also showed a wider case of X44, which is not fixed. A key that comes and goes at a restarted replica, while there is no leader, stays stranded: that replica's copy of the record lacks the sighting from which to strike it. The error is on the safe side, and an allowance bounds it.
+
+## Wrong guesses
+
+- A line was at first never counted as *working*, so a flood of handshakes could evict a stranger's line that had calls open. `a_party_that_stakes_after_it_has_dialled_outlasts_strangers_handshakes` caught that.
+- The leader at first paused for its probe's wait among the gRPC hogs too. It could then stop log time before its followers had found that they were behind.

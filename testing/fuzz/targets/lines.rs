@@ -21,8 +21,8 @@ use tollgate_protocol::{LogTime, Query, REPLICAS, Reply, Topics};
 use tollgate_wire::frames::{self, Decoder};
 use tollgate_wire::fuzzing::Message;
 use tollgate_wire::{
-    Ack, Addresses, Cluster, Cursor, Echo, EventBatch, Heartbeat, Judge, Pace, ReplicaEnd, Response,
-    Submission, Unavailable, found, over_line, service,
+    Ack, Addresses, Cluster, Cursor, Echo, EventBatch, Heartbeat, Judge, Pace, ReplicaEnd,
+    Response, Submission, Unavailable, found, over_line, service,
 };
 
 const RAW: u8 = 0xff;
@@ -119,7 +119,8 @@ fn event_batch(cursor: Cursor) -> EventBatch {
 
 /// What an honest party sends, and what an honest replica does.
 fn seeds() -> [Vec<u8>; 2] {
-    let frame = |kind: u8, call: u64, rest: &[u8]| [&[kind][..], &call.to_le_bytes(), rest].concat();
+    let frame =
+        |kind: u8, call: u64, rest: &[u8]| [&[kind][..], &call.to_le_bytes(), rest].concat();
     let with = |kind, call, message: Message| frame(kind, call, &message.encode()[1..]);
     let from_party = [
         frame(0, 0, &[]),

@@ -52,12 +52,18 @@ impl PortProbes for Probes {
     async fn wait_for_turn(&self, reader: Reader) {
         let PartyPort { replica, scheduler, rounds, .. } = &*self.port;
         let key = replica.identity.key();
-        if reader == Reader::Bonded {
-            return join(scheduler.stand_in(Owner::Party(key)), rounds.stand_in()).await.0;
+        let leads = || replica.leadership.borrow().leader == Some(replica.id);
+        match reader {
+            // A leader has no hogs, and its ticks wait for the same turns as its gRPC parties do.
+            Reader::Bonded if leads() => return rounds.stand_in().await,
+            Reader::Bonded => {
+                return join(scheduler.stand_in(Owner::Party(key)), rounds.stand_in()).await.0;
+            }
+            Reader::Buyer => {}
         }
         scheduler.stand_in(Owner::Holder(key)).await;
         // A buyer's read that is late at a follower goes to the leader too.
-        if replica.leadership.borrow().leader == Some(replica.id) {
+        if leads() {
             let read = replica.reads.ask_rules(Query::Overview, Asker::Holder(key));
             let _ = timeout(LONGEST_READ, read).await;
         }

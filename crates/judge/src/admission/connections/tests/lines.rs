@@ -1,5 +1,6 @@
 //! Lines at a real port: floods, slow readers, bad frames, and the clock.
 
+use std::sync::Weak;
 use std::task::{Context, Poll};
 
 use tokio::io::DuplexStream;
@@ -126,42 +127,62 @@ async fn a_hello_that_only_mentions_lines_gets_no_grpc_connection_in_a_narrow_sl
     assert!(!matches!(connection.read(&mut [0]).await, Ok(1)), "HTTP/2 has sent its settings");
 }
 
-/// A line that always has a turn's work, until the flood is over.
-struct Flooded(Arc<AtomicBool>);
+/// A line that has a turn's work for as long as its flood lasts.
+struct Flooded(Weak<()>);
 
 impl Served for Flooded {
     fn take_turn(&mut self, context: &mut Context, spent_bytes: &mut usize) -> Poll<()> {
         let began_at = std::time::Instant::now();
         while began_at.elapsed() < Duration::from_millis(1) {}
-        *spent_bytes += 1 << 20;
+        *spent_bytes += 4 << 20;
         context.waker().wake_by_ref();
-        if self.0.load(Relaxed) { Poll::Ready(()) } else { Poll::Pending }
+        if self.0.strong_count() == 0 { Poll::Ready(()) } else { Poll::Pending }
     }
+}
+
+/// Makes each heavy party at `port` wait for 300 ms, until the result is dropped.
+fn flood(port: &PartyPort) -> Arc<()> {
+    let flood = Arc::default();
+    for number in 0..300u32 {
+        let party = PartyKey(*blake3::hash(&number.to_le_bytes()).as_bytes());
+        port.rounds.serve(party, Box::new(Flooded(Arc::downgrade(&flood))));
+    }
+    flood
+}
+
+fn leads(port: &PartyPort) -> bool {
+    port.replica.leadership.borrow().leader == Some(port.replica.id)
 }
 
 /// Any of the unread bytes may be a move.
 #[tokio::test]
-async fn log_time_waits_for_lines_that_leader_or_followers_are_slow_to_read() {
+async fn a_leader_that_is_slow_to_read_its_lines_slows_log_time_and_does_not_stop_it() {
     let bench = Bench::new().await;
-    let is_over = Arc::<AtomicBool>::default();
-    let flood = |port: &PartyPort| {
-        for number in 0..300u32 {
-            let party = PartyKey(*blake3::hash(&number.to_le_bytes()).as_bytes());
-            port.rounds.serve(party, Box::new(Flooded(is_over.clone())));
+    // The lead may move meanwhile.
+    loop {
+        let port = &bench.ports[bench.judge.ready().await as usize];
+        let paused_for = || port.replica.clock.governor().paused_for(Pause::QueuedMoves);
+        let enough = paused_for() + Duration::from_secs(1);
+        let _flood = flood(port);
+        until(|| paused_for() > enough || !leads(port)).await;
+        if leads(port) {
+            return bench.wait_for_clock().await;
         }
-    };
-    let leader = &bench.ports[bench.judge.ready().await as usize];
-    let paused_for = || leader.replica.clock.governor().paused_for(Pause::QueuedMoves);
-    flood(leader);
-    until(|| paused_for() > Duration::from_secs(1)).await;
-    // Every wait for a turn ends, so a flood slows the clock and does not stop it.
-    bench.wait_for_clock().await;
+    }
+}
 
-    bench.ports.iter().for_each(|port| flood(port));
+#[tokio::test]
+async fn followers_that_are_slow_to_read_their_lines_tell_the_leader() {
+    let bench = Bench::new().await;
     let laggards =
         || bench.ports.iter().map(|it| it.replica.clock.path_probe.laggards().busy).max();
-    until(|| laggards() > Some(REPLICAS / 2)).await;
-    is_over.store(true, Relaxed);
+    // The lead may move meanwhile.
+    while laggards() <= Some(REPLICAS / 2) {
+        let leader = bench.judge.ready().await;
+        let followers = bench.ports.iter().filter(|port| port.replica.id != leader);
+        let _floods = Vec::from_iter(followers.map(|port| flood(port)));
+        until(|| laggards() > Some(REPLICAS / 2) || !leads(&bench.ports[leader as usize])).await;
+    }
     until(|| laggards() == Some(0)).await;
     bench.wait_for_clock().await;
 }
