@@ -162,6 +162,7 @@ and [rejoining](rejoining.md).
 | [sharing-a-balance](sharing-a-balance.md) | Holding a buyer's credits as its outputs grow |
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
+| [payments](payments.md) | References, issuers, transfers that free nothing at risk, and several names for one model |
 | [cached-prefixes](cached-prefixes.md) | A discount that only the server states, and keeping a conversation on its server with no memory |
 | [agents-routing-and-customers](agents-routing-and-customers.md) | Namespaces, XML calls, sorting by pace, `/v1/keys` and the log of requests |
 | [books-in-postgresql](books-in-postgresql.md) | One lock, so that jobs mean the same in both databases; and balances held in the books |

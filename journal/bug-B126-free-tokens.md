@@ -15,3 +15,23 @@ To shut the user out for good would punish an honest race as hard. gateway `a_us
 **Why no server can prevent it.** A stream's tokens go out before its claim. A user can spend its whole balance at a server of its own just before that claim lands, and until then it looks like any honest user.
 So whatever a server streams to the one, it streams to the other. To withhold the tokens of orders that are not streamed would pass that test and gain nothing, since the user says which are.
 A hold at the judge would cost every first token a log entry, and was not built.
+
+## What a fix would take
+
+This was reasoned from the rules, and not run. The guess above, that a hold would close it, is wrong.
+
+| A user escapes by | Closed by |
+|---|---|
+| Staking its balance, or transferring it | Letting a claim draw on free stake, and on credits that wait out a notice |
+| Spending its balance on another purchase, at a server of its own | A hold for each purchase |
+| Giving a server of its own an order with **the same nonce** | No hold that moves with the purchase. The judge pays one claim a purchase, so the honest one is `Superseded` |
+
+The third is what an honest failover does, and the judge cannot tell the two apart. So a fix must give up one of three things:
+
+1. **Failover at once.** A hold names its server, and no other may claim the purchase until it expires. A crashed server then costs its buyers a minute or more, and a hostile one can do that at will.
+2. **Paying once.** A superseded server is paid for the tokens that the buyer has signed for, a chunk at a time. That is a payment channel. A failover then pays twice for what was streamed, and a part of a run needs a claim that can be challenged.
+3. **No loss at all.** The loss stays bounded for each account, as now, and an account costs something.
+
+The third needs no new mechanism, and holds as long as only the operator and its issuers open accounts. That is why [a transfer](payments.md) opens none.
+Today an account costs its first deposit, which never comes back. Once credits can be redeemed, the operator must charge for an account instead, and servers must be able to set their trust below that charge.
+64 contexts at each of 400 servers is far above any such charge. So the step that is left is to start a new account's trust small, such as one order, and let it grow with what the account has paid that server.

@@ -13,3 +13,14 @@ The judge would have to refuse orders from before its epoch, and an order names 
 `the_orders_that_a_restore_opens_again_fit_their_keys_limit` is expected to fail.
 
 **Tests.** `an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone`, which has its first assertion back, and `an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more`.
+
+## The design of a fix
+
+It is not built.
+
+1. The rules learn the epoch of each entry, as [the design for redemptions](payments.md) needs too.
+2. An order and its header gain the epoch in which the buyer signed, behind a flag bit as stop strings are. One with none is taken as before, so earlier outboxes and programs keep working.
+3. The judge refuses a claim whose order names an epoch before the last one that gave entries up. A vouch that lost nothing must not count, or it would leave every run under way unpaid. The judge cannot always tell, so the operator's order must say.
+4. A gateway then frees an undone answer's reservation at once, and the exception above goes.
+
+Its cost is that no server can claim an undone answer again. The manual already says that those are not paid.

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, ClaimNote, GameHistory,
-    Identity, LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove, PurchaseView,
-    Query, ReadRequest, Refusal, Reply, Scope, Staffing, Transcript,
+    Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Charter, ClaimNote, Edition,
+    GameHistory, Identity, LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove,
+    PurchaseView, Query, ReadRequest, Refusal, Reply, Scope, Staffing, Transcript,
 };
 use tollgate_wire::{ReplicaId, Unavailable};
 
@@ -275,6 +275,23 @@ impl Client {
     /// The registered models.
     pub async fn models(&self) -> Vec<Manifest> {
         ask!(self, Query::Models => Models)
+    }
+
+    /// The operator's decisions about its models and its issuers.
+    pub async fn charter(&self) -> Charter {
+        ask!(self, Query::Charter => Charter)
+    }
+
+    /// A manifest for each name that buyers may ask for: the registered models, and then their other editions.
+    pub async fn editions(&self) -> Vec<Manifest> {
+        let (mut models, charter) = tokio::join!(self.models(), self.charter());
+        for Edition { name, model, tokenizer, .. } in charter.editions {
+            let first = models.iter().find(|it| it.root() == model).filter(|it| it.name != name);
+            let edition =
+                first.map(|it| Manifest { name, tokenizer: Some(tokenizer), ..it.clone() });
+            models.extend(edition);
+        }
+        models
     }
 
     /// The seats and the waiting audits of each registered model.

@@ -139,6 +139,21 @@ impl Catalog {
         }
     }
 
+    /// The name that means the same files on any machine, for good. A path has none.
+    pub fn portable_name(&self, name: &ModelName) -> Result<Option<ModelName>, Error> {
+        let files = match self.resolve(name.source()) {
+            ModelName::Hub(repository) => {
+                Snapshot::open(&self.hub, self.cache()?, &repository)?.pinned_name().into()
+            }
+            other => other,
+        };
+        let portable = match *name {
+            ModelName::Requantised(_, precision) => ModelName::Requantised(files.into(), precision),
+            _ => files.with_its_precision(),
+        };
+        Ok(Some(portable).filter(|it| !it.is_local()))
+    }
+
     /// What `name` means on this machine: a legacy file, if a variable supplies one for it.
     pub fn resolve(&self, name: &ModelName) -> ModelName {
         let is_supplied = name.legacy().is_some_and(|it| self.supplied.contains_key(it.variable));

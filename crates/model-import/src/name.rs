@@ -67,6 +67,20 @@ impl ModelName {
         }
     }
 
+    /// Whether it names a file or a folder, and so may mean nothing on another machine.
+    pub fn is_local(&self) -> bool {
+        matches!(self.source(), Self::Gguf(_) | Self::LegacyGguf(_))
+    }
+
+    /// Whether it leaves open which files are meant: it is a bare name, or a repository with no revision.
+    pub fn is_only_a_title(&self) -> bool {
+        match self.source() {
+            Self::Gguf(path) => is_no_path(path),
+            Self::Hub(repository) => !repository.contains('@'),
+            _ => false,
+        }
+    }
+
     /// The same model, by a name that holds in any directory.
     pub fn absolute(&self) -> std::io::Result<Self> {
         Ok(match self {
@@ -167,11 +181,20 @@ impl ModelName {
     }
 }
 
+/// Whether it can only be a market's name for a model. That may have a dot in it, as `qwen2.5` does.
+fn is_no_path(path: &Path) -> bool {
+    let is_gguf = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("gguf"));
+    path.is_relative() && !is_gguf && !path.exists()
+}
+
 fn title_of_path(path: &Path) -> String {
     if path.is_dir() {
         // A path such as `.` has no name of its own.
         let full = path.canonicalize().unwrap_or_default();
         return path.file_name().or(full.file_name()).unwrap_or_default().to_string_lossy().into();
+    }
+    if is_no_path(path) {
+        return path.to_string_lossy().into();
     }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     split::of_first_part(&stem).map_or(&*stem, |(name, ..)| name).to_owned()
@@ -257,6 +280,7 @@ mod tests {
             ("hf:a/b@main+q4", "hf:a/b+q4", Precision::Nibbles),
             ("models/own.gguf+q4", "own+q4", Precision::Nibbles),
             ("own.gguf@legacy", "own", Precision::Rows),
+            ("qwen2.5+q4", "qwen2.5+q4", Precision::Nibbles),
             (&long, &cut, Precision::Nibbles),
         ] {
             let name = ModelName::from(written.to_owned());

@@ -165,11 +165,7 @@ impl Account {
             it.min_stake
         });
         let help = "All that it has ever been paid, less all that it has paid or lost";
-        probes.gauge(
-            "net_revenue_credits",
-            help,
-            self.level(|it| it.view.funds.net_revenue() as f64),
-        );
+        probes.gauge("net_revenue_credits", help, self.level(|it| it.view.net_revenue() as f64));
         let pending =
             |it: &Reading| it.view.obligations.iter().map(|on| on.answers).sum::<u64>() as f64;
         probes.gauge("pending_answers", "Its answers that are not settled", self.level(pending));

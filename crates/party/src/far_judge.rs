@@ -223,6 +223,8 @@ fn account() -> AccountView {
         processes: <_>::default(),
         seats: vec![],
         permit: None,
+        net_transfers: 0,
+        liability: Credits::ZERO,
     }
 }
 
@@ -291,6 +293,7 @@ impl Judge for FarJudge {
                 is_public: false,
                 admission: Admission { version: 1, is_admitted: true },
             }),
+            Query::Charter => Reply::Charter(<_>::default()),
             Query::Staffing => Reply::Staffing(vec![]),
             Query::Models => Reply::Models(vec![self.manifest.clone()]),
             Query::LateServers(_) => Reply::LateServers(Page { items: vec![], next: None }),

@@ -53,9 +53,21 @@ pub fn revision(manifest: &Manifest) -> Revision {
     Model::revision_of(&manifest.graph, manifest.vocabulary, manifest.context)
 }
 
+/// The files that the operator has recorded for `name`, if that is no more than a title. Otherwise it is `name`.
+pub async fn source_of(client: &Client, name: &ModelName) -> ModelName {
+    if !name.is_only_a_title() {
+        return name.clone();
+    }
+    let charter = client.charter().await;
+    let source = charter.edition(&name.title()).map(|it| ModelName::from(it.source.clone()));
+    // The operator's word must not have a party open a file of its own machine.
+    source.filter(|source| !source.is_local()).unwrap_or_else(|| name.clone())
+}
+
 /// What `name` means for the tokenizer of the model with this `title`, in the market of `client`. Only a name
-/// that has had two tokenizers waits for the judge.
+/// that is a mere title, or has had two tokenizers, waits for the judge.
 pub async fn name_in_market(client: &Client, name: &ModelName, title: &str) -> ModelName {
+    let name = &source_of(client, name).await;
     if name.before_the_hub() == *name {
         return name.clone();
     }
@@ -64,6 +76,7 @@ pub async fn name_in_market(client: &Client, name: &ModelName, title: &str) -> M
 
 /// The model that is called `name` in the market of `client`.
 pub async fn weights(client: &Client, name: ModelName) -> anyhow::Result<Arc<Model>> {
+    let name = source_of(client, &name).await;
     if name.before_byte_inputs() == name {
         return import(name).await;
     }

@@ -17,6 +17,7 @@ mod batch;
 mod bisection;
 mod certificate;
 mod chain;
+mod charter;
 mod claim;
 mod claim_summary;
 mod contradiction;
@@ -36,6 +37,7 @@ mod outcome;
 mod output;
 mod pass;
 mod payload;
+mod payment;
 mod query;
 mod refusal;
 mod sale;
@@ -70,6 +72,7 @@ pub use certificate::{
 pub use chain::{
     Head, PROOFS_TABLE, RULES_VERSION, RowHasher, Snapshot, TERMS_PER_EPOCH, is_withheld_row,
 };
+pub use charter::{Charter, Decision, Edition, Issuer, Retirement};
 pub use claim::{CHUNK_TOKENS, Claim, Equivocation, Filing, Receipt, SignedTokens};
 pub use claim_summary::{ClaimNote, ClaimSummary, Prefix};
 pub use contradiction::{Contradiction, Discrepancy};
@@ -90,6 +93,7 @@ pub use output::{OutputKey, OutputLeaf};
 pub use pass::{PassLock, PassProof};
 pub use payload::packing::{pack_tokens, unpack_tokens};
 pub use payload::{MAX_PAYLOAD_BYTES, Origin, Payload, PayloadContext, PayloadFacts, StopFacts};
+pub use payment::{Payment, Reference};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
     LateServer, Obligation, Overview, Page, PendingMove, Processes, PurchaseView, Query,

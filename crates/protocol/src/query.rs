@@ -7,10 +7,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Access, AnswerId, AnswerNo, AssertionNo, AuditView, ClaimNote, Credits, Economics, Fingerprint,
-    GameParams, Interval, LeastMove, Lengths, LogTime, Manifest, Offer, PartyKey, Permit,
-    ReadRequest, Receipt, Refusal, Root, Sealed, SeatView, SequenceNo, Side, Signed, Span, Speed,
-    Staffing, Status, Total, Transcript, Verdict, Work,
+    Access, AnswerId, AnswerNo, AssertionNo, AuditView, Charter, ClaimNote, Credits, Economics,
+    Fingerprint, GameParams, Interval, LeastMove, Lengths, LogTime, Manifest, Offer, PartyKey,
+    Permit, ReadRequest, Receipt, Refusal, Root, Sealed, SeatView, SequenceNo, Side, Signed, Span,
+    Speed, Staffing, Status, Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -22,6 +22,8 @@ pub enum Query {
     Models,
     /// The seats and the waiting audits of each registered model.
     Staffing,
+    /// The models' editions and sources, which models are retired, and the issuers.
+    Charter,
     /// One party's account.
     Account(PartyKey),
     /// The bonded accounts whose offer has not expired.
@@ -94,6 +96,7 @@ pub enum Reply {
     Overview(Overview),
     Models(Vec<Manifest>),
     Staffing(Vec<Staffing>),
+    Charter(Charter),
     Account(Option<AccountView>),
     Offers(Page<AccountView>),
     Answer(Option<AnswerView>),
@@ -139,6 +142,7 @@ impl Query {
             | Self::Answer { games_from: Self::NO_GAMES, .. } => 1,
             Self::Models
             | Self::Staffing
+            | Self::Charter
             | Self::Account(_)
             | Self::Offers { .. }
             | Self::Answer { .. }
@@ -290,6 +294,24 @@ pub struct AccountView {
     pub seats: Vec<SeatView>,
     /// What the operator last decided about its seats.
     pub permit: Option<Permit>,
+    /// All that has been transferred to it, less all that it has transferred.
+    pub net_transfers: i64,
+    /// What it would be fined if all its final answers whose tokens are still kept were contradicted.
+    pub liability: Credits,
+}
+
+impl AccountView {
+    /// The most that it can [transfer](crate::Transaction::Transfer) now.
+    pub fn transferable(&self) -> Credits {
+        self.funds.free_beside(self.liability)
+    }
+
+    /// All that the party has been paid, less all that it has paid or lost. Issues and transfers do not count.
+    pub fn net_revenue(&self) -> i128 {
+        let Funds { balance, escrowed, stake, locked, total_issued, .. } = self.funds;
+        let held = i128::from((balance + escrowed + stake + locked).0);
+        held - i128::from(total_issued.0) - i128::from(self.net_transfers)
+    }
 }
 
 /// A key may have several processes at once. The log numbers them, from 1, in the order in which they start.
@@ -344,11 +366,10 @@ pub struct Funds {
 }
 
 impl Funds {
-    /// All that the party has been paid, less all that it has paid or lost. Credits come to it in no other
-    /// way but by being issued.
-    pub fn net_revenue(&self) -> i128 {
-        let held = [self.balance, self.escrowed, self.stake, self.locked];
-        held.iter().map(|it| i128::from(it.0)).sum::<i128>() - i128::from(self.total_issued.0)
+    /// The part of the balance that can leave the account, if that is to keep enough for a `liability`.
+    pub fn free_beside(&self, liability: Credits) -> Credits {
+        let owned = self.balance + self.stake + self.locked;
+        self.balance.min(owned - liability.min(owned))
     }
 }
 

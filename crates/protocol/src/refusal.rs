@@ -160,6 +160,29 @@ pub enum Refusal {
     /// The signer would play only as the standby, and the answer's server does not name it.
     #[error("the answer's server does not name this key; restart the server with `--standby KEY`")]
     NotStandby,
+    /// Only the operator and its issuers may make a deposit.
+    #[error(
+        "this key may not issue; ask the operator to run `tollgate operator issuer KEY --cap N`"
+    )]
+    NotIssuer,
+    /// Another payment has been made under this reference.
+    #[error("this reference has been used, for another key or amount; nothing more was paid")]
+    ReferenceUsed,
+    /// A transfer opens no account.
+    #[error("that key has no account; check it, or ask the operator to issue it one credit")]
+    NoAccount,
+    /// The signer has used up its transfers for now.
+    #[error("a key may make 1,024 transfers at once, and then one a minute; wait a minute")]
+    TooOften,
+    /// The model is closed to new sales.
+    #[error("the operator has retired this model; `tollgate market` lists the others")]
+    Retired,
+    /// The account must keep its [liability](crate::AccountView::liability).
+    #[error(
+        "a seller must keep enough for any fines on its latest answers; move less, or wait until \
+         their retention has ended"
+    )]
+    Liable,
 }
 
 /// Whether a transaction that was refused may be taken if it is sent again, unchanged.
@@ -213,6 +236,11 @@ impl Refusal {
             | Self::NoSeat
             | Self::SellerAndAuditor
             | Self::NotAdmitted
+            | Self::NotIssuer
+            | Self::NoAccount
+            | Self::TooOften
+            | Self::Liable
+            | Self::Retired
             | Self::NotStandby => Retry::Later,
             Self::Malformed(_)
             | Self::Oversized
@@ -236,6 +264,7 @@ impl Refusal {
             | Self::UnknownDissection
             | Self::TimedOut { .. }
             | Self::NotBuyer
+            | Self::ReferenceUsed
             | Self::BadPayload(_)
             | Self::Pruned => Retry::Never,
         }
@@ -249,6 +278,8 @@ pub enum Fund {
     Balance,
     /// The signer's stake that is not at risk.
     Stake,
+    /// What is left of an issuer's cap.
+    Cap,
 }
 
-words!(Fund { Self::Balance => "the balance", Self::Stake => "the free stake" });
+words!(Fund { Self::Balance => "the balance", Self::Stake => "the free stake", Self::Cap => "the issuer's cap" });

@@ -1,6 +1,6 @@
 //! Everything that a party can ask the judge to do.
 //!
-//! Each transaction names the state that it leads to, never an increment, so doing it twice is the
+//! Each transaction names the state that it leads to, or else has a reference, so doing it twice is the
 //! same as doing it once. Retries and replays are therefore harmless, and nobody keeps a nonce.
 
 use std::io;
@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Admission, AnswerId, AnswerNo, Answers, AssertionNo, Claim, ClusterId, Contradiction, Credits,
-    Economics, Manifest, Move, PartyKey, PassProof, Permit, Reach, Refusal, Root, SignedDigest,
-    Speed, StepProof, Tariff, Work,
+    Decision, Economics, Manifest, Move, PartyKey, PassProof, Payment, Permit, Reach, Refusal,
+    Root, SignedDigest, Speed, StepProof, Tariff, Work,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -241,6 +241,17 @@ pub enum Transaction {
         /// The new time.
         time: Work,
     },
+    /// An issuer or the operator gives a party new credits, opening its account if need be.
+    Deposit(Payment) = 40,
+    /// A party gives some of its balance to another that has an account.
+    Transfer(Payment),
+    /// The operator changes its [charter](crate::Charter).
+    Decide {
+        /// Higher than that of the charter, which starts at 0.
+        version: u64,
+        /// What changes.
+        decision: Box<Decision>,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -368,6 +379,9 @@ impl Transaction {
             | Self::Publish { .. }
             | Self::MakePublic
             | Self::Prune { .. }
+            | Self::Deposit(_)
+            | Self::Transfer(_)
+            | Self::Decide { .. }
             | Self::Amend { .. } => TrafficClass::Other,
         }
     }
@@ -404,6 +418,9 @@ impl Transaction {
             | Self::Publish { .. }
             | Self::MakePublic
             | Self::Prune { .. }
+            | Self::Deposit(_)
+            | Self::Transfer(_)
+            | Self::Decide { .. }
             | Self::Amend { .. } => 0,
         }
     }
@@ -451,7 +468,26 @@ impl Transaction {
             | Self::Publish { .. }
             | Self::MakePublic
             | Self::Prune { .. }
+            | Self::Deposit(_)
+            | Self::Transfer(_)
+            | Self::Decide { .. }
             | Self::Amend { .. } => None,
+        }
+    }
+
+    /// The party whose account it may open.
+    pub fn newcomer(&self) -> Option<PartyKey> {
+        if let Self::Issue { to, .. }
+        | Self::Raise { total: Total::Issued(to), .. }
+        | Self::Deposit(Payment { to, .. }) = *self
+        {
+            Some(to)
+        } else if let Self::Decide { decision, .. } = self
+            && let Decision::Appoint { key, .. } = **decision
+        {
+            Some(key)
+        } else {
+            None
         }
     }
 
@@ -522,6 +558,13 @@ impl Transaction {
             Self::Raise { from, to, .. } if to <= from => {
                 Err(Refusal::malformed("a raise must lead to a higher total than it starts from"))
             }
+            Self::Deposit(payment) | Self::Transfer(payment) if payment.amount == Credits::ZERO => {
+                Err(Refusal::malformed("a payment is of one credit at least"))
+            }
+            Self::Transfer(payment) if payment.to == signer => {
+                Err(Refusal::malformed("a transfer must go to another key"))
+            }
+            Self::Decide { decision, .. } => decision.check(),
             Self::Register(manifest) => manifest.check(),
             Self::Amend { terms, .. } => terms.check(),
             Self::Challenge { .. }
@@ -548,6 +591,8 @@ impl Transaction {
             | Self::Publish { .. }
             | Self::MakePublic
             | Self::Prune { .. }
+            | Self::Deposit(_)
+            | Self::Transfer(_)
             | Self::Issue { .. } => Ok(()),
         }
     }

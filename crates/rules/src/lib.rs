@@ -275,6 +275,15 @@ impl<S: Store> Rules<S> {
                 self.state.name_standby(party, *version, *standby)
             }
             Transaction::Issue { to, total } => self.state.issue(signer, *to, *total),
+            Transaction::Deposit(payment) => {
+                self.run(observer, |state| state.deposit(signer, payment))
+            }
+            Transaction::Transfer(payment) => {
+                self.run(observer, |state| state.transfer(party, payment))
+            }
+            Transaction::Decide { version, decision } => {
+                self.state.decide(signer, *version, decision)
+            }
             Transaction::Register(manifest) => self.state.register(signer, manifest),
             Transaction::Amend { version, terms } => self.state.amend(signer, *version, **terms),
         }?;
@@ -328,6 +337,11 @@ impl<S: Store> Rules<S> {
     /// For how much longer log time stands still, so that parties can come back after an upgrade.
     pub fn grace_ms(&self) -> u64 {
         self.state.grace_ms
+    }
+
+    /// Whether the model with this root is closed to new sales.
+    pub fn is_retired(&self, model: tollgate_protocol::Root) -> bool {
+        self.state.charter.closes_at(model).is_some()
     }
 
     /// Log time.

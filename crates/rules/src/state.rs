@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Admission, AnswerNo, Bisection, Counts, Economics, Genesis, LogTime, Manifest, PartyKey,
-    Refusal, Root, SequenceNo, Work,
+    Admission, AnswerNo, Bisection, Charter, Counts, Economics, Genesis, LogTime, Manifest,
+    PartyKey, Refusal, Root, SequenceNo, Work,
 };
 
 use crate::accounts::ledger::Ledger;
@@ -23,6 +23,7 @@ pub(crate) struct State {
     pub head: Head,
     pub finality: Finality,
     pub readers: Readers,
+    pub charter: Charter,
     /// What is left of the grace after an upgrade. Ticks use it up before they move log time.
     pub grace_ms: u64,
     pub ledger: Ledger,

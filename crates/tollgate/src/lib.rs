@@ -15,6 +15,7 @@ mod far_judge;
 mod judge;
 mod key;
 mod lab;
+mod market;
 mod mirror;
 mod operator;
 pub mod output;
@@ -69,6 +70,8 @@ enum Command<R: Rigs> {
     Demo(demo::Args),
     /// Run a whole market on this machine
     Up(up::Args),
+    /// List the models, their offers and prices, and the terms
+    Market(market::Args),
     /// Buy an answer from a local market
     Ask(buy::ask::Args),
     /// Show where an answer stands, and the story of each of its games
@@ -79,12 +82,14 @@ enum Command<R: Rigs> {
     Verify(buy::verify::Args),
     /// Work out what an answer costs, what is at stake on it, and how long its verdict can take
     Quote(quote::Args),
-    /// Show a party's credits
+    /// Show a party's credits, or the sum of several parties'
     Balance(buy::balance::Args),
     /// Move credits from a party's balance to its stake
     Stake(buy::stake::Args),
     /// Move stake that is not at risk back to a party's balance
     Unstake(buy::stake::Args),
+    /// Move credits from a party's balance to another's
+    Transfer(buy::transfer::Args),
     /// Make or show a party's key
     #[command(subcommand)]
     Key(key::Command),
@@ -158,6 +163,8 @@ impl<R: Rigs> Command<R> {
             Self::Balance(args) => buy::balance::execute(args, output),
             Self::Stake(args) => buy::stake::stake(&args, output),
             Self::Unstake(args) => buy::stake::unstake(&args, output),
+            Self::Transfer(args) => buy::transfer::execute(args, output),
+            Self::Market(args) => market::execute(&args, output),
             Self::Key(command) => key::execute(command, output),
             Self::Gateway(args) => tollgate_gateway::role::run(args),
             Self::Books(command) => books::execute(command, output),

@@ -272,6 +272,12 @@ fn a_restore_loses_nothing_from_before_its_backup_and_parties_play_on() {
 }
 
 #[test]
+fn each_transfer_is_made_once_through_restarts_lost_replicas_and_restores() {
+    let events = ["overturned by a step", "restores", "transfers", "transfers repeated"];
+    assert_holds_through(&conduct(Kind::Transfers, 16, cores()), &events);
+}
+
+#[test]
 fn an_operator_who_vouches_for_every_waiting_replica_loses_nothing() {
     let events = ["disks wiped", "overturned by a step", "vouches", "vouches refused"];
     assert_holds_through(&conduct(Kind::Vouches, 32, cores()), &events);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    Admission, AnswerId, CertifiedReceipt, Claim, Credits, Economics, Effect, Filing, Manifest,
-    Offer, Outcome, PartyKey, Permit, Receipt, Refusal, Root, SeatView, Speed, Total, Transaction,
-    Work,
+    Admission, AnswerId, CertifiedReceipt, Claim, Credits, Decision, Economics, Effect, Filing,
+    Manifest, Offer, Outcome, PartyKey, Permit, Receipt, Refusal, Root, SeatView, Speed, Total,
+    Transaction, Work,
 };
 
 use tollgate_wire::random;
@@ -149,6 +149,17 @@ impl Party {
             let overview = self.client().overview().await;
             let (version, terms) = (overview.terms_version + 1, Box::new(change(overview.terms)));
             (*terms != overview.terms).then_some((version, Transaction::Amend { version, terms }))
+        })
+        .await
+    }
+
+    /// As the operator, sees that the charter has `decision`, which it makes [once at most](Self::revise).
+    pub async fn decide(&self, decision: Decision) -> Result<(), Refusal> {
+        self.revise(|| async {
+            let charter = self.client().charter().await;
+            let version = charter.version + 1;
+            let transaction = Transaction::Decide { version, decision: decision.clone().into() };
+            (!charter.has(&decision)).then_some((version, transaction))
         })
         .await
     }

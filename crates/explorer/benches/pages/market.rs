@@ -223,6 +223,8 @@ impl Market {
             processes: <_>::default(),
             seats: vec![],
             permit: None,
+            net_transfers: 0,
+            liability: Credits::ZERO,
         }
     }
 }

@@ -31,6 +31,8 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
         standby: None,
         seats: vec![],
         permit: None,
+        net_transfers: 0,
+        liability: Credits::ZERO,
         standby_version: 0,
         held_for_refunds: <_>::default(),
         processes: <_>::default(),

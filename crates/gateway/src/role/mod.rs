@@ -152,7 +152,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             tokenizers.push(tokio::task::spawn_blocking(read).await??);
         }
         let api = tollgate_service::listen_within(args.listen, api_budget())?;
-        let registered = client.models().await;
+        let registered = client.editions().await;
         let terms = client.overview().await.terms;
         let titles = Vec::from_iter(wanted.iter().map(|it| &*it.title)).join(", ");
         let models = wanted.iter().zip(tokenizers);

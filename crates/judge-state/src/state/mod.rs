@@ -30,7 +30,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tollgate_protocol::{
     AnswerNo, Effect, Event, Genesis, Head, KeptClaim, LogTime, Page, PartyKey, Query, ReceiptTree,
-    Refusal, Reply, SignedDigest, Total, Transaction, Verifier, encoded_len,
+    Refusal, Reply, SignedDigest, Staffing, Transaction, Verifier, encoded_len,
 };
 use tollgate_rules::{Entry, Rules, Table};
 
@@ -455,7 +455,9 @@ impl Machine {
         let Reply::Staffing(models) = rules.query(&Query::Staffing) else { return };
         self.meters.open_games.set(overview.counts.open_games);
         let is_drawing = overview.terms.audit_share_ppm > 0;
-        let unstaffed = models.iter().filter(|it| it.seats == 0 && (is_drawing || it.waiting > 0));
+        let needs_audits =
+            |it: &&Staffing| it.waiting > 0 || is_drawing && !rules.is_retired(it.model);
+        let unstaffed = models.iter().filter(|it| it.seats == 0).filter(needs_audits);
         self.meters.models_without_auditor.set(unstaffed.count() as u64);
         self.meters.audits_waiting.set(models.iter().map(|model| model.waiting).sum());
         let frontier = models.iter().map(|model| model.frontier).fold(overview.now, Ord::min);
@@ -519,8 +521,7 @@ impl Machine {
                     if matches!(transaction, Transaction::Process { .. }) {
                         self.hints.note_processes(*signer, &rules);
                     }
-                    if let Transaction::Issue { to, .. }
-                    | Transaction::Raise { total: Total::Issued(to), .. } = *transaction
+                    if let Some(to) = transaction.newcomer()
                         && rules.has_account(to)
                     {
                         self.hints.note_account(to);

@@ -105,6 +105,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Confine { .. }
         | Transaction::Process { .. }
         | Transaction::NameStandby { .. } => "a change to an account",
+        Transaction::Deposit(_) | Transaction::Transfer(_) => "a payment",
         Transaction::Publish { .. } => "a publication",
         Transaction::Pass { .. } => "a pass",
         Transaction::Seat { .. } | Transaction::SuspendSeat { .. } => "a change of seat",
@@ -115,6 +116,7 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Permit { .. }
         | Transaction::Admit { .. }
         | Transaction::MakePublic
+        | Transaction::Decide { .. }
         | Transaction::Prune { .. } => "an act of the operator's",
     }
 }

@@ -141,7 +141,7 @@ impl State {
         };
         if let Some(offer) = offer {
             self.check_may_sell(party)?;
-            self.check_price(party, offer)?;
+            self.check_offer(party, offer)?;
             if self.ledger[party].sells != Sells::Any {
                 self.ledger[party].sells = Sells::Only(Some(self.find_model(offer.model)?));
             }
@@ -182,10 +182,13 @@ impl State {
         let account = &self.ledger[seller];
         self.head.now < account.offer_expires_at
             && self.bonded(Some(seller)).is_ok()
-            && account.offer.as_ref().is_some_and(|offer| self.check_price(seller, offer).is_ok())
+            && account.offer.as_ref().is_some_and(|offer| self.check_offer(seller, offer).is_ok())
     }
 
-    fn check_price(&self, seller: AccountNo, offer: &Offer) -> Result<(), Refusal> {
+    fn check_offer(&self, seller: AccountNo, offer: &Offer) -> Result<(), Refusal> {
+        if self.charter.closes_at(offer.model).is_some() {
+            return Err(Refusal::Retired);
+        }
         let manifest = self.manifest(self.find_model(offer.model)?);
         let least = least_tariff(self.head.terms, manifest, self.ledger[seller].clock.speed);
         if offer.tariff.covers(least) { Ok(()) } else { Err(Refusal::Underpriced { least }) }
@@ -194,6 +197,10 @@ impl State {
     pub fn issue(&mut self, signer: PartyKey, to: PartyKey, total: Credits) -> Result<(), Refusal> {
         self.require_operator(signer)?;
         let amount = increase(self.funds(self.ledger.find(to)).total_issued, total)?;
+        self.create_credits(to, amount)
+    }
+
+    pub fn create_credits(&mut self, to: PartyKey, amount: Credits) -> Result<(), Refusal> {
         if self.ledger.issued + amount > Credits::SUPPLY {
             return Err(Refusal::malformed("no more than 2^62 credits can ever be issued"));
         }
@@ -217,7 +224,7 @@ impl State {
             });
         }
         // Buyers ask for a model by its name.
-        if self.head.models.iter().any(|other| other.name == manifest.name) {
+        if self.model_called(&manifest.name).is_some() {
             return Err(Refusal::malformed("another model has this name; choose a new one"));
         }
         // Each stage is an allocation of its own.

@@ -54,6 +54,12 @@ pub(crate) struct Account {
     pub volunteer_bonds: Credits,
     pub postponed: Postponed,
     pub least_move: LeastMove,
+    /// See [`AccountView::net_transfers`](tollgate_protocol::AccountView::net_transfers).
+    pub net_transfers: i64,
+    /// Its transfers so far have used up its [share](crate::accounts::payments) of log time until then.
+    pub paced_until: LogTime,
+    /// The collateral of the answers whose price is in `held_for_refunds`. A fine is a share of that.
+    pub finable: Credits,
     #[borsh(skip)]
     is_changed: bool,
     #[borsh(skip)]
@@ -83,6 +89,9 @@ impl Account {
             volunteer_bonds: Credits::ZERO,
             postponed: Postponed::default(),
             least_move: LeastMove::default(),
+            net_transfers: 0,
+            paced_until: LogTime(0),
+            finable: Credits::ZERO,
             is_changed: false,
             is_reported: false,
         }
@@ -213,6 +222,7 @@ impl Ledger {
         let available = party.map_or(Credits::ZERO, |party| match fund {
             Fund::Balance => self[party].funds.balance,
             Fund::Stake => self[party].funds.stake,
+            Fund::Cap => unreachable!("the charter keeps the issuers' caps"),
         });
         party.filter(|_| available >= needed).ok_or(Refusal::Unfunded { fund, needed, available })
     }
@@ -235,6 +245,13 @@ impl Ledger {
         self.transfer((party, STAKE), (party, BALANCE), amount);
         self[party].funds.total_unstaked += amount;
         self[party].fees_advanced = Credits::ZERO;
+    }
+
+    /// Moves credits from one balance to another, for nothing in return.
+    pub fn give(&mut self, from: AccountNo, to: AccountNo, amount: Credits) {
+        self.transfer((from, BALANCE), (to, BALANCE), amount);
+        self[from].net_transfers = self[from].net_transfers.saturating_sub_unsigned(amount.0);
+        self[to].net_transfers = self[to].net_transfers.saturating_add_unsigned(amount.0);
     }
 
     pub fn escrow(&mut self, user: AccountNo, price: Credits) {

@@ -1,6 +1,8 @@
 //! Parties' accounts: their credits, their stakes and offers, and what they must stay online for.
 
 pub(crate) mod admin;
+pub(crate) mod charter;
 pub(crate) mod ledger;
 pub(crate) mod obligations;
+pub(crate) mod payments;
 pub(crate) mod raises;

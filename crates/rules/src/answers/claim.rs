@@ -33,6 +33,9 @@ impl State {
             return Err(Refusal::Expired);
         }
         let model = self.find_model(order.model)?;
+        if self.charter.closes_at(order.model).is_some_and(|closes_at| now >= closes_at) {
+            return Err(Refusal::Retired);
+        }
         if matches!(self.ledger[server].sells, Sells::Only(only) if only != Some(model)) {
             return Err(Refusal::malformed(
                 "this server no longer sells this model; offer it first",

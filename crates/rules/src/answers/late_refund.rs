@@ -22,6 +22,10 @@ impl Answer {
             && self.price <= self.collateral;
         if is_held { self.price } else { Credits::ZERO }
     }
+
+    fn finable(&self) -> Credits {
+        if self.held_for_refund() > Credits::ZERO { self.collateral } else { Credits::ZERO }
+    }
 }
 
 impl State {
@@ -43,6 +47,7 @@ impl State {
 
         self.ledger.refund_held(answer.server, answer.user, answer.price);
         self.ledger.fine(answer.server, answer.collateral.percent(self.head.terms.burn_percent));
+        self.end_liability(&answer);
         answer.refunded_by = Some(answer.server);
         self.record(&answer);
         let server = self.ledger[answer.server].key;
@@ -53,5 +58,18 @@ impl State {
     /// The tokens of `answer` are pruned, so it can no longer be contradicted.
     pub fn release_refund(&mut self, answer: &Answer) {
         self.ledger.release_held(answer.server, answer.held_for_refund());
+        self.end_liability(answer);
+    }
+
+    /// `answer` has just been paid for.
+    pub fn hold_refund(&mut self, answer: &Answer) {
+        self.ledger.hold(answer.server, answer.held_for_refund());
+        self.ledger[answer.server].finable += answer.finable();
+    }
+
+    fn end_liability(&mut self, answer: &Answer) {
+        // An answer that was final before an upgrade has not been counted.
+        let finable = &mut self.ledger[answer.server].finable;
+        *finable -= answer.finable().min(*finable);
     }
 }

@@ -180,7 +180,7 @@ impl State {
         self.ledger[answer.server].record.paid += 1;
         self.head.counts.paid += 1;
         self.settle(answer, Status::Final);
-        self.ledger.hold(answer.server, answer.held_for_refund());
+        self.hold_refund(answer);
     }
 
     /// Gives the escrow back and burns part of the collateral, neither of which an accomplice can

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_game_tree::{Assertion, Ending, Reply};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Refusal, Root, Sealed, encode,
+    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Payment, Reference, Refusal,
+    Root, Sealed, encode,
 };
 
 use crate::answers::answer::Answer;
 use crate::disputes::dispute::Dispute;
+use crate::rows::numbers::AccountNo;
 use crate::rows::{Item, Store, Table, decode};
 use crate::state::{Expiry, State};
 
@@ -67,6 +69,11 @@ fn nth_publication_key(nth: u64) -> Vec<u8> {
     encode(&(b'n', nth.to_be_bytes()))
 }
 
+/// The key of the row of a transfer from `payer`, or else of a deposit. It is longer than a purchase's.
+fn payment_key(payer: Option<AccountNo>, reference: Reference) -> Vec<u8> {
+    encode(&(b'r', payer, reference))
+}
+
 impl State {
     pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
         let row = self.rows.read(Table::Answers, &answer_key(no))?;
@@ -91,6 +98,21 @@ impl State {
 
     pub fn nth_publication(&self, nth: u64) -> Result<Option<AnswerNo>, Refusal> {
         self.rows.read(Table::Purchases, &nth_publication_key(nth))
+    }
+
+    pub fn payment(
+        &self,
+        payer: Option<AccountNo>,
+        reference: Reference,
+    ) -> Result<Option<Payment>, Refusal> {
+        let row = self.rows.read(Table::Purchases, &payment_key(payer, reference))?;
+        Ok(row.map(|(to, amount)| Payment { to: self.ledger[to].key, amount, reference }))
+    }
+
+    pub fn keep_payment(&mut self, payer: Option<AccountNo>, payment: &Payment) {
+        let to = self.ledger.find(payment.to).expect("the account has just been paid");
+        let key = payment_key(payer, payment.reference);
+        self.rows.write(Table::Purchases, &key, &(to, payment.amount));
     }
 
     /// Keeps an answer that has just been claimed.

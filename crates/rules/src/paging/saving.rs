@@ -58,6 +58,7 @@ impl<S: Store> Rules<S> {
             rosters: Rosters::new(&ledger, &mut finality.frontiers),
             finality,
             readers: store.read(Table::Singles, b"readers").unwrap_or_default(),
+            charter: store.read(Table::Singles, b"charter").unwrap_or_default(),
             open_audits: OpenAudits::default(),
             ledger,
             spared: super::records::spared_answers(&store),
@@ -75,6 +76,7 @@ impl<S: Store> Rules<S> {
         self.store.write(Table::Singles, b"head", head);
         self.store.write(Table::Singles, b"finality", finality);
         self.store.write(Table::Singles, b"readers", &self.state.readers);
+        self.store.write(Table::Singles, b"charter", &self.state.charter);
         self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
         self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
         self.store.write(Table::Singles, GRACE, grace_ms);

@@ -31,6 +31,7 @@ impl<S: Store> Rules<S> {
             Query::Overview => Reply::Overview(self.overview()),
             Query::Models => Reply::Models(self.state.head.models.clone()),
             Query::Staffing => Reply::Staffing(self.state.staffing()),
+            Query::Charter => Reply::Charter(self.state.charter.clone()),
             Query::Account(key) => Reply::Account(ledger.find(*key).map(|no| self.account(no))),
             Query::Offers { from } => {
                 let sellers = ledger.sellers.range(account_from(*from)..);
@@ -117,6 +118,8 @@ impl<S: Store> Rules<S> {
             processes: account.processes,
             seats: self.state.seat_views(no),
             permit: auditor.and_then(|auditor| auditor.permit),
+            net_transfers: account.net_transfers,
+            liability: self.state.liability(no),
         }
     }
 

@@ -372,6 +372,7 @@ impl<S: Store> Harness<S> {
         assert_eq!(self.overview().counts.open_games, 0);
         for account in (1..self.parties).map(|party| self.account(Party(party))) {
             assert_eq!(account.held_for_refunds, self.refundable(account.key), "{account:?}");
+            assert!(account.held_for_refunds > Credits::ZERO || account.liability == Credits::ZERO);
             let at_risk = account.funds.locked - account.held_for_refunds;
             let left = [at_risk.0, account.funds.escrowed.0, account.owed_work.0];
             assert_eq!(account.recent.challenged, 0);

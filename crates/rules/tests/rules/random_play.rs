@@ -119,6 +119,14 @@ fn nor_does_one_in_which_totals_are_raised_by_exact_amounts() {
 }
 
 #[test]
+fn no_sequence_with_deposits_and_transfers_moves_credits_that_are_at_risk_or_moves_any_twice() {
+    run_seeds(|random_play| {
+        random_play.step();
+        random_play.pay();
+    });
+}
+
+#[test]
 fn no_sequence_in_which_seats_report_late_or_falsely_costs_the_honest_anything() {
     run_seeds(|random_play| {
         random_play.step();
@@ -713,6 +721,31 @@ impl RandomPlay {
         } else {
             assert_eq!(read(self), before);
         }
+    }
+
+    fn pay(&mut self) {
+        let (from, to) = (self.rogue(), self.rogue());
+        let funds = |it: &Self, party| it.account(party).map(|it| it.funds).unwrap_or_default();
+        let before = [from, to].map(|party| funds(self, party));
+        let amount = Credits(self.mostly(before[0].balance.0 / 2));
+        let reference = Reference::of(&self.rng.random_range(0..500).to_string());
+        let payment = Payment { to: key(to), amount, reference };
+        // The one rogue without an account stays so, since the last count of credits leaves it out.
+        let is_deposit = to < self.parties && from != to && self.rng.random_ratio(1, 20);
+        let (signer, transaction) = match is_deposit {
+            true => (OPERATOR, Transaction::Deposit(payment)),
+            false => (from, Transaction::Transfer(payment)),
+        };
+        let mut expected = before;
+        if self.transact(signer, transaction.clone()).is_ok() {
+            assert_eq!(self.transact(signer, transaction), Err(Refusal::Repeated));
+            expected[1].balance += amount;
+            match is_deposit {
+                true => expected[1].total_issued += amount,
+                false => expected[0].balance -= amount,
+            }
+        }
+        assert_eq!([from, to].map(|party| funds(self, party)), expected);
     }
 
     /// A move that is made up, by anybody but the honest.

@@ -156,7 +156,11 @@ impl Report {
         let reading = client.try_transcripts(Scope::Only(vec![receipt.answer]));
         let page = patiently(client, reading).await?;
         let transcript = page.as_ref().ok().and_then(|page| page.items.first());
-        let tokenizer = tokenizer_of(&manifest, &model.unwrap_or_else(|| place.model(&manifest)));
+        let model = match model {
+            Some(model) => model,
+            None => place.model(client, &manifest).await?,
+        };
+        let tokenizer = tokenizer_of(&manifest, &model);
         let undecoded = transcript.and(tokenizer.as_ref().err()).map(|error| format!("{error:#}"));
         let tokenizer = tokenizer.ok();
         let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();

@@ -9,6 +9,7 @@ mod evidence;
 mod proof;
 pub mod publish;
 pub mod stake;
+pub mod transfer;
 pub mod verify;
 
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ use tollgate_protocol::{AnswerRef, AnswerView, Identity, Manifest};
 use tollgate_wire::{Founding, read_key};
 
 use crate::link;
+use crate::party::{name_among, source_of};
 use crate::patience::patiently;
 use crate::up::{Plan, USER};
 
@@ -34,7 +36,7 @@ pub struct Place {
 
 impl Place {
     /// Runs `command` with a client of the cluster's judge.
-    fn visit<T>(
+    pub fn visit<T>(
         &self,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
@@ -70,13 +72,13 @@ impl Place {
     }
 
     /// Where this machine should find the model that the judge calls by `manifest`'s name.
-    fn model(&self, manifest: &Manifest) -> ModelName {
+    async fn model(&self, client: &Client, manifest: &Manifest) -> anyhow::Result<ModelName> {
         let local = Plan::read(&self.dir).ok().flatten().map(|plan| plan.model);
         let title = manifest.former_name().unwrap_or(&manifest.name);
         let name = local.filter(|model| model.title() == title).unwrap_or(title.to_owned().into());
         match manifest.former_name() {
-            Some(_) => name.before_the_hub(),
-            None => crate::party::name_among(&name, [manifest]),
+            Some(_) => Ok(name.before_the_hub()),
+            None => Ok(name_among(&patiently(client, source_of(client, &name)).await?, [manifest])),
         }
     }
 }

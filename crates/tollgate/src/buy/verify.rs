@@ -102,7 +102,10 @@ async fn verify(
         patiently(client, client.agreed_transcript(view.receipt.answer, None)).await??;
     let transcript =
         transcript.context("it was settled so long ago that the judge has dropped its tokens")?;
-    let name = args.model.clone().unwrap_or_else(|| args.place.model(&manifest));
+    let name = match args.model.clone() {
+        Some(name) => name,
+        None => args.place.model(client, &manifest).await?,
+    };
     let name = crate::party::name_among(&name, [&manifest]);
     let model = Arc::new(Catalog::from_env().model(&name)?);
     ensure!(

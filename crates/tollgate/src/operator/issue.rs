@@ -1,32 +1,52 @@
-//! Issues credits.
+//! Issues credits: to one key, or to each in a file.
 
 use std::fmt;
+use std::path::PathBuf;
 
-use anyhow::Context;
-use tollgate_protocol::{Credits, PartyKey, Total};
+use anyhow::{Context, bail, ensure};
+use tollgate_client::{Client, Party};
+use tollgate_protocol::{Credits, PartyKey, Payment, Reference, Refusal, Total, Transaction};
+use tollgate_wire::read_key;
 
-use super::Office;
+use super::{Office, deposits};
+use crate::buy::transfer::parse_reference;
 use crate::output::Output;
 use crate::patience::patiently;
 use crate::raise::raise;
 
 const ISSUED: &str = "the credits have been issued, so do not repeat this; only the report failed";
+const REPEATABLE: &str = "credits may have been issued; the same command again issues none twice";
+
+/// So many rows of a file are with the judge at once.
+const ROWS_AT_ONCE: usize = 4096;
 
 /// Give a party credits, opening its account if need be
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("amount").required(true).args(["add", "total"]))]
+#[command(group = clap::ArgGroup::new("amount").required(true).args(["add", "total", "csv"]))]
 pub struct Args {
     /// The party's public key
-    #[arg(value_name = "KEY")]
-    to: PartyKey,
+    #[arg(value_name = "KEY", required_unless_present = "csv", conflicts_with = "csv")]
+    to: Option<PartyKey>,
 
     /// Issue this many more
     #[arg(long, value_name = "CREDITS")]
     add: Option<u64>,
 
     /// Bring all that it has ever been issued up to this; safe to repeat
-    #[arg(long, value_name = "CREDITS")]
+    #[arg(long, value_name = "CREDITS", conflicts_with_all = ["reference", "key"])]
     total: Option<u64>,
+
+    /// Issue to every row of a file with the columns key, credits, and perhaps reference; safe to repeat
+    #[arg(long, value_name = "FILE")]
+    csv: Option<PathBuf>,
+
+    /// The payment's id, which makes --add safe to repeat. With --csv, a name for this round of the rows that have none
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
+    reference: Option<String>,
+
+    /// Sign with this issuer's key file, in place of the operator's
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
 }
 
 #[derive(serde::Serialize)]
@@ -34,42 +54,110 @@ struct Report {
     to: PartyKey,
     total_issued: Credits,
     balance: Credits,
+    /// Only with a reference: whether the judge had made this payment already.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    repeated: Option<bool>,
 }
 
-pub async fn execute(
-    Args { to, add, total }: Args,
-    office: &Office,
-    output: Output,
-) -> anyhow::Result<()> {
+#[derive(Default, serde::Serialize)]
+struct FileReport {
+    rows: usize,
+    /// The rows that the judge had issued already.
+    repeated: usize,
+    /// The sum of the other rows.
+    credits: Credits,
+}
+
+pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
+    let Args { to, add, total, csv, reference, key } = args;
+    let signer = match key.as_deref().map(read_key).transpose()? {
+        Some(issuer) => Client::connect_as(&office.cluster, &issuer).party(issuer),
+        None => office.party()?,
+    };
+    if let Some(path) = csv {
+        let rows = std::fs::read(&path).map_err(anyhow::Error::from);
+        let rows = rows.and_then(|bytes| deposits::parse(&bytes, reference.as_deref()));
+        let rows = rows.with_context(|| format!("nothing is issued from {}", path.display()))?;
+        return output.print(&deposit_all(&signer, &rows).await?).context(REPEATABLE);
+    }
+    let to = to.expect("a key is required with no file");
     super::check_typing(to)?;
-    let operator = office.party()?;
+    let (client, amount) = (signer.client(), Credits(add.unwrap_or_default()));
+    let mut repeated = None;
     if let Some(total) = total {
         let unknown =
             format!("the credits may have been issued; to be sure, repeat with --total {total}");
-        patiently(operator.client(), operator.issue(to, Credits(total)))
-            .await
-            .context(unknown)??;
+        patiently(client, signer.issue(to, Credits(total))).await.context(unknown)??;
+    } else if let Some(reference) = reference {
+        let payment = Payment { to, amount, reference: Reference::of(&reference) };
+        let outcome = patiently(client, signer.transact(Transaction::Deposit(payment))).await;
+        repeated = Some(match outcome.context(REPEATABLE)? {
+            Err(Refusal::Repeated) => true,
+            outcome => outcome.map(|_| false)?,
+        });
     } else {
+        ensure!(key.is_none(), "an issuer must give the payment's id, with --reference");
         let unknown = |total| {
             format!(
                 "the credits may have been issued, so do not repeat --add; if nothing else has \
                  been issued to this key meanwhile, repeat with --total {total}"
             )
         };
-        let amount = Credits(add.unwrap_or_default());
-        raise(&operator, Total::Issued(to), |_| Ok(amount), unknown).await?;
+        raise(&signer, Total::Issued(to), |_| Ok(amount), unknown).await?;
     }
-    let account =
-        patiently(operator.client(), operator.client().account(to)).await.context(ISSUED)?;
+    let account = patiently(client, client.account(to)).await.context(ISSUED)?;
     let funds = account.map(|account| account.funds).unwrap_or_default();
-    output
-        .print(&Report { to, total_issued: funds.total_issued, balance: funds.balance })
-        .context(ISSUED)
+    let report = Report { to, total_issued: funds.total_issued, balance: funds.balance, repeated };
+    output.print(&report).context(ISSUED)
+}
+
+/// A row that is refused holds up no other.
+async fn deposit_all(signer: &Party, rows: &[deposits::Row]) -> anyhow::Result<FileReport> {
+    let mut report = FileReport { rows: rows.len(), ..FileReport::default() };
+    let mut refused = vec![];
+    for rows in rows.chunks(ROWS_AT_ONCE) {
+        let deposits = rows.iter().map(|row| Transaction::Deposit(row.payment)).collect();
+        let outcomes = patiently(signer.client(), signer.transact_all(deposits)).await;
+        for (row, outcome) in rows.iter().zip(outcomes.context(REPEATABLE)?) {
+            match outcome {
+                Ok(_) => report.credits += row.payment.amount,
+                Err(Refusal::Repeated) => report.repeated += 1,
+                Err(refusal @ Refusal::NotIssuer) => return Err(refusal.into()),
+                Err(refusal) => refused.push(format!("line {}: {refusal}", row.line)),
+            }
+        }
+    }
+    if !refused.is_empty() {
+        bail!(
+            "{}. The other {} rows are issued, and the same command again issues none twice",
+            deposits::summarise(&refused),
+            rows.len() - refused.len()
+        );
+    }
+    Ok(report)
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { to, total_issued, balance } = self;
+        let Self { to, total_issued, balance, repeated } = self;
+        if *repeated == Some(true) {
+            write!(f, "This payment had been made already. ")?;
+        }
         write!(f, "{to} has been issued {total_issued} credits in all; its balance is {balance}.")
+    }
+}
+
+impl fmt::Display for FileReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rows, repeated, credits } = self;
+        write!(f, "Issued {credits} credits, for {} rows.", rows - repeated)?;
+        if *repeated > 0 {
+            write!(
+                f,
+                " {repeated} rows had been issued already. To pay a key again, give its row a new \
+                 reference, or the file a new --reference."
+            )?;
+        }
+        Ok(())
     }
 }

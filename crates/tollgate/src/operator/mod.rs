@@ -4,12 +4,14 @@
 mod admit;
 mod audits;
 mod backup;
+mod deposits;
 mod found;
 mod hand_over;
 mod hashes;
 mod hosts;
 mod init;
 mod issue;
+mod issuer;
 mod permit;
 mod prune;
 mod record;
@@ -17,9 +19,11 @@ mod register;
 mod removals;
 mod replace;
 mod restore;
+mod retire;
 mod retry;
 mod salvage;
 mod status;
+mod terms;
 mod vouch;
 mod wait;
 
@@ -34,6 +38,7 @@ use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaId, ReplicaSe
 
 pub use self::audits::parse_share;
 use self::record::RecordFile;
+pub use self::register::describe;
 use crate::output::Output;
 use crate::patience::patiently;
 
@@ -73,7 +78,10 @@ enum Command {
     Vouch(vouch::Args),
     Salvage(salvage::Args),
     Issue(issue::Args),
+    Issuer(issuer::Args),
     Register(register::Args),
+    Retire(retire::Args),
+    Terms(terms::Args),
     Prune(prune::Args),
     Audits(audits::Args),
     Permit(permit::Args),
@@ -123,6 +131,9 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Vouch(args) => vouch::execute(args, &open()?, output).await,
             Command::Salvage(args) => salvage::execute(args, &open()?, output).await,
             Command::Issue(args) => issue::execute(args, &open()?, output).await,
+            Command::Issuer(args) => issuer::execute(args, &open()?, output).await,
+            Command::Retire(args) => retire::execute(args, &open()?, output).await,
+            Command::Terms(args) => terms::execute(args, &open()?, output).await,
             Command::Prune(args) => prune::execute(args, &open()?, output).await,
             Command::Audits(args) => audits::execute(args, &open()?, output).await,
             Command::Admit(args) => admit::execute(args, &open()?, output).await,

@@ -226,7 +226,10 @@ async fn endow(
     plan: &Plan,
 ) -> anyhow::Result<()> {
     let operator = client.party(layout.operator()?);
-    operator.register(manifest).await.context("cannot register the model")?;
+    operator.register(manifest.clone()).await.context("cannot register the model")?;
+    let source =
+        tollgate_model_import::Catalog::from_env().portable_name(&plan.registered_model())?;
+    crate::operator::describe(&operator, &manifest, source.map(String::from)).await?;
     let has_help = matches!(plan.cheater_play, Some(CheaterPlay::With(_)));
     let accomplices =
         Vec::from_iter((0..plan.cheaters.into()).filter(|_| has_help).map(accomplice_name));

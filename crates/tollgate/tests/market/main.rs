@@ -15,6 +15,7 @@ mod finality;
 mod floods;
 mod games;
 mod gateway_settings;
+mod governing;
 mod gpus;
 mod legacy_models;
 mod local;
@@ -26,6 +27,7 @@ mod moves;
 mod names;
 mod newcomers;
 mod obligations;
+mod payments;
 mod people;
 #[path = "../../../model-import/tests/support/pip.rs"]
 mod pip;

@@ -73,3 +73,31 @@ fn only_a_models_own_tokenizer_makes_its_text_and_no_second_model_takes_its_name
     fs::copy(second.path(), first.path()).unwrap();
     assert!(local.json(&format!("answer {id}"))["prompt"].is_null());
 }
+
+#[test]
+fn a_mended_chat_template_is_registered_beside_the_old_one_or_in_its_place() {
+    let (dir, cache) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let command = |arguments: String| {
+        let mut command = tollgate(dir.path(), &arguments);
+        command.env("TOLLGATE_CACHE", cache.path()).stdout(Stdio::null());
+        command
+    };
+    let template = text("{% for message in messages %}{{ message.content }}!{% endfor %}");
+    let old = Specimen::new(F32).on_disk();
+    let mended = Specimen::new(F32).with("tokenizer.chat_template", template).on_disk();
+    let up = format!("up --port 0 --watchers 0 --model {}", old.path().display());
+    let local = Local::start(dir.path(), &mut command(up));
+    let register = |flags| {
+        let arguments = format!("operator register --model {} {flags}", mended.path().display());
+        let output = command(arguments).output().unwrap();
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    };
+    assert!(register("").unwrap().contains("add --replace"));
+    assert_eq!(register("--name mended --source https://example.org/mended.gguf"), None);
+    assert_eq!(local.json("market")["models"][1]["source"], "https://example.org/mended.gguf");
+    assert_eq!(refusal(&local, &mended, &["--name", "mended"]), None);
+    assert_eq!(refusal(&local, &old, &[]), None);
+    assert_eq!(register("--replace"), None);
+    assert_eq!(refusal(&local, &mended, &[]), None);
+    assert!(refusal(&local, &old, &[]).is_some());
+}

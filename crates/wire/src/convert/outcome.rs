@@ -160,5 +160,6 @@ macro_rules! refusals {
 refusals! {
     Oversized, BadSignature, Repeated, NotOperator, UnknownModel, UnknownAnswer, Expired, WrongRoot,
     Late, GameOver, OutOfTurn, BadProof, NoContradiction, BadPass, NoSeat, SellerAndAuditor,
-    Overtaken, Forgotten, Moot, UnknownDissection, NotAdmitted, NotBuyer, Pruned, NotStandby
+    Overtaken, Forgotten, Moot, UnknownDissection, NotAdmitted, NotBuyer, Pruned, NotStandby,
+    NotIssuer, ReferenceUsed, NoAccount, TooOften, Retired, Liable
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, ClaimNote, Counts,
-    Economics, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound, LateServer,
-    LeastMove, Lengths, Manifest, Obligation, Offer, Overview, Page, PendingMove, Permit,
-    Processes, PurchaseView, Query, Receipt, RecentSales, Record, Reply, ReportView, Root, Scope,
-    Sealed, SeatView, Span, Staffing, Tariff, Transcript, Turn, Verdict, encode,
+    Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, Charter, ClaimNote,
+    Counts, Economics, Edition, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound,
+    Issuer, LateServer, LeastMove, Lengths, Manifest, Obligation, Offer, Overview, Page,
+    PendingMove, Permit, Processes, PurchaseView, Query, Receipt, RecentSales, Record, Reply,
+    ReportView, Retirement, Root, Scope, Sealed, SeatView, Span, Staffing, Tariff, Transcript,
+    Turn, Verdict, encode,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -53,7 +54,7 @@ messages! {
         key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
         obligations, offer_version, offer,
         offer_expires_at, recent, standby, standby_version, seats, permit, held_for_refunds,
-        processes, least_move
+        processes, least_move, net_transfers, liability
     }
     LeastMove => LeastMove { time, from, earlier }
     Processes => Processes { started, stopped }
@@ -96,6 +97,11 @@ messages! {
     Access => Access { is_public, admission }
     Admission => Admission { version, is_admitted }
 
+    Charter => Charter { version, editions, retired, issuers }
+    Edition => Edition { name, model, tokenizer, source }
+    Retirement => Retirement { model, closes_at }
+    Issuer => Issuer { key, cap, issued }
+
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
     Page<ClaimNote> => ClaimNotePage { items, next }
@@ -137,6 +143,7 @@ impl Convert<proto::Query> for Query {
             Self::Overview => Kind::Overview(Nothing {}),
             Self::Models => Kind::Models(Nothing {}),
             Self::Staffing => Kind::Staffing(Nothing {}),
+            Self::Charter => Kind::Charter(Nothing {}),
             Self::Account(party) => Kind::Account(party.to_proto()),
             Self::Offers { from } => Kind::Offers(*from),
             &Self::Answer { answer, games_from } => {
@@ -172,6 +179,7 @@ impl Convert<proto::Query> for Query {
             Kind::Overview(_) => Self::Overview,
             Kind::Models(_) => Self::Models,
             Kind::Staffing(_) => Self::Staffing,
+            Kind::Charter(_) => Self::Charter,
             Kind::Account(party) => Self::Account(get(party)?),
             Kind::Offers(from) => Self::Offers { from },
             Kind::Answer(proto::AnswerQuery { answer, games_from }) => {
@@ -211,6 +219,7 @@ impl Convert<proto::Reply> for Reply {
             Self::Staffing(models) => {
                 Kind::Staffing(proto::StaffingReply { models: models.to_proto() })
             }
+            Self::Charter(charter) => Kind::Charter(charter.to_proto()),
             Self::Account(view) => Kind::Account(proto::AccountReply { account: view.to_proto() }),
             Self::Offers(page) => Kind::Offers(page.to_proto()),
             Self::Answer(view) => Kind::Answer(proto::AnswerReply { answer: view.to_proto() }),
@@ -239,6 +248,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Overview(overview) => Self::Overview(get(overview)?),
             Kind::Models(reply) => Self::Models(get(reply.models)?),
             Kind::Staffing(reply) => Self::Staffing(get(reply.models)?),
+            Kind::Charter(charter) => Self::Charter(get(charter)?),
             Kind::Account(reply) => Self::Account(get(reply.account)?),
             Kind::Offers(page) => Self::Offers(get(page)?),
             Kind::Answer(reply) => Self::Answer(get(reply.answer)?),

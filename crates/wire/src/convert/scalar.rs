@@ -38,6 +38,7 @@ fn name(bytes: &[u8]) -> Converted<[u8; 32]> {
 scalars! {
     bool => bool: Clone::clone, Ok;
     u32 => u32: Clone::clone, Ok;
+    i64 => i64: Clone::clone, Ok;
     u64 => u64: Clone::clone, Ok;
     String => String: Clone::clone, Ok;
     Bytes => Bytes: Clone::clone, Ok;
@@ -106,7 +107,7 @@ enumerations! {
         OutsideVocabulary => OutsideVocabulary,
         StopRule => StopRule
     }
-    Fund { Balance => Balance, Stake => Stake }
+    Fund { Balance => Balance, Stake => Stake, Cap => Cap }
     Side { Server => Server, Challenger => Challenger }
     Status {
         Pending => Pending,

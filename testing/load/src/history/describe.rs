@@ -107,6 +107,9 @@ fn transaction(transaction: &Transaction) -> Value {
         | Transaction::Admit { .. }
         | Transaction::Publish { .. }
         | Transaction::MakePublic
+        | Transaction::Deposit(_)
+        | Transaction::Transfer(_)
+        | Transaction::Decide { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),
     };
@@ -174,6 +177,12 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::NotBuyer => "not_buyer",
         Refusal::Pruned => "pruned",
         Refusal::NotStandby => "not_standby",
+        Refusal::NotIssuer => "not_issuer",
+        Refusal::ReferenceUsed => "reference_used",
+        Refusal::NoAccount => "no_account",
+        Refusal::TooOften => "too_often",
+        Refusal::Retired => "retired",
+        Refusal::Liable => "liable",
         Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::Overtaken => "overtaken",
         Refusal::Forgotten => "forgotten",

@@ -50,6 +50,7 @@ impl Actor {
             self.world.scenario.attack.is_none() || self.milestones.lock().has_attack_ended
         })
         .await;
+        self.clone().transfer_all(client.clone(), 0).await;
         self.wait_for("every answer to settle", || self.close_books(&client)).await;
         for replica in Node::REPLICAS {
             self.wait_for("every token to be read back", || self.read_all_back(replica)).await;

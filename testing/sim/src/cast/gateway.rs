@@ -29,6 +29,9 @@ impl Actor {
             let funds = client.account(user.key()).await.expect("users have accounts").funds;
             user.stake(funds.total_issued - kept).await.expect("it has bought nothing yet");
         }
+        if let count @ 1.. = scenario.transfers.len() as u64 {
+            tokio::spawn(self.clone().transfer_all(client.clone(), scenario.trouble_ms / count));
+        }
         for errand in 0..scenario.errands.len() {
             tokio::spawn(self.clone().run_errand(client.clone(), buyer.clone(), errand));
         }

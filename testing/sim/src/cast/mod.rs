@@ -11,6 +11,7 @@ mod gateway;
 mod mirror;
 mod operator;
 mod paced;
+mod payers;
 mod schemer;
 mod seats;
 mod server;

@@ -34,6 +34,13 @@ pub fn check_books(
         let locked = funds.locked - account.held_for_refunds;
         let is_free = (funds.escrowed, locked, account.owed_moves) == (Credits::ZERO, seated, 0);
         require!(history.story, Conservation, is_free, "{node} is still bound: {account:?}");
+        let moved = world.scenario.transfers.iter().map(|(from, payment)| {
+            let sign = i64::from(payment.to == account.key) - i64::from(from.key() == account.key);
+            sign * payment.amount.0 as i64
+        });
+        let moved: i64 = moved.sum();
+        let is_moved = account.net_transfers == moved;
+        require!(history.story, Conservation, is_moved, "{node} should net {moved}: {account:?}");
         if node == Node::GATEWAY {
             check_user(&mut history.story, account, answers);
         }
@@ -153,6 +160,7 @@ fn check_user(story: &mut RunRecord, user: &AccountView, answers: &[AnswerView])
     let contradicted = bought(Status::Overturned(By::Contradiction));
     let most_reward: Credits = contradicted.map(|answer| answer.collateral).sum();
     let Funds { balance, stake, total_issued, .. } = user.funds;
+    let total_issued = Credits(total_issued.0.saturating_add_signed(user.net_transfers));
     let is_square = (total_issued..=total_issued + most_reward).contains(&(balance + stake + due));
     require!(
         story,

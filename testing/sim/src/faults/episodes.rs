@@ -188,6 +188,7 @@ impl Nemesis {
             Kind::Tokens => (&FOR_TOKENS[..], [1500, 3000, 6000]),
             Kind::Vouches => (&FOR_VOUCHES[..], [3000, 6000, 12_000]),
             Kind::Faults
+            | Kind::Transfers
             | Kind::Rematches
             | Kind::Audits
             | Kind::Steered

@@ -99,6 +99,8 @@ pub enum Kind {
     /// As `Calls`, but a replay outlasts a window. So the seats return to a backlog of answers, which they give
     /// up before they have answered the call. Only when asked for.
     Backlogs,
+    /// Users transfer credits to one another, again and again, under faults or through a restore. Only when asked for.
+    Transfers,
 }
 
 /// What the servers' standby is like.
@@ -131,7 +133,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 27] = [
+    const ALL: [Self; 28] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -159,6 +161,7 @@ impl Kind {
         Self::Rematches,
         Self::Calls,
         Self::Backlogs,
+        Self::Transfers,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -195,7 +198,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, batches, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, tokens, consents, rematches, calls, backlogs, orphans and finality",
+             vouches, salvages, tokens, consents, rematches, calls, backlogs, transfers, orphans and finality",
         )
     }
 }

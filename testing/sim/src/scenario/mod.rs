@@ -18,7 +18,7 @@ use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_model::{Engine, Model, Shape, Weights};
 use tollgate_protocol::{
     AnswerId, Bisection, ClusterId, Credits, Economics, GameParams, Genesis, Identity, Lengths,
-    Manifest, REPLICAS, Salt, Sampling, Side, Speed, Tariff, Task, Token,
+    Manifest, Payment, REPLICAS, Reference, Salt, Sampling, Side, Speed, Tariff, Task, Token,
 };
 use tollgate_rules::{Quote, least_tariff};
 use tollgate_vm::tokens_root;
@@ -96,6 +96,8 @@ pub struct Scenario {
     pub has_thief: bool,
     /// Whether the cheater streams other tokens than it claims.
     pub is_two_faced: bool,
+    /// Each with the user who makes it.
+    pub transfers: Vec<(Identity, Payment)>,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
 }
@@ -129,6 +131,11 @@ impl Scenario {
         }
         if kind == Kind::Forgeries {
             return Self { has_thief: true, ..Self::draw(seed, Kind::Faults) };
+        }
+        if kind == Kind::Transfers {
+            let mut scenario = Self::draw(seed, [Kind::Faults, Kind::Restores][seed as usize % 2]);
+            scenario.add_transfers(&SharedRng::new(seed, "transfers"));
+            return scenario;
         }
         if kind == Kind::Shortened {
             let mut scenario = Self::draw(seed, Kind::Faults);
@@ -185,12 +192,13 @@ impl Scenario {
             consents: None,
             has_thief: false,
             is_two_faced: false,
+            transfers: vec![],
             identities,
         };
         scenario.errands = (0..rng.within(6..=20)).map(|_| scenario.errand(&rng)).collect();
         match kind {
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened | Kind::Forgeries => {}
-            Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries => {}
+            Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries | Kind::Transfers => {}
             Kind::Batches => scenario.send_batches(&rng),
             Kind::Clock => scenario.watch_the_clock(),
             Kind::Leaders => scenario.try_the_leader(),
@@ -210,6 +218,20 @@ impl Scenario {
             Kind::Standby => scenario.name_a_standby(&rng),
         }
         scenario
+    }
+
+    fn add_transfers(&mut self, rng: &SharedRng) {
+        let users = self.identities(Node::GATEWAY);
+        let transfer = |number: usize| {
+            let payment = Payment {
+                to: users[(number + 1) % users.len()].key(),
+                amount: Credits(rng.within(1..=1000)),
+                // Each user has references of its own.
+                reference: Reference::of(&(number / users.len()).to_string()),
+            };
+            (users[number % users.len()].clone(), payment)
+        };
+        self.transfers = (0..60).map(transfer).collect();
     }
 
     /// Every identity but the judge's, with the process that holds it.

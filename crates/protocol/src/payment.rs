@@ -1,0 +1,43 @@
+//! Credits that go to an account outside any sale.
+//!
+//! A payment is an increment, and whatever causes one may come twice: a webhook, a script that is run again.
+//! So each has a [`Reference`], and the judge makes at most one payment under it, for good.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Credits, PartyKey};
+
+/// The sender's name for a payment. The log shows only this hash of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Reference(pub [u8; 16]);
+
+impl Reference {
+    /// The reference that people write as `text`. White space around it does not count, and nor do the leading
+    /// zeros of a number, which a spreadsheet drops.
+    pub fn of(text: &str) -> Self {
+        let text = text.trim();
+        let is_number = text.bytes().all(|byte| byte.is_ascii_digit());
+        let text = if is_number { text.trim_start_matches('0') } else { text };
+        let hash = blake3::derive_key("tollgate 1 reference", text.as_bytes());
+        Self(*hash.first_chunk().expect("a hash is longer"))
+    }
+}
+
+/// What an [issuer](crate::Transaction::Deposit) or an [owner](crate::Transaction::Transfer) gives a party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    /// The party.
+    pub to: PartyKey,
+    /// What its balance gains. It is not zero.
+    pub amount: Credits,
+    /// The same payment again is [`Repeated`](crate::Refusal::Repeated), and another is
+    /// [`ReferenceUsed`](crate::Refusal::ReferenceUsed).
+    pub reference: Reference,
+}
+
+#[test]
+fn a_reference_is_the_same_after_a_spreadsheet_has_saved_it() {
+    assert_eq!(Reference::of(" 00120\u{a0}"), Reference::of("120"));
+    assert_ne!(Reference::of("120"), Reference::of("12"));
+    assert_ne!(Reference::of("0a"), Reference::of("a"));
+}
