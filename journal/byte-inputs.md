@@ -5,3 +5,69 @@
 ## The problem
 
 A replay of SmolLM2-1.7B ran at 76% of the rate of `vpdpwssd`, which makes 32 products an instruction. `vpdpbusd` makes 64, but needs bytes on both sides. So the format was the limit. [The first trial of 8 bits](number-formats.md) had lost 7.7% of perplexity.
+
+## The roofline
+
+One core of this EPYC (Zen 4) makes about 205 G products a second by `vpdpbusd`, in a loop that touches no memory. A replay of 1,020 + 129 tokens on SmolLM2-1.7B has 1,790 G products with weights, so 8.7 s of a core. Attention has 65 G at half that rate, so 0.6 s. On four cores the limit is **2.3 s**, where that of 16-bit inputs is 4.5.
+
+## Accuracy
+
+KL divergence from float32 in thousandths of a nat, on 512 tokens each of prose, code and chat, by `testing/bench/fidelity/eight_bits.py`. The last two rows are the engine. The others are imitated in float32, with no [fitting](fitting.md), and each changes one thing from the row in bold. FP8 leaves the output matrix and the routers exact, as its sellers do.
+
+| Format | SmolLM2-135M | SmolLM2-1.7B | Granite 3.1 1B-A400M |
+|---|---|---|---|
+| FP8, a scale for each row and token | 26, 27, 28 | 21, 18, 20 | 28, 17, 129 |
+| FP8, in blocks of 128 | 22, 22, 22 | 23, 15, 27 | 19, 17, 128 |
+| Bytes, with no transform | 49, 48, 47 | 442, 450, 643 | 32, 26, 183 |
+| That, with a step for each 32 inputs | 7.9, 7.7, 9.6 | 11, 7.6, 16 | 8.1, 8.9, 55 |
+| Spans of 32 | 6.6, 6.4, 8.0 | 23, 16, 26 | 7.6, 5.0, 46 |
+| Spans of 64 | | 19, 15, 24 | 6.3, 4.6, 28 |
+| **Spans of up to 256** | 4.7, 5.0, 5.4 | 13, 7.7, 17 | 5.9, 4.1, 31 |
+| Spans of up to 1,024 | 5.1, 5.0, 5.1 | 11, 6.4, 6.0 | 5.2, 4.0, 23 |
+| A step for each 128 inputs | 3.4, 3.5, 3.5 | 4.1, 3.4, 8.2 | 5.0, 3.5, 21 |
+| Steps that are powers of two | 7.5, 7.2, 7.1 | 13, 9.8, 19 | 7.5, 5.5, 32 |
+| An exact output matrix | 3.5, 4.0, 4.3 | 12, 6.7, 16 | 5.5, 3.6, 31 |
+| A cache of 8 bits | 5.1, 5.3, 5.5 | 11, 7.1, 14 | 6.8, 5.2, 52 |
+| The engine, `+a8` | 3.0, 3.1, 3.0 | 2.8, 1.5, 1.7 | 5.4, 3.7, 26 |
+| The engine, `+q8` | 1.2, 1.1, 1.1 | 0.6, 0.4, 0.5 | [2.7, 2.0, 26](blocks.md) |
+
+SmolLM2-360M has 2.4, 2.1 and 2.6, against FP8's 19, 18 and 18. The hub refused Gemma 3. On the tests' 4-bit copy of its 270M model, the import's own check of 64 tokens gave 2.4, against 0.7 for `+q8`.
+
+So `+a8` is 4.6 to 12 times nearer to float32 than FP8 with a scale for each row, and 1 to 5 times further than `+q8`. It became the default.
+
+- **The fitting matters more than the span.** It takes 1.7B from 13 to 2.8. Its rule for a column's size is also the best one after a transform, so it needed no change. Spans of 1,024 were not tried with it.
+- **A step for each block** was not built. It puts a multiplication inside the product, which is what binds the GPU's kernel for blocks.
+- **The cache of 8 bits** costs little on the dense models, and up to two thirds more on Granite. It is no quicker for prompts on a processor ([cache-width](cache-width.md)), so it waits for a GPU to time it on.
+- Nothing above 1.7B was measured. Larger models are known for larger outliers, so the import's check of each model matters.
+
+## One product, and no new node
+
+The input holds each code times a multiplier from 1 to 16, as an `i16`, with the usual shift. So a step has four bits of its own, and the reference's product, the VM's `mac8` and the GPU's projection are unchanged. Only the making of an input is new. A kernel may multiply by the codes, and then each sum by the multiplier, since sums wrap. A cheater's scratch need not be of that form, so a single node always takes the 16-bit product.
+
+Weights lie as those of `+rows` do. Two shuffles regroup them for every 24 products, on pipes that the products do not use. An embedding that is tied to the output is stored twice, since only the output is transformed. That is 6% more for 1.7B.
+
+A name keeps its meaning in a market that has registered it. The manifest does not state a precision, but the steps of the node `output-norm` show it.
+
+## Speed
+
+The product alone, in G products a second on one core of a busy machine. Each is the median of about 200 calls, with weights from memory.
+
+| Kernel | 2,048 columns, 96 vectors | 16 vectors |
+|---|--:|--:|
+| 16-bit inputs, `+rows` | 93 | 77 |
+| Bytes, by intrinsics | About 41, in a profile of the engine | |
+| Each vector's load and products as assembly, in a loop | 47 | 39 |
+| That, unrolled by a macro | 179 to 192 | 105 to 127 |
+| With two lines of the next panel fetched in each step | 166 to 179 | 120 to 151 |
+| With the next vectors fetched too (dropped) | 166 to 187 | 102 to 153 |
+| The instruction's limit, in the same minutes | 187 to 210 | |
+
+**Wrong guesses.** I expected the first kernel to be near the limit. LLVM loaded all 24 vectors' codes first and kept the sums in memory, so it was slower than the kernel that it replaced. It then would not unroll a loop of assembly. The transform's stages within a register were compiled to extracts and inserts, and are now intrinsics too.
+
+Two more changes keep every precision's bits. Gathers were 60% of softmax's time, so its table is now the product of two that fit registers, with a bit for each entry that makes it exact. And gates and their operands are multiplied together, so only their activations leave the cache.
+
+## What stands in the way
+
+- **Softmax is not fused with attention's products.** A weight's rounding depends on the sum of all weights, and each of those on the best score, so the same bits take three passes. One pass needs another format of attention.
+- **AMX, NEON and the GPU take `+a8` as 16-bit inputs,** so they do twice the products that they need. On AMX and ARM that is the product of `+rows`, which is quicker than that of blocks. On a GPU it is the product of blocks with every multiplier 1. None could be timed here, and AMX was not run. AVX2 has no exact product of bytes that is quicker.
+- **No H200 could be had,** in three tries. The GPU's kernels for `+a8` have run only emulated.

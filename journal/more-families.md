@@ -1,6 +1,6 @@
 # More families, with no new node
 
-**Current.** gpt-oss, GLM 4.5 and Granite's shared experts import from safetensors, as do checkpoints in FP8 and MXFP4. None has run with real weights: the hub gave none of them to this machine.
+**Current.** gpt-oss, GLM 4.5 and Granite's shared experts import from safetensors, as do checkpoints in FP8 and MXFP4. None has run with real weights: none was downloaded, since the hub had refused this machine Qwen and gpt-oss, and the others are large.
 
 ## The problem
 
@@ -27,15 +27,18 @@ They take four bytes at the end of the shape, where earlier files have zeros. Th
 
 `testing/bench/fidelity/folders.py`, with `transformers` 5.17 on seeded weights. It reads the FP8 and MXFP4 files itself. Each figure is the logits' error as a share of their spread.
 
-| Model | With `+a8` |
-|---|--:|
-| Llama, for comparison | 0.054 |
-| Granite with a shared expert | 0.018 |
-| GLM 4.5 | 0.031 |
-| gpt-oss in MXFP4 | 0.036 |
-| Qwen 3 in FP8 | 0.048 |
+| Model | `+q8` | `+a8` |
+|---|--:|--:|
+| Llama, for comparison | 0.034 | 0.054 |
+| Mixtral, for comparison | 0.057 | 0.097 |
+| Granite with a shared expert | 0.013 | 0.018 |
+| GLM 4.5 | 0.021 | 0.031 |
+| gpt-oss in MXFP4 | 0.023 | 0.036 |
+| Qwen 3 in FP8 | 0.031 | 0.048 |
 
-Qwen 3.5's pattern is held against llama.cpp's vectors. That of o200k is held against Meta's program for Llama 4, and DeepSeek's against `tokenizers` on a copy of its file from a package.
+The script's limit of 0.06 was set for `+q8`, which it still runs. Twelve duels each on the seeded GLM and gpt-oss ended rightly.
+
+Qwen 3.5's pattern is held against `transformers` and llama.cpp's vectors. Three of those leave accents apart, where `transformers` joins them, and are passed over. That of o200k is held against Meta's program for Llama 4, and DeepSeek's against `tokenizers` on a copy of its file from a package.
 
 ## Mistakes
 

@@ -22,7 +22,7 @@ import mistral_common
 from llama_models.llama3.tokenizer import Tokenizer as Llama3
 from llama_models.llama4.tokenizer import Tokenizer as Llama4
 from mistral_common.tokens.tokenizers.tekken import Tekkenizer
-from transformers import GPT2Tokenizer, Qwen2Tokenizer
+from transformers import GPT2Tokenizer, Qwen2Tokenizer, Qwen3_5Tokenizer
 from transformers.utils import chat_template_utils
 from tokenizers import Tokenizer, pre_tokenizers
 
@@ -47,6 +47,7 @@ def tokenizers():
     tekken = Tekkenizer.from_file(Path(mistral_common.__file__).parent / "data/tekken_240911.json")
     yield "tekken", lambda text: tekken.encode(text, bos=False, eos=False)
     yield "qwen2", from_gguf(Qwen2Tokenizer, MODELS / "ggml-vocab-qwen2.gguf").encode
+    yield "qwen35", from_gguf(Qwen3_5Tokenizer, MODELS / "ggml-vocab-qwen35.gguf").encode
     smollm = from_gguf(GPT2Tokenizer, SMOLLM2).backend_tokenizer
     smollm.pre_tokenizer = pre_tokenizers.Sequence([pre_tokenizers.Digits(True), smollm.pre_tokenizer])
     yield "smollm", lambda text: smollm.encode(text).ids
