@@ -254,7 +254,8 @@ impl<S: Store> Transfer<'_, S> {
 
 /// What `imports` calls these books.
 fn name_of(db: &dyn Sql) -> Result<String> {
-    let origin = db.row("SELECT origin FROM identity", params![], |row| row.get::<i64>(0))?;
+    let origin =
+        db.row("SELECT origin FROM identity ORDER BY since", params![], |row| row.get::<i64>(0))?;
     Ok(format!("books {}", origin.context("the books have no identity")?))
 }
 

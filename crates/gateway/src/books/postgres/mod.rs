@@ -137,7 +137,10 @@ impl Postgres {
                 "CREATE SCHEMA IF NOT EXISTS tollgate_{market}; {OWN_TABLES} {tables}"
             ));
             db.execute("INSERT INTO format VALUES (?1)", params![schema::FORMAT])?;
-            db.execute("INSERT INTO identity VALUES (?1, ?2)", params![market, leases::new_id()])?;
+            db.execute(
+                "INSERT INTO identity VALUES (?1, ?2, 0)",
+                params![market, leases::new_id()],
+            )?;
         }
         let format = db.row("SELECT format FROM format", params![], |row| row.get::<i64>(0))?;
         ensure!(

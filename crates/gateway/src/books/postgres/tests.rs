@@ -210,7 +210,7 @@ fn losing_a_reply(server_port: u16) -> (u16, Arc<AtomicBool>) {
             thread::spawn(move || {
                 let mut bytes = [0; 1 << 16];
                 while let Ok(count @ 1..) = client.read(&mut bytes) {
-                    let is_commit = bytes[..count].windows(6).any(|it| it == b"COMMIT");
+                    let is_commit = bytes[..count].windows(7).any(|it| it == b"COMMIT\0");
                     deafen.fetch_or(is_commit && must_lose.swap(false, SeqCst), SeqCst);
                     _ = server.write_all(&bytes[..count]);
                 }
@@ -220,7 +220,7 @@ fn losing_a_reply(server_port: u16) -> (u16, Arc<AtomicBool>) {
                 while let Ok(count @ 1..) = from_server.read(&mut bytes) {
                     match is_deaf.load(SeqCst) {
                         false => _ = to_client.write_all(&bytes[..count]),
-                        true if bytes[..count].windows(6).any(|it| it == b"COMMIT") => break,
+                        true if bytes[..count].windows(7).any(|it| it == b"COMMIT\0") => break,
                         true => {}
                     }
                 }
