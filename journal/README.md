@@ -121,6 +121,8 @@ and [rejoining](rejoining.md).
 | [claim-notes](claim-notes.md) | A feed of under 40 bytes a claim, and watchers that fetch their sample |
 | [signatures](signatures.md) | Cofactored batches of six, each signature once, and the claims that the judge takes a second |
 | [cost-of-a-claim](cost-of-a-claim.md) | The profile of a claim, and eight signatures side by side |
+| [payload-check](payload-check.md) | What a payload costs from the wire to the disk, and what stands in the way |
+| [shared-acks](shared-acks.md) | A trip less between regions: built, and kept as a patch |
 | [signatures-in-lanes](signatures-in-lanes.md) | A sum in each lane, on AVX2 too, and why every replica still accepts the same signatures |
 | [hung-flush](hung-flush.md) | A leader that cannot flush payloads hands over |
 | [audiences](audiences.md) | Sending a game's rounds only to those who play it, unless it is slow |
@@ -544,6 +546,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T11](bug-T11-drain-lengthens-a-pause.md) | The outside check kept a party away for too long, and excused too many second payments | No |
 | [T12](bug-T12-tests-that-raced.md) | Two tests of the gateway lost races on a busy machine | No |
 | [T13](bug-T13-a-pick-out-of-order.md) | A listing that was older than a challenge ended its game | No |
+| [T14](bug-T14-two-tests-of-recovery-fail-by-chance.md) | Two tests of the judge's recovery fail by chance | Yes |
 | [A circular wait](bug-clock-waits-for-a-party-that-waits-for-it.md) | The clock waited for parties that were waiting for the clock | No |
 | [B100 and B101](bug-B100-calls-inside-structured-answers.md) | A structured answer was read as a call that no schema had held | No |
 | [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |
