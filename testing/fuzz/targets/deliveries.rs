@@ -59,6 +59,7 @@ fn hear(mut stream: &[u8]) {
             }
             Some(Message::Delivery(Delivery::Receipt(signed))) => {
                 assert!(!received.is_confirmed_by(plan, &signed) || received.output == OUTPUT);
+                assert!(received.cached_tokens(order, &signed) <= order.task.prompt_len);
                 let lists = received.take_logprobs(plan);
                 assert!(lists.is_empty() || lists.len() == received.output.len());
             }
