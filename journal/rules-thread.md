@@ -48,6 +48,13 @@ The word of interest is for subscribers, who now pass over others' rounds withou
 
 The model check's host now passes over the same stances as the rules do, and every scene holds.
 
+## What was checked
+
+- 360 fresh simulated runs had no violation. `accomplices` kept every promise with `--history`. So did `one-answer-crowd` without it: its dearest check was 773 us by the meter, and a replica's peak 577 MiB.
+- A market of `89623a48` was killed with twelve lies in play, six watchers on each, and half of the games two rounds in. After the upgrade all 72 games were won by a step, the five replicas had one hash, and the mirror found no deviation.
+- The count of instructions holds with 10,000 games. It has not been run at its full 100,000 since the table of held disputes was mended.
+- `7b-checks`, the tenfold storm, the storm with its backlog and checks by the clock were not run.
+
 ## Did sealed evidence make the rules dearer?
 
 A little. An entry with a proof was decoded twice, which cost about 11 ms. Making the 8,000 seals still takes 70 million instructions, a twenty-fifth of the thread's. Neither explains a verdict p99 that is [22% higher](cost-of-right-answers.md). A storm has no seats, so reports cost it nothing. The last release was not replayed, since its log has another format.
@@ -83,3 +90,8 @@ So no one change to this design halves it again. These are left, the largest fir
 | Backups in true columns: a bitmap for each challenger and block of answers, with outcomes in runs | Up to a tenth | Every reader of a dispute would first have to merge them in |
 | Hashing a batch's dissections side by side, and carrying seals over from admission | A twentieth | Their lengths differ, so half the lanes would idle |
 | Moving decoding, hashing and the feed to another thread | None on two cores | The leader's other threads take over a second of them |
+
+## Changes to the game that were not made
+
+Merging the cuts over positions and nodes, and having the challenger dissect first, would take a staller at 7B to three turns, or about 12 hours (calculated). Each is of no use there without the other.
+The cheapest form of the second leaves the tree as it is: the defender's first move has one segment, and the judge makes it for the server. The first makes one move look inside several positions, which deadlines must then allow for.
