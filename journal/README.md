@@ -165,6 +165,7 @@ and [rejoining](rejoining.md).
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
 | [payments](payments.md) | References, issuers, transfers that free nothing at risk, and several names for one model |
+| [redemptions](redemptions.md) | Paying credits out, and a restore that pays nothing twice. It is a patch, until B80 and B126 are closed |
 | [cached-prefixes](cached-prefixes.md) | A discount that only the server states, and keeping a conversation on its server with no memory |
 | [agents-routing-and-customers](agents-routing-and-customers.md) | Namespaces, XML calls, sorting by pace, `/v1/keys` and the log of requests |
 | [books-in-postgresql](books-in-postgresql.md) | One lock, so that jobs mean the same in both databases; and balances held in the books |

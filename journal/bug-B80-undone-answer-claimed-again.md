@@ -18,7 +18,7 @@ The judge would have to refuse orders from before its epoch, and an order names 
 
 It is not built.
 
-1. The rules learn the epoch of each entry, as [the design for redemptions](payments.md) needs too.
+1. The rules learn the epoch of each entry, as [the patch for redemptions](redemptions.md) has them do.
 2. An order and its header gain the epoch in which the buyer signed, behind a flag bit as stop strings are. One with none is taken as before, so earlier outboxes and programs keep working.
 3. The judge refuses a claim whose order names an epoch before the last one that gave entries up. A vouch that lost nothing must not count, or it would leave every run under way unpaid. The judge cannot always tell, so the operator's order must say.
 4. A gateway then frees an undone answer's reservation at once, and the exception above goes.

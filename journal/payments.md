@@ -43,3 +43,4 @@ Refusing claims at once would leave every run under way unpaid. Offers go at onc
 
 - A restore undoes an issuer's revocation, as it does a reader's removal, and nothing repeats it.
 - An answer does not say which edition was bought, so `tollgate answer` decodes it by the tokenizer of the model's own name.
+- The explorer shows neither editions nor transfers, and no workload of `tollgate load` transfers.
