@@ -25,7 +25,8 @@ async fn a_claim_at_an_idle_judge_and_a_move_at_a_busy_one_wait_for_no_beat() {
     let (mut second, mut moved) = (send(bench.claim(1)), send(picks()));
     assert!(second.next().now_or_never().is_none());
     assert!(moved.next().await.unwrap().entry.is_some());
-    assert!(began_at.elapsed() <= MS, "{:?}", began_at.elapsed());
+    // A beat lasts 3 ms. News of a commit may wait for less, if a tick has just gone before.
+    assert!(began_at.elapsed() < 3 * MS, "{:?}", began_at.elapsed());
     assert!(is_claimed(&second.next().await.unwrap()));
 }
 
