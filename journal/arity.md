@@ -1,10 +1,47 @@
-# The default arity is 64
+# A game is as wide as 64, unless more saves the server a move
 
-## The problem
+**Current.** An arity above 120 is only a limit, within which each game is fitted. **The default is still 64,** and the last section says why that is the usual width.
+
+250 should become the default. With it, the simulator and the tests of the players, the history check and the work meter pass. Six others failed. `cluster_files` adds 1 to the arity, which is then too high. `TestMarket` in the judge's tests must fit its cuts to the answer. `largest_disputes` looks for a step that its path no longer reaches, and the test of `quote` counts five turns. The fault tests, most of the market's and the black-box check were not run with it.
+
+## The arity by the case
+
+A stalled game lasts as long as the server's turns, and a distant one as long as its commits. With d dissections the server has ⌊d / 2⌋ + 1 turns. The proof [travels with the challenger's pick](parties-in-a-storm.md), so an odd d takes no more commits than the even one below it.
+So a wider dissection pays only where it brings d down to an odd number, or past one. At 250 everywhere, the storm's moves took 39 MB for 17, and the storm a ninth longer.
+
+Each game therefore widens the cheapest choice of its three stages that gives the fewest turns. That follows from the graph and the answer's lengths, so the judge and both players derive it, and the bound on rounds is known when the game opens.
+
+| Answer, calculated | Widened | Dissections at most | The server's turns | Commits |
+|---|---|--:|--:|--:|
+| `tiny`, up to 64 positions | Nothing | 5 | 3 | 7, and 8 before |
+| `tiny`, 65 to 250 | Positions, to one round | 5 for 6 | 3 for 4 | 7 for 9 |
+| `tiny`, longer | Steps, to two rounds | 5 for 6 | 3 for 4 | 7 for 9 |
+| 7B, 1,020 + 129 | Steps, to three rounds | 7 for 8 | 4 for 5 | 9 for 11 |
+
+8,000 stalled 7B answers take 14.9 hours for 17.6. That is 15% less, and **misses the goal of a fifth**.
+
+One run each, on a quiet 32-core machine: eight lone lies at 150 ms took 2.16 s in the median and 2.39 at most, where the last release was measured at 2.89. `storm-stalling` had a p99 of 106 s, where earlier builds had 104 and 109. **So it gained nothing,** against a calculated turn in four, and why is not traced. A wider move is allowed more time for its delivery, which is most of a deadline on `tiny`.
+
+In the storm it makes no difference that two runs each can show. On a quiet 32-core machine, verdict p99 was 1.17 and 1.51 s by the case, and 1.22 and 1.47 s at 64. On 1,500 of its answers the moves take 6.3 MB for 4.8, in 7,222 dissections for 8,076. The parties' time was the same within its noise.
+
+| Option | Why not |
+|---|---|
+| Choose by the judge's load, and tell the players with each assertion | On `tiny` nothing wider than this saves a further turn, and this does not slow the storm. So the load would have nothing to decide |
+| One arity for all stages of a game | At 100, a node of 10,000 steps is cut 100 by 100. That is three times the roots, for a round that saves no turn |
+| Give old clusters the new cuts, with a mark on the games that were open | Every party would have to be told of the mark. Instead an arity of up to 120, which is all that earlier releases allow, means what it did. Their open games need no migration, and they gain nothing |
+
+## What a fifth less at 7B would take
+
+Neither of these was built, or model-checked. Each alone leaves four turns, and together they leave three, which is 12.1 hours (calculated).
+
+- **Merged cuts.** After a first round among positions, cut what is left by nodes. That makes 6 dissections. But a root inside a position takes that position to be run again, so one move would run five. A registered model's floor allows for two.
+- **The challenger dissects first.** The tree could stay as it is: the defender's first move is empty, and the judge makes it for the server when the contest opens. It costs a commit where the challenge does not carry the dissection, so it suits only games that it saves a turn.
+
+## Why 64: the problem
 
 On [the tree](game-tree.md), `quote` gave 18.2 hours for 8,000 stalled 7B answers of 1,020 + 129 tokens. The goal was 17. A staller gets one window for each two rounds, and the rounds follow from the arity.
 
-## The options
+### The options
 
 A dissection has the fewest segments that finish in the fewest rounds. So a higher arity makes a move larger only where it saves a round.
 All figures are calculated, by `Bisection` and `Outlook`. Roots are those that both sides compute in a whole game, at most, and so measure their hashing.
@@ -23,7 +60,7 @@ All figures are calculated, by `Bisection` and `Outlook`. Roots are those that b
 
 Each deadline allows for the delivery of the widest move: 1.13 ms at arity 32, 1.29 at 64, 1.6 at 81 and 2.5 at 120.
 
-## The choice
+### The choice
 
 34 meets the goal, but only because 34 squared just covers that answer's 1,148 positions. Nine more tokens would lose the gain, and an average answer gains nothing.
 At 64, two rounds cover 4,096 positions and four cover 16 million steps. A staller then loses a window on the average answer too, and a challenger's reserve there is a sixth smaller.

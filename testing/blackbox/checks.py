@@ -531,15 +531,15 @@ def challenge_window(r):
 @check("18")
 def games_end(r):
     """Every answer is settled at the end. No game has more rounds than its graph allows, and ours took the path that their picks name."""
-    bisection = Bisection(r.setup["graph"], r.settings["arity"])
     picks = grouped((a for a in r.acts if a["act"][0] == "pick" and a["outcome"] in ("done", "repeated")), lambda a: (a["key"], *a["act"][1:3]))
     for end in r.ends.values():
         yield unless(end["status"] != "pending", lambda: f"never settled: {r.tell(end)}")
         positions = end["lengths"]["prompt"] + end["lengths"]["output"] - 1
-        bound = bisection.most_moves(positions)
+        bisection = Bisection(r.setup["graph"], r.settings["arity"], positions)
+        bound = bisection.most_moves()
         for game in end["games"] + end["defences"]:
             yield unless(game["moves"] <= bound, lambda: f"more than {bound} moves: {r.tell(end)}")
-            choices = [bisection.whole(positions)]
+            choices = [bisection.whole()]
             # A path begins with the challenge, which dissects nothing.
             for round, interval in enumerate(game.get("path", [])[1:]):
                 yield unless(interval in choices, lambda: f"round {round} is at {interval}, and the picks lead to {choices}: {r.tell(end)}")

@@ -520,7 +520,8 @@ class Challenger:
         self.window = self.judge.overview()["settings"]["window"]
         self.due, self.made, self.seen, self.taken, self.is_stopped = [], set(), set(), set(), False
         self.model, self.seats, self.wants_seat = self.judge.ask(field(2))["models"]["models"][0]["image"]["root"], 0, []
-        self.bisection = Bisection(self.judge.ask(field(2))["models"]["models"][0]["graph"], self.judge.overview()["settings"]["arity"])
+        self.graph = self.judge.ask(field(2))["models"]["models"][0]["graph"]
+        self.arity = self.judge.overview()["settings"]["arity"]
         self.send([("stake", 10**12)] + [("declare", 1, speed)] * (speed > 1))
         clients.challengers.append(self)
         clients.spawn(self.play)
@@ -587,7 +588,8 @@ class Challenger:
                 if (no := duty["no"]) not in self.clients.claims:
                     continue
                 at = [(duty["interval"] or {}).get(key) for key in ("node", "start", "end")]
-                round = "audit" if duty["audit"] is not None else self.bisection.round_of(at, self.clients.claims[no]["positions"])
+                bisection = Bisection(self.graph, self.arity, self.clients.claims[no]["positions"])
+                round = "audit" if duty["audit"] is not None else bisection.round_of(at)
                 turn = no, round, duty["assertion"]
                 if duty["deadline"] and (turn, duty["deadline"]) not in self.seen:
                     self.seen.add((turn, duty["deadline"]))
@@ -603,8 +605,8 @@ class Challenger:
                 if duty["prove"] is not None:
                     proofs.append(("prove", no, duty["assertion"], 64))
                 elif self.random.random() < 0.95:
-                    segment, picked = self.random.choice(list(enumerate(self.bisection.segments(at))))
-                    picks.append(("pick", no, round, segment, duty["assertion"], len(self.bisection.segments(picked)[1:])))
+                    segment, picked = self.random.choice(list(enumerate(bisection.segments(at))))
+                    picks.append(("pick", no, round, segment, duty["assertion"], len(bisection.segments(picked)[1:])))
             if deadlines:
                 self.clients.note("deadlines", by=self.name, back=now(), owed=deadlines)
             self.send_all(accusations)

@@ -272,7 +272,8 @@ impl Solver {
     /// is still there for this worker.
     fn respond(&self, mut job: Job, made: &mut Made) -> MutexGuard<'_, State> {
         let mut trace = job.trace.take().unwrap_or_else(|| self.strategy.trace(&job.transcript));
-        let bisection = Bisection::new(&self.manifest.graph, self.arity);
+        let bisection =
+            Bisection::new(&self.manifest.graph, self.arity).fitted_to(job.transcript.lengths());
         let mut preparation = Preparation::new(bisection, &job.pending_move);
         while preparation.advance(trace.as_mut()) {
             let mut state = self.lock();

@@ -39,6 +39,9 @@ fn eight_thousand_stalled_7b_answers_fall_within_18_hours_at_the_default_arity()
     let manifest = outline(&Shape::LLAMA_2_7B, "model").unwrap();
     let outlook = Outlook::new(&params, &manifest, Lengths::plain(1020, 129), 8000, None).unwrap();
     assert!(outlook.stalling_ms <= 18 * 3_600_000, "{outlook:?}");
+    let widest = GameParams { arity: GameParams::MAX_ARITY, ..params };
+    let outlook = Outlook::new(&widest, &manifest, Lengths::plain(1020, 129), 8000, None).unwrap();
+    assert!(outlook.stalling_ms <= 15 * 3_600_000, "{outlook:?}");
 }
 
 /// Always to pick the first segment leads to the hand-over, and the last to the check of the halt.

@@ -63,11 +63,20 @@ impl fmt::Display for Interval {
 ///
 /// A game narrows to one position, then to one node of it, then to one step of that. Positions come
 /// first because a root between positions falls out of a batched replay.
+///
+/// A wide dissection costs roots and bytes, and pays only where it saves the defender a move. So a high
+/// arity is only a limit, within which each answer's game is [fitted](Self::fitted_to) to its lengths.
 #[derive(Clone, Copy, Debug)]
 pub struct Bisection<'a> {
     graph: &'a Graph,
-    arity: u32,
+    /// The cluster's arity.
+    limit: u32,
+    /// The arity of each stage: among positions, among the nodes of one, and among the steps of one.
+    arities: [u32; 3],
 }
+
+/// The stages that a game may widen, the cheapest choice first. Roots between positions cost least.
+const WIDENINGS: [&[usize]; 8] = [&[], &[0], &[2], &[1], &[0, 2], &[0, 1], &[1, 2], &[0, 1, 2]];
 
 /// An interval as `units` equal units, to be shared out among `segments`.
 struct Ruler {
@@ -85,15 +94,54 @@ impl Ruler {
 }
 
 impl<'a> Bisection<'a> {
+    /// An arity up to this applies to every stage of every game.
+    pub const HIGHEST_FIXED_ARITY: u8 = 120;
+
+    /// Under a higher one, this is the arity of each stage that is not widened. See journal/arity.md.
+    pub const USUAL_ARITY: u8 = 64;
+
     /// The graph whose runs it cuts.
     pub fn graph(self) -> &'a Graph {
         self.graph
     }
 
-    /// The bisection over `graph` on which a dissection has at most `arity` segments.
+    /// The bisection over `graph` on which a dissection has at most `arity` segments. [Fit](Self::fitted_to) it
+    /// to an answer before cutting that answer's intervals.
     pub fn new(graph: &'a Graph, arity: u8) -> Self {
         assert!(arity >= 2, "an interval cannot be narrowed by cutting it in one");
-        Self { graph, arity: arity.into() }
+        let usual = if arity > Self::HIGHEST_FIXED_ARITY { Self::USUAL_ARITY } else { arity };
+        Self { graph, limit: arity.into(), arities: [usual.into(); 3] }
+    }
+
+    /// The bisection of an answer of these lengths. It widens the first choice of stages that leaves the
+    /// defender as few moves as widening them all would.
+    pub fn fitted_to(self, lengths: Lengths) -> Self {
+        if self.limit <= Self::HIGHEST_FIXED_ARITY.into() {
+            return self;
+        }
+        let (sizes, usual) = (self.sizes(lengths), Self::USUAL_ARITY.into());
+        let narrow = sizes.map(|units| rounds(units, usual));
+        let saved = [0, 1, 2].map(|stage| narrow[stage] - rounds(sizes[stage], self.limit));
+        let defender_rounds = |stages: &[usize]| {
+            (narrow.iter().sum::<u32>() - stages.iter().map(|&it| saved[it]).sum::<u32>()) / 2
+        };
+        let fewest = defender_rounds(&[0, 1, 2]);
+        let stages = WIDENINGS.into_iter().find(|stages| defender_rounds(stages) == fewest);
+        let mut arities = [usual; 3];
+        for &stage in stages.expect("the last choice widens them all") {
+            arities[stage] = fewest_segments(sizes[stage], self.limit);
+        }
+        Self { arities, ..self }
+    }
+
+    /// The most segments in any of its dissections.
+    pub fn widest(&self) -> u8 {
+        self.arities.into_iter().max().unwrap_or(0) as u8
+    }
+
+    /// The most segments in a dissection of a node's steps.
+    pub fn widest_in_steps(&self) -> u8 {
+        self.arities[2] as u8
     }
 
     /// Where every game on an answer of these lengths begins.
@@ -146,9 +194,8 @@ impl<'a> Bisection<'a> {
 
     /// The most rounds, each with one dissection, that a game on such an answer can last.
     pub fn round_bound(&self, lengths: Lengths) -> u8 {
-        let sizes =
-            [lengths.positions(), self.graph.nodes_per_position(), self.most_steps(lengths)];
-        sizes.map(|units| self.rounds(units) as u8).iter().sum()
+        let stages = std::iter::zip(self.sizes(lengths), self.fitted_to(lengths).arities);
+        stages.map(|(units, arity)| rounds(units, arity) as u8).sum()
     }
 
     /// The most moves between one challenger and one defender: a dissection in each round, the pick of
@@ -163,44 +210,50 @@ impl<'a> Bisection<'a> {
         self.round_bound(lengths) / 2 + 1
     }
 
+    /// The most units that each stage narrows down.
+    fn sizes(&self, lengths: Lengths) -> [u32; 3] {
+        [lengths.positions(), self.graph.nodes_per_position(), self.most_steps(lengths)]
+    }
+
     fn ruler(&self, interval: Interval) -> Ruler {
         let position = self.graph.nodes_per_position();
-        let (start, len, unit) = match interval {
+        let (start, len, unit, stage) = match interval {
             Interval::Nodes { start, end } if end.0 - start.0 > position => {
-                (start.0, end.0 - start.0, position)
+                (start.0, end.0 - start.0, position, 0)
             }
-            Interval::Nodes { start, end } => (start.0, end.0 - start.0, 1),
-            Interval::Steps { start, end, .. } => (start.0, end.0 - start.0, 1),
+            Interval::Nodes { start, end } => (start.0, end.0 - start.0, 1, 1),
+            Interval::Steps { start, end, .. } => (start.0, end.0 - start.0, 1, 2),
         };
         let units = len / unit;
-        // The fewest segments that finish in the fewest rounds: at arity 32, 80 positions are cut
-        // 9 by 9 and not 32 by 3, which takes the same two rounds and half the roots.
-        Ruler { start, unit, units, segments: self.fewest_segments(units) }
+        Ruler { start, unit, units, segments: fewest_segments(units, self.arities[stage]) }
     }
+}
 
-    fn fewest_segments(&self, units: u32) -> u32 {
-        if units <= self.arity {
-            return units.max(1);
-        }
-        if units <= self.arity * self.arity {
-            return (units - 1).isqrt() + 1;
-        }
-        let rounds = self.rounds(units);
-        let (mut too_few, mut segments) = (0, self.arity);
-        while segments - too_few > 1 {
-            let middle = too_few.midpoint(segments);
-            if middle.saturating_pow(rounds) >= units {
-                segments = middle
-            } else {
-                too_few = middle
-            }
-        }
-        segments
+/// The fewest segments that finish in the fewest rounds: at arity 32, 80 positions are cut 9 by 9 and not
+/// 32 by 3, which takes the same two rounds and half the roots.
+fn fewest_segments(units: u32, arity: u32) -> u32 {
+    if units <= arity {
+        return units.max(1);
     }
+    if units <= arity * arity {
+        return (units - 1).isqrt() + 1;
+    }
+    let rounds = rounds(units, arity);
+    let (mut too_few, mut segments) = (0, arity);
+    while segments - too_few > 1 {
+        let middle = too_few.midpoint(segments);
+        if middle.saturating_pow(rounds) >= units { segments = middle } else { too_few = middle }
+    }
+    segments
+}
 
-    fn rounds(&self, units: u32) -> u32 {
-        if units > 1 { (units - 1).ilog(self.arity) + 1 } else { 0 }
+fn rounds(units: u32, arity: u32) -> u32 {
+    let (mut rounds, mut covered) = (0, 1u64);
+    while covered < units.into() {
+        rounds += 1;
+        covered *= u64::from(arity);
     }
+    rounds
 }
 
 #[cfg(test)]
@@ -210,25 +263,43 @@ mod tests {
     use tollgate_vm::{Stage, StepBound};
 
     use super::*;
+    use crate::GameParams;
+
+    #[test]
+    fn a_stage_is_widened_only_where_that_saves_the_defender_a_move() {
+        let nodes = vec![StepBound { base: 27_000, per_position: 0 }];
+        let graph = Graph { stages: vec![Stage { repeat: 31, nodes }] };
+        let arities = |arity, positions| {
+            Bisection::new(&graph, arity).fitted_to(Lengths::plain(positions, 1)).arities
+        };
+        assert_eq!(arities(250, 64), [64, 64, 64]);
+        assert_eq!(arities(250, 80), [80, 64, 64]);
+        assert_eq!(arities(250, 1000), [64, 64, 165]);
+        assert_eq!(arities(120, 1000), [120, 120, 120]);
+    }
 
     proptest! {
         #[test]
         fn every_path_reaches_one_step_within_the_round_bound(
             (prompt, output) in (1..5000u32, 1..3000u32),
             (repeat, base, per_position) in (2..400u32, 2..5_000_000u32, 0..9000u32),
-            arity in 2..=120u8,
+            arity in 2..=GameParams::MAX_ARITY,
             picks in vec(any::<u8>(), 64),
         ) {
             let nodes = vec![StepBound { base, per_position }];
             let graph = Graph { stages: vec![Stage { repeat, nodes }] };
-            let (bisection, lengths) = (Bisection::new(&graph, arity), Lengths::plain(prompt, output));
+            let lengths = Lengths::plain(prompt, output);
+            let bisection = Bisection::new(&graph, arity).fitted_to(lengths);
+            // No stage that is left narrow costs the defender a move.
+            let widest: u32 = bisection.sizes(lengths).map(|it| rounds(it, arity.into())).iter().sum();
+            prop_assert_eq!(u32::from(bisection.defender_move_bound(lengths)), widest / 2 + 1);
             let mut interval = bisection.whole(lengths);
             for pick in &picks[..bisection.round_bound(lengths).into()] {
                 if interval.lone_step().is_some() {
                     break;
                 }
                 let segments = bisection.segments(interval);
-                prop_assert!((2..=arity).contains(&segments));
+                prop_assert!(bisection.widest() <= arity && (2..=bisection.widest()).contains(&segments));
                 prop_assert!(bisection.cuts(interval).is_sorted_by(|a, b| a < b));
                 prop_assert_eq!(bisection.segment(interval, segments), None);
                 interval = bisection.segment(interval, pick % segments).unwrap();

@@ -60,7 +60,7 @@ fn write_all(fingerprints: &Arc<[Fingerprint]>, writer: &mut impl io::Write) -> 
 /// Reads them in one piece, unless they are more than any move has. The count may be a lie.
 fn read_all(reader: &mut impl io::Read) -> io::Result<Arc<[Fingerprint]>> {
     let count = u32::deserialize_reader(reader)? as usize;
-    let mut buffer = [Fingerprint([0; 16]); 128];
+    let mut buffer = [Fingerprint([0; 16]); u8::MAX as usize];
     let Some(fingerprints) = buffer.get_mut(..count) else {
         let each = (0..count).map(|_| Fingerprint::deserialize_reader(reader));
         return each.collect::<io::Result<Vec<_>>>().map(Arc::from);
@@ -114,7 +114,7 @@ impl Dissection {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{GameParams, MAX_TRANSACTION_BYTES, encode, encoded_len};
+    use crate::{Bisection, GameParams, MAX_TRANSACTION_BYTES, encode, encoded_len};
 
     fn stated(cuts: u8) -> Dissection {
         Dissection::Stated((0..cuts).map(|cut| Fingerprint([cut; 16])).collect())
@@ -125,12 +125,12 @@ mod tests {
     }
 
     #[test]
-    fn the_widest_move_takes_under_half_of_a_transaction() {
+    fn the_widest_move_fits_in_a_transaction() {
         let bytes = |dissection| 1 + encoded_len(&with(dissection));
         assert_eq!(bytes(stated(0)), Move::FRAMING_BYTES);
-        assert_eq!(bytes(stated(GameParams::default().arity - 1)), 1027);
+        assert_eq!(bytes(stated(Bisection::USUAL_ARITY - 1)), 1027);
         assert_eq!(bytes(Dissection::Named(stated(1).hash())), 47);
-        assert!(bytes(stated(GameParams::MAX_ARITY - 1)) <= MAX_TRANSACTION_BYTES / 2);
+        assert!(bytes(stated(GameParams::MAX_ARITY - 1)) <= MAX_TRANSACTION_BYTES);
     }
 
     #[test]

@@ -39,7 +39,7 @@ impl Genesis {
 )]
 #[serde(default, deny_unknown_fields)]
 pub struct GameParams {
-    /// The most segments in a dissection.
+    /// The most segments in a dissection. Above 120 it is only a [limit](crate::Bisection::fitted_to).
     pub arity: u8,
     /// How long an answer can be challenged.
     pub challenge_window_ms: u64,
@@ -60,7 +60,9 @@ impl Default for GameParams {
     fn default() -> Self {
         const HOUR_MS: u64 = 3_600_000;
         Self {
-            // Chosen in journal/arity.md.
+            // `MAX_ARITY` takes a turn from a staller: 14.9 hours for 17.6 at 7B, and two round trips less for
+            // a distant lie. It is not the default yet, since tests that play by hand assume these cuts.
+            // Found a cluster with it for a large model or distant replicas. See journal/arity.md.
             arity: 64,
             challenge_window_ms: 7 * 24 * HOUR_MS,
             response_window_ms: 10_000,
@@ -74,7 +76,7 @@ impl Default for GameParams {
 
 impl GameParams {
     /// The widest dissection that fits in a transaction.
-    pub const MAX_ARITY: u8 = 120;
+    pub const MAX_ARITY: u8 = 250;
 
     /// A horizon that no load reaches. It is the largest number that TOML can hold.
     pub const NO_HORIZON_MS: u64 = i64::MAX as u64;
@@ -108,7 +110,7 @@ impl GameParams {
     /// Checks that games can be played under these settings.
     pub fn check(&self) -> Result<(), Refusal> {
         if !(2..=Self::MAX_ARITY).contains(&self.arity) {
-            return Err(Refusal::malformed("the arity must be from 2 to 120"));
+            return Err(Refusal::malformed("the arity must be from 2 to 250"));
         }
         let shortest_window_ms = self.challenge_window_ms.min(self.response_window_ms);
         if self.max_tick_ms == 0 || shortest_window_ms / 10 < self.max_tick_ms {

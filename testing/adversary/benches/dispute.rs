@@ -88,7 +88,8 @@ fn play(
 ) -> Result<Vec<usize>, Box<dyn Error>> {
     let parties = [arena.enlist("server"), arena.enlist("challenger")];
     let (answer, mut roots) = (transcript.answer, Vec::new());
-    let bisection = Bisection::new(model.graph(), arena.genesis.settings.arity);
+    let bisection =
+        Bisection::new(model.graph(), arena.genesis.settings.arity).fitted_to(transcript.lengths());
     let whole = bisection.whole(transcript.lengths());
     let mut traces = [cheat as &dyn Strategy, &Honest::single_threaded(model.clone())]
         .map(|it| replay(it, transcript, whole));

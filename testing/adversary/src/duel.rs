@@ -86,7 +86,8 @@ impl Arena {
             if let Some(round) = rounds.last_mut() {
                 round.segment = Some(made.segment);
             }
-            let bisection = Bisection::new(&self.manifest.graph, self.genesis.settings.arity);
+            let bisection = Bisection::new(&self.manifest.graph, self.genesis.settings.arity)
+                .fitted_to(transcript.lengths());
             let interval = picked(bisection, &owed, made.segment).expect("the judge accepted it");
             if let (Dissection::Stated(fingerprints), None) =
                 (made.dissection, interval.lone_step())
@@ -107,7 +108,8 @@ impl Arena {
         pending_move: &PendingMove,
     ) -> Option<Transaction> {
         let Duellist { identity, strategy, trace, play } = party;
-        let bisection = Bisection::new(&self.manifest.graph, self.genesis.settings.arity);
+        let bisection = Bisection::new(&self.manifest.graph, self.genesis.settings.arity)
+            .fitted_to(transcript.lengths());
         let line = strategy.line(identity.key(), pending_move.answer);
         let transaction =
             strategy.respond(line, transcript, bisection, trace.as_mut(), pending_move);

@@ -61,8 +61,9 @@ pub fn floor(workload: Workload, arity: u8) -> Result<Floor> {
         let (mut traces, replays_s) =
             timed(cores, sales.iter().flatten(), |sale| (sale.lengths(), sale.traces(&model)));
         let bisection = Bisection::new(model.graph(), arity);
-        let (games, games_s) =
-            timed(cores, traces.iter_mut(), |(lengths, sides)| play(bisection, *lengths, sides));
+        let (games, games_s) = timed(cores, traces.iter_mut(), |(lengths, sides)| {
+            play(bisection.fitted_to(*lengths), *lengths, sides)
+        });
         floor.answers += games.len();
         floor.games_s += games_s;
         floor.replays_s += replays_s;

@@ -277,7 +277,8 @@ impl State for Market {
     /// Each answer's tree is one path, on which every move picks the same segment.
     fn assertion(&self, answer: AnswerNo, no: AssertionNo) -> Option<AssertionCopy> {
         let Sale { server, lengths, id, .. } = sale(answer.0);
-        let bisection = Bisection::new(&self.manifest.graph, self.genesis.settings.arity);
+        let bisection =
+            Bisection::new(&self.manifest.graph, self.genesis.settings.arity).fitted_to(lengths);
         let moves = no.0 as u8 - 1;
         let (mut interval, mut segment) = (bisection.whole(lengths), 0);
         for _ in 1..moves {

@@ -81,7 +81,8 @@ pub async fn story(explorer: State, names: Names, place: Query<Place>) -> Reply 
     read(explorer, move |view| {
         let Story { answer, game, rounds, earlier_rounds, step } = view.story(&names, &place)?;
         let manifest = view.manifest(&answer)?;
-        let bisection = Bisection::new(&manifest.graph, view.archive.genesis.settings.arity);
+        let bisection = Bisection::new(&manifest.graph, view.archive.genesis.settings.arity)
+            .fitted_to(answer.lengths);
         let show = |round| view.round(round, bisection, Legend::new(manifest));
 
         let mut body = view.game(&answer, &game)?;

@@ -33,7 +33,7 @@ impl Effort {
         side: Side,
         at: &Assertion,
     ) -> Self {
-        let bisection = Bisection::new(&manifest.graph, settings.arity);
+        let bisection = Bisection::new(&manifest.graph, settings.arity).fitted_to(lengths);
         // The first segment is among the shortest, so if any is a single node, it is.
         let may_hand_over = at.dissection().is_some()
             && matches!(bisection.segment(at.span.interval, 0), Some(Interval::Steps { .. }));
@@ -45,7 +45,7 @@ impl Effort {
         let payload_bytes = if at.is_step() {
             MAX_PROOF_BYTES
         } else if may_hand_over && matches!(at.span.interval, Interval::Nodes { .. }) {
-            dissection_bytes(settings)
+            dissection_bytes(bisection.widest_in_steps())
         } else {
             most_cuts(bisection, at) * size_of::<Fingerprint>()
         };
@@ -66,7 +66,10 @@ impl Effort {
     /// No move of `side`'s on an answer of these lengths takes more.
     pub fn worst(settings: &GameParams, manifest: &Manifest, lengths: Lengths, side: Side) -> Self {
         let payload_bytes = match side {
-            Side::Server => dissection_bytes(settings),
+            Side::Server => {
+                let bisection = Bisection::new(&manifest.graph, settings.arity);
+                dissection_bytes(bisection.fitted_to(lengths).widest())
+            }
             Side::Challenger => MAX_PROOF_BYTES,
         };
         Self {
@@ -86,9 +89,9 @@ impl Effort {
     }
 }
 
-/// The most that the fingerprints of one move take.
-fn dissection_bytes(settings: &GameParams) -> usize {
-    usize::from(settings.arity - 1) * size_of::<Fingerprint>()
+/// What the fingerprints between so many `segments` take.
+fn dissection_bytes(segments: u8) -> usize {
+    usize::from(segments - 1) * size_of::<Fingerprint>()
 }
 
 /// The most fingerprints in a reply to `at`, whose segments are not single nodes.

@@ -154,7 +154,8 @@ impl Host for TreeHost<'_> {
     type Error = Refused;
 
     fn bisection(&self) -> Bisection<'_> {
-        self.state.bisection(self.dispute.answer.model)
+        let answer = &self.dispute.answer;
+        self.state.bisection(answer.model).fitted_to(answer.lengths)
     }
 
     /// It takes over a thousand bonded keys on one answer to reach this.

@@ -216,7 +216,8 @@ fn the_longest_game_at_any_arity_stays_within_its_reserve_and_remembers_every_pi
     for arity in 2..=GameParams::MAX_ARITY {
         let settings = GameParams { arity, ..SETTINGS };
         let mut room = Harness::for_model(&manifest, MemoryStore::default(), settings, 4);
-        let (bisection, answer) = (Bisection::new(&manifest.graph, arity), room.sell(&honest));
+        let bisection = Bisection::new(&manifest.graph, arity).fitted_to(LENGTHS);
+        let answer = room.sell(&honest);
         room.challenge(WATCHER, answer);
         let mut moves = vec![];
         let mut make = |party, made: Transaction| {

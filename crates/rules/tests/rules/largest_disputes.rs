@@ -35,7 +35,8 @@ impl Siege {
         let start_root = manifest.image.start_root(&sell_a_long_answer(&mut room));
         // Everybody states this at every cut: a state whose next step can be proven.
         let root = Run::honest().machine_root(NodeIndex(0), 1);
-        let charade = Charade::new(Bisection::new(&manifest.graph, settings.arity), ANSWER);
+        let bisection = Bisection::new(&manifest.graph, settings.arity);
+        let charade = Charade::new(bisection.fitted_to(room.answer(ANSWER).lengths), ANSWER);
         let siege = Self { room, is_cold: false, most_ns: 0, most_rows: 0, demands: 0 };
         (siege, Charade { start_root, root, ..charade })
     }

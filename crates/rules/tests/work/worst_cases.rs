@@ -330,7 +330,7 @@ impl WorstCases<'_> {
         let seat = Transaction::Seat { version: 1, model: manifest.root(), is_taken: true };
         self.room.must(WATCHER, seat);
         self.room.challenge(WATCHER, answer);
-        let charade = Charade::new(Bisection::new(&manifest.graph, GameParams::MAX_ARITY), answer);
+        let charade = Charade::new(self.bisection(&manifest, answer), answer);
         let top = Place::of_challenge(self.room.pending_moves(SERVER, answer)[0].interval);
         self.room.must(SERVER, charade.reply(top, 0));
         self.room.wait_until(self.room.deadline(WATCHER, answer));
@@ -414,11 +414,17 @@ impl WorstCases<'_> {
         }
     }
 
+    fn bisection<'a>(&mut self, manifest: &'a Manifest, answer: AnswerNo) -> Bisection<'a> {
+        let lengths = self.room.answer(answer).lengths;
+        Bisection::new(&manifest.graph, GameParams::MAX_ARITY).fitted_to(lengths)
+    }
+
     /// Every challenger heads for a place of its own, and the server makes up its roots.
     fn scatter(&mut self, (Transcript { answer, .. }, manifest): (Transcript, Manifest)) {
         self.besiege(answer);
-        let mut charade =
-            Charade::new(Bisection::new(&manifest.graph, GameParams::MAX_ARITY), answer);
+        let bisection = self.bisection(&manifest, answer);
+        assert!(bisection.widest() >= 240, "its widest move has {} segments", bisection.widest());
+        let mut charade = Charade::new(bisection, answer);
         let top = Place::of_challenge(self.room.pending_moves(SERVER, answer)[0].interval);
         for party in self.mob.clone().map(Party) {
             let mut make = |party, made| self.effect_of("widest move", party, made);

@@ -103,7 +103,8 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let challenger = &mut Duellist { identity: accuser, strategy: attack, trace, play };
     let game = arena.duel(&transcript, server, challenger).context("the challenge failed")?;
 
-    let (bisection, lengths) = (Bisection::new(model.graph(), args.arity), transcript.lengths());
+    let lengths = transcript.lengths();
+    let bisection = Bisection::new(model.graph(), args.arity).fitted_to(lengths);
     let (shape, checks) = (model.shape(), arena.checks);
     let commentary =
         Commentary { shape, legend, bisection, lengths, text: &text, edit, game: &game, checks };

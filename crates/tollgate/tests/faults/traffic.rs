@@ -224,7 +224,8 @@ impl Parties {
         };
         transaction(&self.watcher, Transaction::challenge(answer)).await?;
         self.history().record_stage(answer, Stage::Challenged);
-        let bisection = Bisection::new(&MANIFEST.graph, self.client.genesis().settings.arity);
+        let bisection = Bisection::new(&MANIFEST.graph, self.client.genesis().settings.arity)
+            .fitted_to(claim.claim.lengths());
         let interval = bisection.whole(claim.claim.lengths());
         let picked = bisection.segment(interval, 1).unwrap();
         for (party, reply_to, segment, interval) in

@@ -109,7 +109,7 @@ impl Storm {
     /// The intervals that the two sides dissect in turn, and the pick after each.
     fn longest_path(&self) -> Vec<(Interval, u8)> {
         let graph = &self.manifest.graph;
-        let bisection = Bisection::new(graph, self.settings.arity);
+        let bisection = Bisection::new(graph, self.settings.arity).fitted_to(LENGTHS);
         let nodes = (0..LENGTHS.positions() * graph.nodes_per_position()).map(NodeIndex);
         let longest = nodes.max_by_key(|&node| graph.steps(node)).unwrap();
         let mut path = vec![];
@@ -128,7 +128,8 @@ impl Storm {
     /// at once.
     fn last_verdict_ms(&mut self, play: Play) -> u64 {
         let path = self.longest_path();
-        let bisection = Bisection::new(&self.manifest.graph, self.settings.arity);
+        let bisection =
+            Bisection::new(&self.manifest.graph, self.settings.arity).fitted_to(LENGTHS);
         for answer in (0..ANSWERS).map(AnswerNo) {
             self.rules.transact(self.watcher.key(), &Transaction::challenge(answer)).unwrap();
         }

@@ -75,14 +75,21 @@ pub fn wrong_falls(evidence: &Evidence, finding: &mut Finding) {
 /// No game outlasts the bound that the graph and the step counts set, and none is left open.
 pub fn rounds(evidence: &Evidence, finding: &mut Finding) {
     let arity = u64::from(evidence.settings.arity.max(2));
-    let depth =
-        |count: u32| u64::from(count).saturating_sub(1).checked_ilog(arity).map_or(0, |it| it + 1);
+    let rounds = |counts: [u32; 3], arity: u64| -> u32 {
+        let depth = |count: u32| u64::from(count).saturating_sub(1).checked_ilog(arity);
+        counts.map(|count| depth(count).map_or(0, |it| it + 1)).iter().sum()
+    };
+    // Above 120 the arity is only a limit. A game is as wide as 64, unless more saves the server a move.
+    let most_rounds = |counts| match arity {
+        ..=120 => rounds(counts, arity),
+        _ => rounds(counts, 64).min(rounds(counts, arity) | 1),
+    };
     for (answer, dossier) in &evidence.answers {
         let Some(contest) = dossier.contest else { continue };
         let counts =
             [contest.positions, evidence.history.run.nodes_per_position, contest.most_steps];
         // Each round is one move, and the pick of the last step is another.
-        let bound = counts.map(depth).iter().sum::<u32>() + 1;
+        let bound = most_rounds(counts) + 1;
         let tree = Tree::of(evidence.log, dossier);
         let made = sightings(dossier).filter_map(|sighting| tree.depth(sighting.assertion));
         for moves in made.chain(dossier.games().map(|game| game.moves)) {
