@@ -55,6 +55,8 @@ Its EPYC had AVX2 only. `storm.json` had no backlog, and its purchases came in 6
 
 The storm did not move, since its leader was busy for 1.7 of its two cores throughout. The parties used 9 of their 22.
 
+On a later build, with the judge's own changes, one run each gave 1.06 s for the storm and 2.01 for `storm-many-cheaters`. A run of `real-storm` was spoiled by a contended host. The backups' needless moves were not counted again in a real storm.
+
 ## What stands in the way
 
 The watchers' figure includes their checks of the market's other answers. Of the cheater's 5.0 s, hashing is 0.82, the interpreter 0.59, copying 0.29 and the kernels 0.22. Waking and parking threads take about 0.5, since moves come in bursts. Its tracker and client take 0.64, and no other function has 2%.

@@ -26,4 +26,4 @@ The judge cannot tell such a server from one that is cut off. Even the first dea
 In the second run 95% had ended when the last fault did, and the last at 44.3. In the first, the p99 was 6.4 s after the last fault.
 
 Two of the slowest were followed move by move. In both a false challenger led, had strayed with its first pick, and then stood still. The honest backups, whose process had been killed at 29, made their first move 5.5 s later, which is when the judge calls them. They should step in within about a second.
-**Why they did not is not traced.** One guess is that a restarted backup lists its games before the server's first dissection, and is then not told of it. It has not been tried on a build from before [backups waited](parties-in-a-storm.md).
+**Why they did not is not traced.** By reading, there is one way. A watcher that challenges only after its restart is told that it is a backup, and nothing more. If the dispute was made public before, the feed has told its assertions already, so `steer_backups` finds no first dissection and returns. It should then ask the judge about that answer, once. It has not been tried on a build from before [backups waited](parties-in-a-storm.md).
