@@ -120,6 +120,7 @@ and [rejoining](rejoining.md).
 | [feed](feed.md) | Telling parties what happened |
 | [claim-notes](claim-notes.md) | A feed of under 40 bytes a claim, and watchers that fetch their sample |
 | [signatures](signatures.md) | Cofactored batches of six, each signature once, and the claims that the judge takes a second |
+| [bundles](bundles.md) | A beat's batches are checked, sent and answered together, and why entries then cost the most |
 | [cost-of-a-claim](cost-of-a-claim.md) | The profile of a claim, and eight signatures side by side |
 | [payload-check](payload-check.md) | What a payload costs from the wire to the disk, and what stands in the way |
 | [shared-acks](shared-acks.md) | A trip less between regions: built, and kept as a patch |

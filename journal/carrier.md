@@ -1,6 +1,8 @@
 # How a payload reaches the other replicas
 
-**Long payloads are pushed by the replica that took them, and short ones ride with their entries.** At real lengths the busiest replica then sends a fifth of the bytes, and for agents a thirteenth.
+**Partly superseded by [bundles](bundles.md):** short payloads are now pushed too, and a prefix is left out only from 32 KiB up.
+
+Long payloads were pushed by the replica that took them, and short ones rode with their entries. At real lengths the busiest replica then sends a fifth of the bytes, and for agents a thirteenth.
 Receipts are faster only for agents. The code is `judge/src/payloads/carrier.rs`, and [payload-durability](payload-durability.md) says why either way is safe.
 
 ## The problem

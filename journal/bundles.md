@@ -1,0 +1,84 @@
+# Bundles: a beat's batches are checked, sent and answered together
+
+**Current.** It replaces the forwarding of single batches, and the riders of [carrier](carrier.md). The code is `turns.rs`,
+`bundles.rs` and `followers.rs` in `judge/src/admission`, and `judge/src/payloads/inbox.rs`. Two further steps are
+[patches](#two-patches) beside this file.
+
+## The problem
+
+At 2,300 claims a second a claim cost each replica about 620 us, and two thirds of that moved it alone between tasks, threads
+and sockets. It had a task, a place on the signature threads, a message to the leader and one back, often a push to four peers,
+and a share of about 0.27 flushes. A throwaway judge with the same checks, which handled a beat's claims together, took 12,500 a
+second on two cores, and 260 us a claim at 2,300. That is the roofline: signatures, hashing, TLS and the disk leave no more.
+
+## The design
+
+| Stage | Before | Now |
+|---|---|---|
+| A party's batch | A task of its own | A record in a fair queue. It becomes a task only to wait for a quota or a read of the state |
+| Its check | A job for each batch, though a thread took up to 24 signatures | A *turn* takes all that waits, up to about a millisecond. The next waits for a beat of 3 to 4 ms |
+| To the leader | A message each way for each batch | A message for each turn, and one back for each entry |
+| Short payloads | Rode to the leader and on with its appends, so an entry waited for three flushes in a row | Pushed with the long ones, in a message for each turn and peer |
+| Peers' payloads | A job and a write for each push | One job and one flush for all peers', when an entry needs any of them |
+| Receipts | Each batch waited for the certificate | One task for each entry |
+| Threads for checks | Three pools | One. Only one turn waits there at a time, so a flood is never far ahead of an entry |
+
+A batch with a deadline waits for no beat, and closes its turn. Each lane has a window of its own to the leader. Hanging up still
+takes a batch out of whichever queue it is in. Every replica checks every signature and payload, and flushes before it appends.
+
+Three choices differ from the throwaway judge. None was measured against its alternative.
+
+- **Only the leader is sent the batches.** A follower verifies their signatures when the entry comes. At 2,300 a second a bundle has
+  about five signatures and an entry over a dozen new ones, so that fills the verifier's lanes better. It also keeps a storm's
+  moves from crossing a link twice, once in a bundle and once in an append. It costs a commit about 0.2 ms (calculated).
+- **Payloads keep a connection of their own,** so the leader gets two messages for a turn. One claim can have 280 KB, and no move
+  should wait behind that.
+- **A push leaves out a repeated prefix only from 32 KiB up,** not 4. Each costs a read on all five replicas.
+
+## Measured
+
+Three runs each, by turns, on a 32-core machine with two cores for a replica, `--untimed`. The workloads were shortened: 16 s of
+`watchers-4000`, 12 s of 13,000 claims a second, and a `storm-brief` that buys for 10 s. Parties still spoke gRPC. Both sides were built
+with `CARGO_PROFILE_RELEASE_LTO=off`, which turned out to slow the signature code fivefold, so only the comparison means anything.
+The host took processor time from the first two runs before the change and the first after it, so the last figures of each cell are the
+ones to trust.
+
+| | Before, `8e4de60a` | With bundles |
+|---|--:|--:|
+| `watchers-4000`: receipt p50, ms | 428, 126, 50 | 69, 31, 33 |
+| Its p99 | 10,270, 638, 526 | 333, 150, 117 |
+| Its busiest replica's cores | 1.55, 1.74, 1.78 | 1.63, 1.71, 1.68 |
+| Claims a second under overload, in the best 6 s | 5,203, 6,650, 7,434 | 6,031, 8,121, 7,742 |
+| The least pace of log time there | 0.36, 0.59, 0.70 | 0.53, 0.78, 0.79 |
+| The storm's verdict p99, s | 2.77, 2.13, 1.96 | 3.01, 2.05, 1.99 |
+| Its median purchase, ms | 59, 21.0, 21.9 | 36, 24.0, 24.4 |
+
+So the tail fell to a quarter, the limit rose by under a tenth, the storm is unchanged, and **a purchase at 230 a second got 3 ms slower.**
+
+## What I had wrong
+
+- **I expected the processor time to halve. It fell by 5%.** What a claim no longer costs went into twice as many entries: 267 a second,
+  against 135 in a disturbed run before. The leader's `consensus` thread then took 580 ms a second, or about 2 ms for each entry. An
+  entry means about 36 messages at the leader whatever it holds: appends, news of the commit, their acknowledgements, bundles, pushes,
+  fates and receipts' signatures. Slow stages had been batching by accident. The beat must limit *entries*.
+- **A fixed beat is wrong at both ends.** It delays bursts at a quiet judge, which has time to spare, and is too short for a busy one.
+- **One beat made two entries.** The leader admits each follower's claims as their payloads are flushed. Those that an earlier flush had
+  covered went at once, and the rest a flush later. A test that counts entries found that; one that counted flushes had passed.
+- **The storm's bytes are not what its Raft thread costs.** It ran 140 entries a second at 370 ms a second, of which TLS and copying
+  were a tenth. So appends by reference to bundles were not built.
+
+## Two patches
+
+Both are against `e58c68f4`, and the second applies on top of the first.
+
+[bundles-beat.patch](bundles-beat.patch) lets the beat follow the rate of claims in the log: none up to 500 a second, and 6 ms from 2,000.
+Ticks and reads go with a beat's entry, a turn's claims make one entry, and the window of claims follows the distance. On a paused
+clock, 3,000 claims a second then make one flush and at most one and a half entries in 6 ms.
+
+It is not in because the simulator's crowd seed 207 breaks the pace with it, in
+`log_time_does_not_wait_for_a_crowd_whose_goodbyes_were_read_while_nobody_led`. Log time freezes for 9.9 s, of which 4.9 are excused, under
+a leader that has just lost power. The run has eight claims, so there is no beat in it, and the patch only shifts the schedule.
+
+[bundles-framed-links.patch](bundles-framed-links.patch) carries all calls between replicas but snapshots and refills on plain frames, with one
+task for each connection, and reads 128 KiB at a time where TLS asks for 4. It adds about 780 lines, and gRPC must stay for the operator and
+for telling releases apart. Its unit tests and the fault tests on real processes have not been run, and it has no fuzz target.
