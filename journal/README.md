@@ -168,6 +168,7 @@ and [rejoining](rejoining.md).
 | [payments](payments.md) | References, issuers, transfers that free nothing at risk, and several names for one model |
 | [redemptions](redemptions.md) | Paying credits out, and a restore that pays nothing twice. It is a patch, until B80 and B126 are closed |
 | [cached-prefixes](cached-prefixes.md) | A discount that only the server states, and keeping a conversation on its server with no memory |
+| [first-token-flushes](first-token-flushes.md) | Two flushes in place of four; the time is not yet measured |
 | [agents-routing-and-customers](agents-routing-and-customers.md) | Namespaces, XML calls, sorting by pace, `/v1/keys` and the log of requests |
 | [books-in-postgresql](books-in-postgresql.md) | One lock, so that jobs mean the same in both databases; and balances held in the books |
 | [lasting-proofs](lasting-proofs.md) | One file that replays an answer with no judge, and where a gateway gets those that it keeps |

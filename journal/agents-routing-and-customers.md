@@ -15,3 +15,5 @@ Current. Decisions made while letting coding agents and resellers use a gateway.
 **Customers' keys** are read from the books at each request, with no cache that could outlast a revocation. They belong to their maker's name, so rotating the maker keeps them, and removing it ends them. Any key with no limit may make them, since it can spend the whole balance anyway. A rate is counted by the clock's minute, so twice the rate can pass across a minute's end.
 
 **The log line** is written when a request and all its purchases have ended, so a closed stream's line still has its bill. It has the route's pattern and not its path.
+
+**Not built: a name that belongs to its first key.** A name that two servers share still chooses neither. A gateway cannot know who was first across its own restarts, so the judge must: a name and a time in each account, and one flag in its view. That changes the stored format, and there was no time left to test it.
