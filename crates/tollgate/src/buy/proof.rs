@@ -39,12 +39,18 @@ pub fn check(saved: &str, genesis: &Genesis, model: Option<ModelName>) -> anyhow
     let title = name.title();
     let meaning = |revision| name.in_market([(title.as_str(), proof.model(), revision)]);
     let [latest, first] = [Revision::LATEST, Revision::First].map(meaning);
-    let mut model = catalog.model(&latest)?;
-    let is_first = model.root() != proof.model() && first != latest;
-    if is_first {
-        model = catalog.model(&first)?;
-    }
-    let name = if is_first { first } else { latest };
+    let mut meanings = vec![latest.clone(), latest.before_byte_inputs(), first];
+    meanings.dedup();
+    // A model that does not fit one precision may fit the next.
+    let proved = meanings.into_iter().find_map(|name| {
+        let model = catalog.model(&name).ok().filter(|model| model.root() == proof.model())?;
+        Some((name, model))
+    });
+    let (name, model) = match proved {
+        Some(found) => found,
+        // The check below, or the import, says what is wrong with it.
+        None => (latest.clone(), catalog.model(&latest)?),
+    };
     let tokenizer = catalog.tokenizer(&name)?;
     let cores = std::thread::available_parallelism()?.get();
     let engine = Engine::single_threaded(Arc::new(model)).with_shared_cores(cores);
