@@ -70,4 +70,4 @@ Two more changes keep every precision's bits. Gathers were 60% of softmax's time
 
 - **Softmax is not fused with attention's products.** A weight's rounding depends on the sum of all weights, and each of those on the best score, so the same bits take three passes. One pass needs another format of attention.
 - **AMX, NEON and the GPU take `+a8` as 16-bit inputs,** so they do twice the products that they need. On AMX and ARM that is the product of `+rows`, which is quicker than that of blocks. On a GPU it is the product of blocks with every multiplier 1. None could be timed here, and AMX was not run. AVX2 has no exact product of bytes that is quicker.
-- **No H200 could be had,** in three tries. The GPU's kernels for `+a8` have run only emulated.
+- **No H200 could be had,** in four tries. The GPU's kernels for `+a8` have run only emulated.
