@@ -26,7 +26,7 @@ A reference drops a number's leading zeros, and a file's `1.2E+17` is refused. O
 ## What a transfer must not do
 
 - **Open an account.** Servers lend each account some tokens ([B126](bug-B126-free-tokens.md)). With free accounts one balance could take that loan without end. Between existing accounts, a transfer is no cheaper an escape than `stake`, which is free already.
-- **Carry off a fine.** The first draft moved any balance. But a late contradiction is fined out of free stake and balance, so a cheater could unstake and transfer the moment that its answer was final. An account now keeps the sum of those fines, with locked stake counted, so that a working seller is not held up. Answers that were final before an upgrade are not in that sum, for one retention.
+- **Carry off a fine.** The first draft moved any balance. But a late contradiction is fined out of free stake and balance, so a cheater could unstake and transfer the moment that its answer was final. An account now keeps the sum of those fines, with locked stake counted, so that a working seller is not held up. For one retention after an upgrade that sum is too low: earlier answers are not added to it, but are taken from it.
 - **Fill the disks.** It is free, and its row stays. A fee of a credit would make every amount odd and deter nobody, so each account has a pace instead.
 
 ## Mending a template
@@ -41,6 +41,10 @@ Refusing claims at once would leave every run under way unpaid. Offers go at onc
 
 ## What is open
 
+The first two were found by reading. None of the first three has a failing test yet.
+
+- **A payment never expires.** One that was refused, or that a restore has undone, writes no row, so a copy is taken once the balance covers it. If its sender has paid again under another reference, it pays twice. Readers of the log cannot send a copy, since the log lacks the batch's secret, but a replica that received it can. The fix is an `expires_at` in `Payment`, left out of the comparison that finds a repeat. Redemptions need it too.
+- **The liability counts too much as cover.** `Funds::free_beside` counts all locked stake. But the held prices in it go to the buyers before the fine, so a seller can cut each fine by one price. The fix is to subtract `held_for_refunds`. Collateral that is then lost in games counts too.
 - A restore undoes an issuer's revocation, as it does a reader's removal, and nothing repeats it.
 - An answer does not say which edition was bought, so `tollgate answer` decodes it by the tokenizer of the model's own name.
 - The explorer shows neither editions nor transfers, and no workload of `tollgate load` transfers.

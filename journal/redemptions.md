@@ -32,7 +32,7 @@ With the patch applied: three tests of the rules, two of real processes with the
 
 ## What is left
 
-1. B80 and B126.
+1. B80 and B126, and [an expiry for payments](payments.md#what-is-open).
 2. A `vouch` or a `salvage` leaves the market halted until `operator wait`. They should end the halt themselves, and `operator status` should show it. Neither has been tried with redemptions open.
 3. A backup from before redemptions were first opened does not halt. Nobody can redeem there, but credits can move before `wait` burns them, which makes a shortfall.
 4. An old copy of the register passes for the whole one, unless `--after` is beyond its end. A mirror's archive could be a second witness.
