@@ -17,3 +17,10 @@ Current. Decisions made while letting coding agents and resellers use a gateway.
 **The log line** is written when a request and all its purchases have ended, so a closed stream's line still has its bill. It has the route's pattern and not its path.
 
 **Not built: a name that belongs to its first key.** A name that two servers share still chooses neither. A gateway cannot know who was first across its own restarts, so the judge must: a name and a time in each account, and one flag in its view. That changes the stored format, and there was no time left to test it.
+
+**Open, from a review by reading.** None has a test yet.
+
+- Keys that a thief has made outlast a new secret under the same name. Making keys should need `"manages": true` in the file, or each should be tied to its maker's hash.
+- A customer's first request at a gateway waits in one line with made-up keys, which anyone can send.
+- A request that races a revocation can put the key back in that gateway's memory. A request that is waiting may then still order. The next request reads the books again.
+- A refund of an earlier period's answer adds to this period's room.

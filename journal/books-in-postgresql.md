@@ -23,3 +23,5 @@ We took the last. A gateway commits all its waiting jobs in one turn, and sends 
 **A paused gateway's holds lapse,** and it used to record its choices one by one on waking. Now a choice is refused if its hold has lapsed, and the first order keeps its siblings' holds for 90 s, by when it has expired. One transaction for all the orders would give the same, but each choice draws its server and price alone. A longer pause between two choices' orders can still divide a request, in either design.
 
 **Checked** by the promise check's `shared-database`: three gateways behind nginx, with a kill, three pauses, three lost disks, a restart and two crashes of the database, and two cuts. Seed 8 held over 541 purchases, on a debug build and an overloaded machine. Behind a proxy the check cannot tell which bytes left a gateway, so it excuses any second payment for an answer that was claimed before its try ended. The books' throughput on PostgreSQL has not been measured.
+
+**Open.** A gateway that loses a commit's reply, and cannot reconnect within 10 s, reports a failure though the commit may stand. A sample can then be marked as sent behind a 503, until the gateway's retried undo reaches the database. If the gateway dies first, a retry pays again.
