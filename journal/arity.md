@@ -30,6 +30,12 @@ In the storm it makes no difference that two runs each can show. On a quiet 32-c
 | One arity for all stages of a game | At 100, a node of 10,000 steps is cut 100 by 100. That is three times the roots, for a round that saves no turn |
 | Give old clusters the new cuts, with a mark on the games that were open | Every party would have to be told of the mark. Instead an arity of up to 120, which is all that earlier releases allow, means what it did. Their open games need no migration, and they gain nothing |
 
+A review by reading left three more things to settle before that:
+
+- The simulator's schemer and lying standby do not fit their cuts, so their lies would be refused in a widened game. Its scenarios therefore draw 120, as before.
+- `floor.rs` times a move at 32 cuts. Nothing shows that 249 roots fit a model's `move_ns`.
+- The widest dissection does not grow with the lengths. So a shorter answer can have a higher fee than the longest one that a server has reserved for.
+
 ## What a fifth less at 7B would take
 
 Neither of these was built, or model-checked. Each alone leaves four turns, and together they leave three, which is 12.1 hours (calculated).
