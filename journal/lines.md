@@ -1,6 +1,6 @@
 # Lines: plain frames for parties, served by one loop
 
-Current.
+Current. It misses its goals for processor time, and may have slowed the storm.
 
 ## The problem
 
@@ -32,6 +32,53 @@ Padding goes out with a heartbeat, and its echo stands in for the ping. It is a 
 A query still gets a task. Its place in the rules' queue must not wait for its line's turn.
 
 These choices were made by reasoning. Only the design that won was built.
+
+## What it gains
+
+`a7821326` and `25d0b60c` differ by this change alone, which also first sends transcripts packed. They ran by turns on a 32-core machine of their own, as release builds without thin LTO across crates, with `perf` on the fullest follower. Every run is listed. The machine's host took the most time in the second run before and the first run after.
+
+`watchers-4000` was cut to 12 s idle and 16 s of claims. Cores are those of the follower with the most connections, about 1,120.
+
+| | Before | After | Goal |
+|---|--:|--:|--:|
+| Idle, cores | 0.40, 0.37, 0.34 | 0.21, 0.19, 0.21 | 0.1 |
+| Of those, the `parties` thread | 0.23, 0.21, 0.20 | 0.094, 0.077, 0.087 | |
+| At 2,300 claims a second, cores | 1.68, 1.68, 1.71 | 1.51, 1.50, 1.52 | 0.8 |
+| Of those, the `parties` thread | 0.63, 0.65, 0.66 | 0.40, 0.40, 0.40 | |
+| The leader's cores then | 1.13, 1.18, 1.19 | 1.22, 1.20, 1.25 | |
+| Receipt p50, ms | 31, 35, 30 | 21, 19, 20 | |
+| Receipt p99, ms | 228, 279, 228 | 76, 45, 43 | 30 |
+| Least pace, the rush of 4,000 dials included | 0.99, 0.99, 0.99 | 0.99, 0.99, 0.99 | 0.95 |
+| Longest freeze, s | 1.24, 1.17, 1.12 | 1.22, 1.12, 1.13 | |
+| The largest replica, MiB | 440, 439, 430 | 370, 371, 367 | 1,024 |
+| Watchers' and servers' processor time, s | 63, 63, 64 | 44, 42, 43 | |
+| The driver's 4,000 idle clients, cores | 0.68, 0.57, 0.56 | 0.34, 0.33, 0.34 | |
+| **`storm-brief`** | | | |
+| Verdict p50, s | 0.82, 1.11, 0.77 | 1.35, 0.97, 0.95 | |
+| Verdict p99, s | 1.14, 1.57, 1.17 | 1.75, 1.38, 1.30 | |
+| Purchase p50, ms | 20.7, 22.0, 20.1 | 23.7, 20.4, 19.6 | 9 |
+
+The parts' own gains were not measured apart. Encoding tokens as varints was about 9% of the follower's samples before, or 0.15 cores. So packed transcripts are probably over half of the gain under load.
+
+**The storm looks 15% slower** in the runs with a quiet host, though the ranges overlap. The cause was not traced. These are guesses, to be tried in this order:
+
+1. A turn polls one acknowledgement for each poll of a feed, and a session takes in no batch while it has an acknowledgement to give. gRPC took up to 32 KiB of them at once.
+2. The storm's two busy parties are heavy, so the loop lets every other task run after each of their turns.
+3. Quotas count real time, so a turn that is preempted ends early.
+
+## What stands in the way
+
+- **An idle follower.** Its port now takes 0.08 cores, or 70 us a second for a connection, against a roofline of 0.03. An idle leader's `parties` thread takes 0.025 with almost no connections. Raft, the log and the checks take 0.11 for the ticks alone, so no port can meet 0.1 by itself. The presence sweep looks up every connection's stake 20 times a second, and could do so once.
+- **A busy follower.** Of its 1.5 cores, `consensus` has 0.40, `parties` 0.40 and `checks` 0.36. In `parties`, copying is the largest item, at about 5% of the replica. A transcript is unpacked, packed again, encoded, and copied to the line and to TLS. The stored bytes could go out as they are.
+- **A query** still crosses three threads by itself. A round's queries could share one job.
+
+## Not done
+
+- No run had 4,200 parties on two followers, or 8,192 on one.
+- Hostile lines have met real ports only in tests, with a few keys. The benchmark `hogs` now floods lines, and was not run.
+- The planted bugs still apply, but were not hunted on the new model. The loop has no planted bug of its own.
+- The fuzz target `lines` compiles, and has had no campaign.
+- The source grew: by 113 lines in `judge`, and by about 1,430 in `wire` and `listener`, unit tests in those files included. gRPC keeps its padding and its timed turns for parties of users' own, so only `hearing.rs` could go.
 
 ## In the simulator
 
