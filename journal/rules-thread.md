@@ -52,7 +52,7 @@ The model check's host now passes over the same stances as the rules do, and eve
 
 - 360 fresh simulated runs had no violation. `accomplices` kept every promise with `--history`. So did `one-answer-crowd` without it: its dearest check was 773 us by the meter, and a replica's peak 577 MiB.
 - A market of `89623a48` was killed with twelve lies in play, six watchers on each, and half of the games two rounds in. After the upgrade all 72 games were won by a step, the five replicas had one hash, and the mirror found no deviation.
-- The count of instructions holds with 10,000 games. It has not been run at its full 100,000 since the table of held disputes was mended.
+- The count of instructions holds with 100,000 games.
 - `7b-checks`, the tenfold storm, the storm with its backlog and checks by the clock were not run.
 
 ## Did sealed evidence make the rules dearer?
