@@ -126,8 +126,8 @@ impl Junk {
             Transaction::Move(Move { answer, reply_to: AssertionNo(0), segment: 0, dissection })
         };
         match self {
-            // Twice as many as any dissection has, which nearly fills a transaction.
-            Self::Dissections => stating(2 * usize::from(GameParams::MAX_ARITY)),
+            // It nearly fills a transaction, and so still reaches the log.
+            Self::Dissections => stating(usize::from(GameParams::MAX_ARITY) - 10),
             Self::Picks => stating(0),
             Self::Challenges => Transaction::challenge(answer),
             Self::Contradictions => {
