@@ -39,12 +39,17 @@ The source is beside the manifest and not in it, so no stored manifest changes. 
 
 Refusing claims at once would leave every run under way unpaid. Offers go at once, and claims ten minutes later.
 
+## Two faults that a review found
+
+- **A refused payment stayed valid for ever.** A refusal writes no row, so a copy was taken once the balance covered it, and a sender who had paid again under another reference paid twice. Readers of the log cannot send a copy, since the log lacks the batch's secret, but a replica that received it can. A payment now expires, after 30 s for the commands. Letting a refusal use up the reference would close it wholly, but then a refusal would change the state, and anyone could fill the disks with them.
+- **The held prices counted as cover for the fine,** though they go to the buyers first. So a seller could cut each fine by one price. They are now part of the liability.
+
 ## What is open
 
-The first two were found by reading. None of the first three has a failing test yet.
+Neither of the first two has a failing test yet.
 
-- **A payment never expires.** One that was refused, or that a restore has undone, writes no row, so a copy is taken once the balance covers it. If its sender has paid again under another reference, it pays twice. Readers of the log cannot send a copy, since the log lacks the batch's secret, but a replica that received it can. The fix is an `expires_at` in `Payment`, left out of the comparison that finds a repeat. Redemptions need it too.
-- **The liability counts too much as cover.** `Funds::free_beside` counts all locked stake. But the held prices in it go to the buyers before the fine, so a seller can cut each fine by one price. The fix is to subtract `held_for_refunds`. Collateral that is then lost in games counts too.
+- A replica can still send a refused payment again within its 30 s, and an undone one after a restore, which takes log time back. Using the same reference again is safe against both. An epoch in the payment would close the second.
 - A restore undoes an issuer's revocation, as it does a reader's removal, and nothing repeats it.
+- Locked collateral counts as cover for a fine, though it may then be lost in games.
 - An answer does not say which edition was bought, so `tollgate answer` decodes it by the tokenizer of the model's own name.
 - The explorer shows neither editions nor transfers, and no workload of `tollgate load` transfers.

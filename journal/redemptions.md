@@ -1,6 +1,6 @@
 # Redemptions, and a restore that pays nothing twice
 
-Built and tested, but not in the product. It is [a patch](redemptions.patch), since [B80](bug-B80-undone-answer-claimed-again.md) and [B126](bug-B126-free-tokens.md) are open, and redemptions would give both a cash value. `git apply journal/redemptions.patch` adds `tollgate redeem`, `tollgate operator redemptions`, a payout job, their manual and their tests.
+Built and tested, but not in the product. It is [a patch](redemptions.patch), since [B80](bug-B80-undone-answer-claimed-again.md) and [B126](bug-B126-free-tokens.md) are open, and redemptions would give both a cash value. Applied to `23507e4b`, it adds `tollgate redeem`, `tollgate operator redemptions`, a payout job, their manual and their tests.
 
 ## The problem
 
@@ -32,7 +32,7 @@ With the patch applied: three tests of the rules, two of real processes with the
 
 ## What is left
 
-1. B80 and B126, and [an expiry for payments](payments.md#what-is-open).
+1. B80 and B126. The patch also predates [the expiry of payments](payments.md#two-faults-that-a-review-found): merge that into its `withdraw.rs`, and give `Redeem` one too, outside its id.
 2. A `vouch` or a `salvage` leaves the market halted until `operator wait`. They should end the halt themselves, and `operator status` should show it. Neither has been tried with redemptions open.
 3. A backup from before redemptions were first opened does not halt. Nobody can redeem there, but credits can move before `wait` burns them, which makes a shortfall.
 4. An old copy of the register passes for the whole one, unless `--after` is beyond its end. A mirror's archive could be a second witness.

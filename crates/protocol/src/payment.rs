@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Credits, PartyKey};
+use crate::{Credits, LogTime, PartyKey};
 
 /// The sender's name for a payment. The log shows only this hash of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -30,9 +30,17 @@ pub struct Payment {
     pub to: PartyKey,
     /// What its balance gains. It is not zero.
     pub amount: Credits,
-    /// The same payment again is [`Repeated`](crate::Refusal::Repeated), and another is
+    /// The same party and amount again are [`Repeated`](crate::Refusal::Repeated), and others are
     /// [`ReferenceUsed`](crate::Refusal::ReferenceUsed).
     pub reference: Reference,
+    /// From then on it is [late](crate::Refusal::Late), unless it has been made. A refusal uses up no reference, so
+    /// a replica could otherwise keep a refused payment, and send it again whenever it would pass.
+    pub expires_at: LogTime,
+}
+
+impl Payment {
+    /// How long the commands' payments last. A command has given up by then.
+    pub const LIFETIME_MS: u64 = 30_000;
 }
 
 #[test]

@@ -296,7 +296,7 @@ pub struct AccountView {
     pub permit: Option<Permit>,
     /// All that has been transferred to it, less all that it has transferred.
     pub net_transfers: i64,
-    /// What it would be fined if all its final answers whose tokens are still kept were contradicted.
+    /// What it would lose in refunds and fines if all its final answers whose tokens are still kept were contradicted.
     pub liability: Credits,
 }
 

@@ -64,14 +64,17 @@ impl State {
     }
 
     /// A [fine](crate::answers::late_refund) falls on free credits, so a transfer must not carry those off.
+    /// The prices that are held go to the buyers first, and so cover none of it.
     pub fn liability(&self, party: AccountNo) -> Credits {
-        self.ledger[party].finable.percent(self.head.terms.burn_percent)
+        let account = &self.ledger[party];
+        account.held_for_refunds + account.finable.percent(self.head.terms.burn_percent)
     }
 
     fn check_is_new(&self, payer: Option<AccountNo>, payment: &Payment) -> Result<(), Refusal> {
         match self.payment(payer, payment.reference)? {
+            None if self.head.now >= payment.expires_at => Err(Refusal::Late),
             None => Ok(()),
-            Some(made) if made == *payment => Err(Refusal::Repeated),
+            Some(made) if made == (payment.to, payment.amount) => Err(Refusal::Repeated),
             Some(_) => Err(Refusal::ReferenceUsed),
         }
     }

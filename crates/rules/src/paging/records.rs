@@ -9,8 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_game_tree::{Assertion, Ending, Reply};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AssertionNo, DissectionHash, Fingerprint, Payment, Reference, Refusal,
-    Root, Sealed, encode,
+    AnswerId, AnswerNo, AssertionNo, Credits, DissectionHash, Fingerprint, PartyKey, Payment,
+    Reference, Refusal, Root, Sealed, encode,
 };
 
 use crate::answers::answer::Answer;
@@ -100,13 +100,14 @@ impl State {
         self.rows.read(Table::Purchases, &nth_publication_key(nth))
     }
 
+    /// The receiver and the amount of the payment that has been made under `reference`.
     pub fn payment(
         &self,
         payer: Option<AccountNo>,
         reference: Reference,
-    ) -> Result<Option<Payment>, Refusal> {
+    ) -> Result<Option<(PartyKey, Credits)>, Refusal> {
         let row = self.rows.read(Table::Purchases, &payment_key(payer, reference))?;
-        Ok(row.map(|(to, amount)| Payment { to: self.ledger[to].key, amount, reference }))
+        Ok(row.map(|(to, amount)| (self.ledger[to].key, amount)))
     }
 
     pub fn keep_payment(&mut self, payer: Option<AccountNo>, payment: &Payment) {

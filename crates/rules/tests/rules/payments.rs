@@ -1,7 +1,8 @@
 //! Deposits by issuers, and transfers between accounts.
 
 use tollgate_protocol::{
-    Credits, Decision, Fund, Payment, Query, Reference, Refusal, Reply, Status, Transaction,
+    Credits, Decision, Fund, LogTime, Payment, Query, Reference, Refusal, Reply, Status,
+    Transaction,
 };
 
 use crate::harness::*;
@@ -10,7 +11,12 @@ use crate::toy::Run;
 const ISSUER: Party = Party(77);
 
 fn payment(to: Party, amount: u64, reference: &str) -> Payment {
-    Payment { to: to.key(), amount: Credits(amount), reference: Reference::of(reference) }
+    Payment {
+        to: to.key(),
+        amount: Credits(amount),
+        reference: Reference::of(reference),
+        expires_at: LogTime(u64::MAX),
+    }
 }
 
 fn deposit(to: Party, amount: u64, reference: &str) -> Transaction {
@@ -113,11 +119,13 @@ fn a_seller_cannot_transfer_what_a_late_contradiction_would_cost_it() {
     room.must(SERVER, Transaction::Unstake { total: room.account(SERVER).funds.stake });
     room.restart();
     let free = room.account(SERVER).transferable();
-    assert_eq!(free, STAKE + PRICE - fine);
+    assert_eq!(free, STAKE - fine);
     assert_eq!(room.refusal(SERVER, &transfer(RIVAL, free.0 + 1, "a")), Refusal::Liable);
     room.must(SERVER, transfer(RIVAL, free.0, "a"));
+    let left = room.account(SERVER).funds;
+    assert_eq!(left.balance + left.stake, fine, "a fine takes only these");
     room.wait(SETTINGS.retention_ms + 1);
-    room.must(SERVER, transfer(RIVAL, (fine - PRICE).0, "b"));
+    room.must(SERVER, transfer(RIVAL, fine.0, "b"));
     room.assert_at_rest();
 }
 
@@ -131,4 +139,31 @@ fn transfers_fill_the_state_no_faster_than_their_pace() {
     room.wait(60_000);
     room.must(USER, transfer(RIVAL, 1, "a"));
     assert_eq!(room.refusal(USER, &transfer(RIVAL, 1, "b")), Refusal::TooOften);
+}
+
+#[test]
+fn a_refused_payment_cannot_be_made_once_it_has_expired_and_one_that_was_made_stays_made() {
+    let mut room = Harness::new();
+    let expires_at = room.rules.now().after(Payment::LIFETIME_MS);
+    let brief = |to, reference| Payment { expires_at, ..payment(to, 5, reference) };
+    let refused = [
+        (USER, Transaction::Transfer(brief(STRANGER, "a")), Refusal::NoAccount),
+        (ISSUER, Transaction::Deposit(brief(RIVAL, "a")), Refusal::NotIssuer),
+    ];
+    for (signer, transaction, refusal) in &refused {
+        assert_eq!(room.refusal(*signer, transaction), *refusal);
+    }
+    let made = Transaction::Transfer(brief(RIVAL, "b"));
+    room.must(USER, made.clone());
+
+    room.wait_until(expires_at);
+    appoint(&mut room, ISSUER, 100);
+    room.must(OPERATOR, deposit(STRANGER, 1, "opening"));
+    for (signer, transaction, _) in &refused {
+        assert_eq!(room.refusal(*signer, transaction), Refusal::Late);
+    }
+    for repeat in [made, transfer(RIVAL, 5, "b")] {
+        assert_eq!(room.refusal(USER, &repeat), Refusal::Repeated);
+    }
+    room.must(USER, transfer(STRANGER, 5, "a"));
 }

@@ -729,7 +729,8 @@ impl RandomPlay {
         let before = [from, to].map(|party| funds(self, party));
         let amount = Credits(self.mostly(before[0].balance.0 / 2));
         let reference = Reference::of(&self.rng.random_range(0..500).to_string());
-        let payment = Payment { to: key(to), amount, reference };
+        let payment =
+            Payment { to: key(to), amount, reference, expires_at: LogTime(self.mostly(u64::MAX)) };
         // The one rogue without an account stays so, since the last count of credits leaves it out.
         let is_deposit = to < self.parties && from != to && self.rng.random_ratio(1, 20);
         let (signer, transaction) = match is_deposit {

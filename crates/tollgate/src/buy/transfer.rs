@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use tollgate_protocol::{Credits, PartyKey, Payment, Reference, Refusal, Transaction};
+use tollgate_client::Client;
+use tollgate_protocol::{Credits, LogTime, PartyKey, Payment, Reference, Refusal, Transaction};
 use tollgate_wire::read_key;
 
 use super::Place;
@@ -47,6 +48,11 @@ pub fn parse_reference(text: &str) -> Result<String, &'static str> {
     Some(text.trim().to_owned()).filter(|text| !text.is_empty()).ok_or("it is empty")
 }
 
+/// When a payment that is sent now is to expire.
+pub async fn expiry(client: &Client) -> anyhow::Result<LogTime> {
+    Ok(patiently(client, client.overview()).await?.now.after(Payment::LIFETIME_MS))
+}
+
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let Args { place, key, credits, to, reference, .. } = args;
     let identity = read_key(&key)?;
@@ -58,7 +64,8 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         let account = account.with_context(|| format!("{} has no account", party.key()))?;
         let amount = credits.map_or(account.transferable(), Credits);
         ensure!(amount > Credits::ZERO || credits.is_some(), "no credits are free to move");
-        let payment = Payment { to, amount, reference: Reference::of(&reference) };
+        let expires_at = expiry(client).await?;
+        let payment = Payment { to, amount, reference: Reference::of(&reference), expires_at };
         let unknown = format!(
             "it may have taken effect; to be sure, transfer {amount} with --reference {reference}"
         );

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Context, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use rayon::prelude::*;
-use tollgate_protocol::{Credits, PartyKey, Payment, Reference};
+use tollgate_protocol::{Credits, LogTime, PartyKey, Payment, Reference};
 
 /// So many bad rows are named.
 const NAMED_ROWS: usize = 5;
@@ -13,6 +13,7 @@ const NAMED_ROWS: usize = 5;
 #[derive(Debug, PartialEq)]
 pub struct Row {
     pub line: u64,
+    /// It is given its expiry when it is sent.
     pub payment: Payment,
 }
 
@@ -123,7 +124,7 @@ impl Columns {
             None => Reference::of(&format!("{}\n{to}", round.unwrap_or("csv"))),
             Some(text) => reference(text)?,
         };
-        Ok(Payment { to, amount: credits(cell(self.credits))?, reference })
+        Ok(Payment { to, amount: credits(cell(self.credits))?, reference, expires_at: LogTime(0) })
     }
 }
 

@@ -9,7 +9,7 @@ use tollgate_protocol::{Credits, PartyKey, Payment, Reference, Refusal, Total, T
 use tollgate_wire::read_key;
 
 use super::{Office, deposits};
-use crate::buy::transfer::parse_reference;
+use crate::buy::transfer::{expiry, parse_reference};
 use crate::output::Output;
 use crate::patience::patiently;
 use crate::raise::raise;
@@ -89,7 +89,8 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
             format!("the credits may have been issued; to be sure, repeat with --total {total}");
         patiently(client, signer.issue(to, Credits(total))).await.context(unknown)??;
     } else if let Some(reference) = reference {
-        let payment = Payment { to, amount, reference: Reference::of(&reference) };
+        let expires_at = expiry(client).await?;
+        let payment = Payment { to, amount, reference: Reference::of(&reference), expires_at };
         let outcome = patiently(client, signer.transact(Transaction::Deposit(payment))).await;
         repeated = Some(match outcome.context(REPEATABLE)? {
             Err(Refusal::Repeated) => true,
@@ -116,7 +117,11 @@ async fn deposit_all(signer: &Party, rows: &[deposits::Row]) -> anyhow::Result<F
     let mut report = FileReport { rows: rows.len(), ..FileReport::default() };
     let mut refused = vec![];
     for rows in rows.chunks(ROWS_AT_ONCE) {
-        let deposits = rows.iter().map(|row| Transaction::Deposit(row.payment)).collect();
+        let expires_at = expiry(signer.client()).await.context(REPEATABLE)?;
+        let deposits = rows
+            .iter()
+            .map(|row| Transaction::Deposit(Payment { expires_at, ..row.payment }))
+            .collect();
         let outcomes = patiently(signer.client(), signer.transact_all(deposits)).await;
         for (row, outcome) in rows.iter().zip(outcomes.context(REPEATABLE)?) {
             match outcome {
