@@ -30,4 +30,4 @@ The judge has promised to wait for the second, so it must wait for the first. Th
 
 **A wider case.** A key that comes and goes at a restarted replica while nobody leads can stay stranded, if no peer could give that replica a copy in time. [Lines](lines.md#in-the-simulator) have the one trace. A fix would date each departure, so that it strikes a key from sightings that its replica never had.
 
-Crowd seed 207 once froze for 9.9 s, of which 4.9 were excused, on `e58c68f4` with the patch for a beat that follows the rate. Three replicas had restarted or were paused, and the crowd left as a leader returned. So it is probably this case, but that build had no log to show it. At `56cbedc6` the seed passes, and none of 340 fresh ones showed this case, though [one failed in another way](lines.md#in-the-simulator). Any change of the schedule may bring it back.
+Crowd seed 207 once froze for 9.9 s, of which 4.9 were excused, on `e58c68f4` with the patch for a beat that follows the rate. Three replicas had restarted or were paused, and the crowd left as a leader returned. So it is probably this case, but that build had no log to show it. At `56cbedc6` the seed passes, and none of 340 fresh ones showed this case, though [one failed in another way](bug-C40-a-crowds-last-turns.md). Any change of the schedule may bring it back.

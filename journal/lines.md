@@ -88,7 +88,7 @@ Three parties in four dial lines, and the seed says which. Both ends and the loo
 
 The trace also showed a wider case of X44, which is not fixed. A key that comes and goes at a restarted replica, while there is no leader, stays stranded: that replica's copy of the record lacks the sighting from which to strike it. The error is on the safe side, and an allowance bounds it.
 
-**One fresh crowd seed in 340 fails** at `56cbedc6`, and is not mended: `tollgate sim --kind crowd --seed 5092 --runs 1`. The runs were 100 from 5000, 90 from 6000 and 150 from 7000. Before lines, at `76ff44b9`, the 100 from 5000 passed, which is too few to tell the rates apart. Log time gains under a second in 8,480 ms, of which 3,460 are excused, so it is 20 ms over the limit. The last reason logged is `port_crowded`, the crowd has left, and nobody is absent. The likely cause was found only by reading. The check excuses 12 s from when a key last asked, but the judge waits for 12 s from that key's *turn*, which may be 100 ms later for each key in the queue.
+One fresh crowd seed in 340 still breaks the pace, in another way. That is [C40](bug-C40-a-crowds-last-turns.md).
 
 ## Wrong guesses
 
