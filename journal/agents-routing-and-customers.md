@@ -12,7 +12,7 @@ Current. Decisions made while letting coding agents and resellers use a gateway.
 
 **Sorting by pace** uses the gateway's own sales, since a server's word would be free to lie with. A server with no recent sale comes first, or it would never be measured. `max_price` is for a million tokens, as at OpenRouter: a client that means one token then gets a 400, where the reverse mistake would lift its limit.
 
-**Customers' keys** are read from the books at each request, with no cache that could outlast a revocation. They belong to their maker's name, so rotating the maker keeps them, and removing it ends them. Any key with no limit may make them, since it can spend the whole balance anyway. A rate is counted by the clock's minute, so twice the rate can pass across a minute's end.
+**Customers' keys** are read from the books at each request, with no cache that could outlast a revocation. Making them is opt-in, and they end with their maker's secret. At first any key with no limit could make them, and they followed its name. A review found that a thief's keys would then outlast a rotation. The price is that a maker cannot be rotated while it has customers. A rate is counted by the clock's minute, so twice the rate can pass across a minute's end.
 
 **The log line** is written when a request and all its purchases have ended, so a closed stream's line still has its bill. It has the route's pattern and not its path.
 
@@ -20,7 +20,5 @@ Current. Decisions made while letting coding agents and resellers use a gateway.
 
 **Open, from a review by reading.** None has a test yet.
 
-- Keys that a thief has made outlast a new secret under the same name. Making keys should need `"manages": true` in the file, or each should be tied to its maker's hash.
 - A customer's first request at a gateway waits in one line with made-up keys, which anyone can send.
-- A request that races a revocation can put the key back in that gateway's memory. A request that is waiting may then still order. The next request reads the books again.
 - A refund of an earlier period's answer adds to this period's room.

@@ -31,6 +31,8 @@ pub struct Entry {
     pub name: Option<String>,
     /// The most that it may spend.
     pub limit: Option<Credits>,
+    /// Whether it may make keys for customers. It then has no limit.
+    pub manages: bool,
     /// Counted from 1.
     pub line: usize,
 }
@@ -106,7 +108,8 @@ fn entry(api_key: String, value: &RawValue, line: usize) -> Result<Entry, String
             "no client could send this API key; use ASCII, with no space at either end".into()
         );
     }
-    let mut entry = Entry { api_key, key_file: PathBuf::new(), name: None, limit: None, line };
+    let mut entry =
+        Entry { api_key, key_file: PathBuf::new(), name: None, limit: None, manages: false, line };
     let members = serde_json::from_str(value.get());
     let Members(members) = members.unwrap_or_else(|_| Members(vec![("key_file".into(), value)]));
     let read = read_fields(&mut entry, &members);
@@ -132,6 +135,7 @@ fn read_fields(entry: &mut Entry, members: &[(String, &RawValue)]) -> Result<(),
                 entry.limit =
                     read(value, "a `limit` that is a whole number, with no quotes, point or sign")?
             }
+            "manages" => entry.manages = read(value, "a `manages` of true or false")?,
             "exact_name" => is_name_exact = read(value, "an `exact_name` of true or false")?,
             _ => {
                 // Anything but a short word may be an API key in the wrong place.
@@ -144,6 +148,9 @@ fn read_fields(entry: &mut Entry, members: &[(String, &RawValue)]) -> Result<(),
     }
     if entry.key_file.as_os_str().is_empty() {
         return Err(format!("needs {KEY_FILE}"));
+    }
+    if entry.manages && entry.limit.is_some() {
+        return Err("has a `limit`, which the keys that it `manages` would pass; remove one".into());
     }
     entry.name.as_deref().map_or(Ok(()), |name| check_name(name, is_name_exact))
 }

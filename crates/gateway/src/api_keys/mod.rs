@@ -48,18 +48,26 @@ pub struct ApiKey {
     pub limit: Option<Credits>,
     /// The part of that which it had spent when its limit was last reset.
     pub spent_before: Credits,
-    /// For a customer's key, the name of the file's key that has made it, and on what terms.
+    /// For a customer's key, the `manager` that has made it, and on what terms.
     pub(crate) issue: Option<(String, Terms)>,
+    /// If it may make keys, what the books know it by. That changes with its secret, so a leak ends with those keys.
+    pub(crate) manager: Option<String>,
     hash: KeyHash,
 }
 
 impl ApiKey {
     fn of_file(hash: KeyHash, name: String, user: Identity, limit: Option<Credits>) -> Self {
-        Self { name, user, limit, spent_before: Credits::ZERO, issue: None, hash }
+        Self { name, user, limit, spent_before: Credits::ZERO, issue: None, manager: None, hash }
     }
 
-    /// Whether it can spend the whole balance. Only then may it see that, or make other keys.
-    pub fn is_manager(&self) -> bool {
+    fn managing(self, manages: bool) -> Self {
+        let material = [self.user.secret(), self.hash].concat();
+        let id = || hex::encode(blake3::derive_key("tollgate 1 manager of keys", &material));
+        Self { manager: manages.then(id), ..self }
+    }
+
+    /// Whether it can spend the whole balance. Only then may it see that.
+    pub fn is_unlimited(&self) -> bool {
         self.limit.is_none() && self.issue.is_none()
     }
 
@@ -81,8 +89,8 @@ pub struct ApiKeys(Arc<Shared>);
 
 struct Shared {
     keys: RwLock<KeySet>,
-    /// The customers' keys, each as the books had it at its last request here.
-    customers: RwLock<BTreeMap<KeyHash, Arc<ApiKey>>>,
+    /// The customers' keys, each as the books had it at its last request here. None for one that has ended for good.
+    customers: RwLock<BTreeMap<KeyHash, Option<Arc<ApiKey>>>>,
     source: Option<Source>,
 }
 
@@ -90,7 +98,7 @@ struct Shared {
 struct KeySet {
     valid: BTreeMap<KeyHash, Arc<ApiKey>>,
     suspended: BTreeMap<KeyHash, Arc<ApiKey>>,
-    /// The hash of a key that may make others, by its user and its name.
+    /// The hash of a key that may make others, by its user and its `manager`.
     managers: BTreeMap<(PartyKey, String), KeyHash>,
     /// How many users the valid keys have.
     users: usize,
@@ -182,7 +190,7 @@ impl ApiKeys {
     }
 
     fn find_by_hash(&self, hash: KeyHash) -> Result<Arc<ApiKey>, Denial> {
-        let customer = self.0.customers.read().get(&hash).cloned();
+        let customer = self.0.customers.read().get(&hash).cloned().flatten();
         if let Some(key) = customer
             && let Some((manager, _)) = &key.issue
         {
@@ -199,27 +207,27 @@ impl ApiKeys {
         self.find_by_hash(hash.ok_or(Denial::Unknown)?)
     }
 
-    /// Takes what the books now have under this `hash`.
+    /// Takes what the books have had under this `hash`, unless they have since been seen to have ended it.
     pub(crate) fn note_customer(&self, hash: KeyHash, customer: Option<Customer>) {
         let key =
             customer.and_then(|Customer { key_name, manager, terms, spent_before, .. }| {
                 let user = self.manager(manager.user, &manager.key_name).ok()?.user.clone();
                 let spent_before = spent_before.unwrap_or_default();
                 let limit = terms.limit.map(|it| it + spent_before);
-                Some(ApiKey {
-                    name: key_name,
-                    user,
-                    limit,
-                    spent_before,
-                    issue: Some((manager.key_name, terms)),
-                    hash,
-                })
+                let issue = Some((manager.key_name, terms));
+                Some(ApiKey { spent_before, issue, ..ApiKey::of_file(hash, key_name, user, limit) })
             });
         let mut customers = self.0.customers.write();
         match key {
-            Some(key) => customers.insert(hash, key.into()),
+            _ if customers.get(&hash).is_some_and(Option::is_none) => None,
+            Some(key) => customers.insert(hash, Some(key.into())),
             None => customers.remove(&hash),
         };
+    }
+
+    /// The customer's key with this `hash` has been revoked, or has expired.
+    pub(crate) fn end_customer(&self, hash: KeyHash) {
+        self.0.customers.write().insert(hash, None);
     }
 
     /// The user of each key.
@@ -346,7 +354,7 @@ impl LastRead {
         let mut valid = BTreeMap::new();
         let mut problems = Vec::new();
         let mut first_user = None;
-        for Entry { api_key, key_file, name, limit, line } in entries {
+        for Entry { api_key, key_file, name, limit, manages, line } in entries {
             let key_file = path.parent().unwrap_or(path).join(key_file);
             let known =
                 self.identities.get(&key_file).cloned().or_else(|| earlier.remove(&key_file));
@@ -356,7 +364,10 @@ impl LastRead {
                     self.identities.insert(key_file, user.clone());
                     let name = name.unwrap_or_else(|| default_name(&api_key));
                     let hash = hash(&api_key);
-                    valid.insert(hash, ApiKey::of_file(hash, name, user, limit).into());
+                    valid.insert(
+                        hash,
+                        ApiKey::of_file(hash, name, user, limit).managing(manages).into(),
+                    );
                 }
                 Err(error) => problems.push(format!("line {line}: {error}")),
             }
@@ -368,8 +379,8 @@ impl LastRead {
 impl KeySet {
     fn new(valid: BTreeMap<KeyHash, Arc<ApiKey>>) -> Self {
         let users = BTreeSet::from_iter(valid.values().map(|key| key.user.key())).len();
-        let managers = valid.values().filter(|key| key.is_manager());
-        let managers = managers.map(|key| ((key.user.key(), key.name.clone()), key.hash)).collect();
+        let managing = |key: &Arc<ApiKey>| Some(((key.user.key(), key.manager.clone()?), key.hash));
+        let managers = valid.values().filter_map(managing).collect();
         Self { valid, suspended: BTreeMap::new(), managers, users, first_user: None }
     }
 }

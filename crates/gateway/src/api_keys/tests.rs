@@ -215,3 +215,29 @@ fn a_name_that_looks_like_another_is_refused_unless_it_is_meant_exactly() {
         );
     }
 }
+
+#[test]
+fn a_stale_reading_does_not_bring_back_a_customers_key_that_has_ended() {
+    let user = tollgate_wire::new_identity();
+    let maker = ApiKey::of_file(hash("maker"), "maker".into(), user.clone(), None).managing(true);
+    let manager =
+        crate::books::Spender { user: user.key(), key_name: maker.manager.clone().unwrap() };
+    let keys = ApiKeys::from([]);
+    *keys.0.keys.write() = KeySet::new([(maker.hash, maker.into())].into());
+    let customer = Customer {
+        key_name: "ann".into(),
+        manager,
+        created_s: 0,
+        terms: Terms::default(),
+        is_revoked: false,
+        has_expired: false,
+        spent_before: None,
+    };
+    keys.note_customer(hash("ann"), Some(customer.clone()));
+    assert!(keys.find("ann").is_ok());
+    keys.end_customer(hash("ann"));
+    for stale in [None, Some(customer)] {
+        keys.note_customer(hash("ann"), stale);
+        assert_eq!(keys.find("ann").err(), Some(Denial::Unknown));
+    }
+}

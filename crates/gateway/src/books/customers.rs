@@ -106,7 +106,13 @@ pub fn find(db: &dyn Sql, hash: [u8; 32]) -> Result<Option<Customer>> {
         .filter(|it| !it.has_expired))
 }
 
-/// The same, after beginning its limit's present period if that has yet to be done.
+/// Whether there is a key with this hash, and it has been revoked or has expired.
+pub fn has_ended(db: &dyn Sql, hash: [u8; 32]) -> Result<bool> {
+    Ok(db.exists("SELECT 1 FROM customers WHERE hash = ?1", params![hash])?
+        && find(db, hash)?.is_none())
+}
+
+/// The key with this hash, after beginning its limit's present period if that has yet to be done.
 pub fn renew(db: &dyn Sql, hash: [u8; 32]) -> Result<Option<Customer>> {
     if let Some(customer @ Customer { spent_before: None, .. }) = find(db, hash)? {
         let [_, ever] = customer.spending(db)?;

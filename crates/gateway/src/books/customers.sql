@@ -3,7 +3,7 @@ CREATE TABLE IF NOT EXISTS customers (
     hash BLOB PRIMARY KEY,
     -- What its usage is recorded under.
     key_name TEXT NOT NULL UNIQUE,
-    -- The key of the file that has made it.
+    -- The key of the file that has made it, by a hash of its secret.
     user BLOB NOT NULL,
     manager TEXT NOT NULL,
     created_s INTEGER NOT NULL,

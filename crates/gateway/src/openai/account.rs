@@ -139,7 +139,7 @@ pub async fn credits(
 ) -> Result<Json<Value>, ApiError> {
     let key = auth::api_key(&gateway.api_keys, &headers)?;
     let user = key.user.key();
-    if !key.is_manager() {
+    if !key.is_unlimited() {
         let _place = gateway.admit(user)?;
         let spent = gateway.purchase_log.spent(spender(&key)).await?;
         let left = key.limit.map(|limit| limit - spent.min(limit));

@@ -56,6 +56,10 @@ async fn look_up(gateway: &Gateway, secret: &str) -> Result<(), ApiError> {
     if customer.as_ref().is_some_and(|it| it.spent_before.is_none()) {
         customer = gateway.books.write(move |db| customers::renew(db, hash)).await?;
     }
+    // A request that read the books earlier may yet note the key as it was.
+    if customer.is_none() && gateway.books.read(move |db| customers::has_ended(db, hash)).await? {
+        gateway.api_keys.end_customer(hash);
+    }
     gateway.api_keys.note_customer(hash, customer);
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `/v1/keys`, by which a key with no limit makes, lists and revokes keys for its customers; and holding those to their terms.
+//! `/v1/keys`, by which a managing key makes, lists and revokes keys for its customers; and holding those to their terms.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,6 @@ use serde_json::{Value, json};
 use tollgate_protocol::Credits;
 
 use super::error::ApiError;
-use super::payer::spender;
 use super::request::Fields;
 use super::{Gateway, auth, read_body};
 use crate::api_keys::{self, ApiKey};
@@ -49,9 +48,10 @@ pub fn check_model(key: &ApiKey, model: &str) -> Result<(), ApiError> {
 
 fn manager(gateway: &Gateway, headers: &HeaderMap) -> Result<Spender, ApiError> {
     let key = auth::api_key(&gateway.api_keys, headers)?;
-    let message = "only a key in the gateway's API keys file that has no limit can manage keys";
+    let message =
+        "only a key in the gateway's API keys file that has `\"manages\": true` can manage keys";
     let refusal = || ApiError::new(StatusCode::FORBIDDEN, "not_a_manager", message);
-    key.is_manager().then(|| spender(&key)).ok_or_else(refusal)
+    Ok(Spender { user: key.user.key(), key_name: key.manager.clone().ok_or_else(refusal)? })
 }
 
 pub async fn create(
@@ -160,7 +160,7 @@ pub async fn revoke(
         Ok(customers::revoke(db, &manager, &id)?.zip(describe_one(db, &manager, &id)?))
     };
     let (hash, revoked) = gateway.books.write(revoke).await?.ok_or_else(unknown)?;
-    gateway.api_keys.note_customer(hash, None);
+    gateway.api_keys.end_customer(hash);
     Ok(Json(revoked))
 }
 

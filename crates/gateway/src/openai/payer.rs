@@ -141,7 +141,7 @@ impl Payer {
 
     /// A 402. Only a key that could spend the whole balance is told what that is.
     pub fn unfunded(&self, needed: Credits, available: Credits) -> ApiError {
-        ApiError::unfunded(needed, self.key.is_manager().then_some(available))
+        ApiError::unfunded(needed, self.key.is_unlimited().then_some(available))
     }
 
     /// Lowers its share to `credits`.

@@ -1,4 +1,4 @@
-//! The keys that a key with no limit makes for its customers.
+//! The keys that a managing key makes for its customers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
@@ -32,7 +32,7 @@ async fn call(gateway: &Arc<Gateway>, api_key: &str, route: &str, body: Value) -
 
 /// The secret of a new key, and its path.
 async fn make(gateway: &Arc<Gateway>, terms: Value) -> (String, String) {
-    let (status, made) = call(gateway, "free", "POST /v1/keys", terms).await;
+    let (status, made) = call(gateway, "boss", "POST /v1/keys", terms).await;
     assert_eq!(status, 200, "{made}");
     (made["key"].as_str().unwrap().to_owned(), format!("/v1/keys/{}", made["id"].as_str().unwrap()))
 }
@@ -64,11 +64,11 @@ async fn a_customers_limit_rate_and_expiry_hold_across_gateways_and_follow_the_c
         assert_eq!(statuses(&slow).await, [200, 200, 429]);
         assert_eq!(get(&second, &daily, "/v1/usage").await["spent"], PRICE.0 * 2);
         now.fetch_add(day_s + 100, SeqCst);
-        let shown = get(&second, "free", &path).await;
+        let shown = get(&second, "boss", &path).await;
         assert_eq!([&shown["spent"], &shown["spent_ever"]], [0, PRICE.0 * 2 * days]);
     }
     assert_eq!(statuses(&daily).await, [401; 3]);
-    assert_eq!(get(&first, "free", &path).await["status"], "expired");
+    assert_eq!(get(&first, "boss", &path).await["status"], "expired");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -89,7 +89,7 @@ async fn a_customers_key_is_stored_nowhere_manages_nothing_and_ends_with_its_rev
         assert!(!String::from_utf8_lossy(&bytes).contains(&key[6..]));
     }
 
-    assert_eq!(get(&first, "free", "/v1/credits").await["balance"], 71);
+    assert_eq!(get(&first, "boss", "/v1/credits").await["balance"], 71);
     assert_eq!(get(&first, "limited", "/v1/credits").await["balance"], 98);
     assert_eq!(get(&first, &key, "/v1/credits").await["balance"], Value::Null);
     let dear = json!({"model": "tiny", "prompt": [1], "max_tokens": 500});
@@ -98,7 +98,7 @@ async fn a_customers_key_is_stored_nowhere_manages_nothing_and_ends_with_its_rev
 
     let revocation = format!("DELETE {path}");
     for route in ["POST /v1/keys", "GET /v1/keys", &revocation] {
-        for key in ["limited", &key] {
+        for key in ["free", "limited", &key] {
             assert_eq!(call(&first, key, route, json!({})).await.0, 403);
         }
     }
@@ -108,13 +108,16 @@ async fn a_customers_key_is_stored_nowhere_manages_nothing_and_ends_with_its_rev
         json!({"expires_at": 5}),
         json!({"models": ["x"]}),
     ] {
-        assert_eq!(call(&first, "free", "POST /v1/keys", terms).await.0, 400);
+        assert_eq!(call(&first, "boss", "POST /v1/keys", terms).await.0, 400);
     }
-    assert_eq!(call(&first, "free", &revocation, Value::Null).await.1["status"], "revoked");
+    assert_eq!(call(&first, "boss", &revocation, Value::Null).await.1["status"], "revoked");
     assert_eq!(buy(&second, &key, None).await.0, 401);
-    assert_eq!(get(&second, "free", "/v1/keys").await["data"].as_array().unwrap().len(), 2);
+    assert_eq!(get(&second, "boss", "/v1/keys").await["data"].as_array().unwrap().len(), 2);
 
-    write_secret(&square.dir.path().join("keys.json"), r#"{"another": "user.key"}"#);
+    write_secret(
+        &square.dir.path().join("keys.json"),
+        r#"{"another": {"key_file": "user.key", "name": "boss", "manages": true}}"#,
+    );
     assert_eq!(buy(&second, &other, None).await.0, 401);
     assert_eq!(get(&second, "another", "/v1/keys").await["data"], json!([]));
     assert_eq!(call(&second, "another", &revocation, Value::Null).await.0, 404);

@@ -27,7 +27,7 @@ pub fn write_secret(path: &Path, text: &str) {
     std::fs::set_permissions(path, PermissionsExt::from_mode(0o600)).unwrap();
 }
 
-/// One user has two keys. `limited` can pay for three answers and a half.
+/// One user has three keys. `limited` can pay for three answers and a half.
 pub async fn start(square: &Square, user: &Identity) -> Arc<Gateway> {
     start_with(square, user, Duration::from_secs(3)).await
 }
@@ -63,10 +63,11 @@ pub async fn start_on(
 ) -> Arc<Gateway> {
     let dir = square.dir.path();
     _ = tollgate_wire::write_key(&dir.join("user.key"), user);
+    let boss = json!({"key_file": "user.key", "name": "boss", "manages": true});
     let limited = json!({"key_file": "user.key", "name": "=1+\"ci\"", "limit": PRICE.0 * 7 / 2});
     write_secret(
         &dir.join("keys.json"),
-        &json!({"limited": limited, "free": "user.key"}).to_string(),
+        &json!({"limited": limited, "free": "user.key", "boss": boss}).to_string(),
     );
     let config = Config {
         models: vec![square.offered_with(Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap())],
