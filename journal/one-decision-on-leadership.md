@@ -55,8 +55,8 @@ which had not been derived from the thresholds, and both were changed: to 1.7 s 
 
 ## Three more reasons, folded in
 
-Later fixes had added three tasks beside the decision: for [a flush that hangs](hung-flush.md), for [slow flushes](bug-B54-slow-disk-keeps-the-lead.md), and for a blocked port. Each had its own period, back-off and choice of heir, and each could hand over while another did. They are now rules of `decide`, and the judge is about 50 lines shorter.
+Later fixes had added three tasks beside the decision: for [a flush that hangs](hung-flush.md), for [slow flushes](bug-B54-slow-disk-keeps-the-lead.md), and for a blocked port. Each had its own period, back-off and choice of heir, and each could hand over while another did. They are now rules of `decide`, and the judge is a few dozen lines shorter.
 
 - A hang is a slow flush whose time so far is 2 s or more. So both ask the peers, and a hung leader no longer picks an heir whose disk hangs too. A peer that has timed too few flushes or pings counts as taking half a second for each, so it relieves a leader that hangs, and not one that is merely slow.
-- These two, the blocked port and the bare quorum share one rest, which doubles from 4 s to 5 minutes. The heir is the fit peer that has gone longest without an offer. That replaces a rest of a minute for each peer, so an heir that is unfit in a way that it does not show can be tried four more times in the first minute.
+- These two, the blocked port and the bare quorum have one rule for the rest after an offer, which doubles from 4 s to 5 minutes. At first they shared the rest itself. A review found that offers for slow flushes could then keep a hung leader in place for 5 minutes, so each weakness now has its own. The heir is the fit peer that has gone longest without an offer. That replaces a rest of a minute for each peer, so an heir that is unfit in a way that it does not show can be tried four more times in the first minute.
 - A leader that is slow to apply entries keeps its own search, since it may offer the lead to several peers within one stall.

@@ -118,10 +118,11 @@ pub enum Action {
 /// What a leader has, and its heir has not.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Weakness {
-    SlowRules,
     BareQuorum,
     SlowFlushes,
+    HungFlush,
     BlockedPort,
+    SlowRules,
 }
 
 /// All that the decision remembers.
@@ -133,7 +134,8 @@ pub struct Fitness {
     speed: Speed,
     coverage: Coverage,
     flushing: Flushing,
-    offers: Offers,
+    /// For each weakness but the last, so that the rest after a mild one delays no cure of another.
+    offers: [Offers; Weakness::SlowRules as usize],
     failover: Failover,
     election_delay: ElectionDelay,
 }
@@ -165,11 +167,11 @@ impl Fitness {
             },
             coverage: Coverage { due_at: now, followers: ReplicaSet::new(), asked_at: None },
             flushing: Flushing::default(),
-            offers: Offers {
+            offers: std::array::from_fn(|_| Offers {
                 made_at: [None; REPLICAS],
                 rested_at: now,
                 rests: Backoff::new(FIRST_REST, LONGEST_REST),
-            },
+            }),
             failover: Failover::default(),
             election_delay: ElectionDelay::default(),
         }
@@ -198,17 +200,18 @@ impl Fitness {
     }
 
     fn offer_lead(&mut self, cx: &mut Context) -> Option<Action> {
-        if cx.now < self.offers.rested_at {
-            return None;
-        }
         let unblocked = others(cx.id).filter(|&peer| cx.facts.unblocked_peers[peer as usize]);
+        let flushes =
+            if self.flushing.hangs() { Weakness::HungFlush } else { Weakness::SlowFlushes };
         let heirs = [
             (Weakness::BlockedPort, ReplicaSet::from_iter(unblocked)),
-            (Weakness::SlowFlushes, self.flushing.faster_peers(cx).unwrap_or_default()),
+            (flushes, self.flushing.faster_peers(cx).unwrap_or_default()),
             (Weakness::BareQuorum, self.coverage.better_peers(cx).unwrap_or_default()),
         ];
-        let (weakness, heirs) = heirs.into_iter().find(|(_, heirs)| !heirs.is_empty())?;
-        Some(Action::Transfer(self.offers.choose(cx.now, heirs)?, weakness))
+        heirs.into_iter().find_map(|(weakness, heirs)| {
+            let heir = self.offers[weakness as usize].choose(cx.now, heirs)?;
+            Some(Action::Transfer(heir, weakness))
+        })
     }
 
     /// The longest that a claim might wait for this replica's disk.
@@ -374,8 +377,11 @@ struct Offers {
 }
 
 impl Offers {
-    /// The one of `heirs` that has gone longest without an offer.
+    /// The one of `heirs` that has gone longest without an offer. None during a rest.
     fn choose(&mut self, now: Instant, heirs: ReplicaSet) -> Option<ReplicaId> {
+        if now < self.rested_at {
+            return None;
+        }
         let heir = heirs.into_iter().min_by_key(|&peer| self.made_at[peer as usize])?;
         if now > self.rested_at + LONGEST_REST {
             self.rests.reset();
@@ -404,10 +410,13 @@ impl Flushing {
         self.longest = longest.max(self.hang.lasted).max(usual.unwrap_or(UNTIMED));
     }
 
+    /// If nothing commits either, the followers' disks are no better.
+    fn hangs(&self) -> bool {
+        self.hang.lasted >= STALL_TIMEOUT && self.commits.lasted < STALL_TIMEOUT / 2
+    }
+
     fn faster_peers(&mut self, cx: &mut Context) -> Option<ReplicaSet> {
-        // If nothing commits either, the followers' disks are no better.
-        let hangs = self.hang.lasted >= STALL_TIMEOUT && self.commits.lasted < STALL_TIMEOUT / 2;
-        let own = cx.facts.flushes.usual.max(hangs.then_some(self.hang.lasted));
+        let own = cx.facts.flushes.usual.max(self.hangs().then_some(self.hang.lasted));
         let Some(own) = own.filter(|&own| cx.facts.leads && own >= SLOW_FLUSH) else {
             self.ask_at = None;
             return None;

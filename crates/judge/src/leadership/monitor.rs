@@ -226,6 +226,7 @@ async fn act(action: Action, own: &LeaderTransfer) {
             let why = match weakness {
                 Weakness::SlowRules => "it is slower to apply entries; check the disk",
                 Weakness::SlowFlushes => "it is slower to flush payloads; check the disk",
+                Weakness::HungFlush => "a flush of its payloads hangs; check the disk",
                 Weakness::BlockedPort => "log time waits for its port or queue",
                 Weakness::BareQuorum => {
                     "two replicas that the others reach are out of its reach; check its firewall, \

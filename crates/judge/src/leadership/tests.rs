@@ -6,8 +6,8 @@ use tempfile::TempDir;
 use tollgate_wire::REPLICAS;
 
 use super::Monitor;
-use super::fitness::{Facts, Fitness};
-use super::links::{LinkTable, PING_PAUSE};
+use super::fitness::{Action, Facts, Fitness, Weakness};
+use super::links::{Answer, LinkTable, PING_PAUSE};
 use crate::consensus::raft::{VoteStore, Wire};
 use crate::proto::{Succession, Vote};
 use crate::{LocalJudge, ReplicaId};
@@ -51,6 +51,38 @@ fn a_leader_is_gone_once_a_running_follower_has_had_neither_an_answer_nor_a_hear
     assert_eq!(until_gone(MS, 240 * MS), Some(145));
     assert_eq!(until_gone(10_000 * MS, 240 * MS), Some(6), "a pause counts as 25 ms");
     assert_eq!(until_gone(MS, 239 * MS), None);
+}
+
+#[test]
+fn long_rests_after_slow_flushes_delay_no_offer_for_a_hung_flush_or_a_blocked_port() {
+    let mut now = Instant::now();
+    let mut fitness = Fitness::new(0, now);
+    let mut links = LinkTable::default();
+    // How long it takes until the lead is offered for `weakness`. Every peer's disk is quick.
+    let mut wait_for = |weakness, facts| {
+        let began_at = now;
+        loop {
+            now += 100 * MS;
+            let decision = fitness.decide(now, facts, &links);
+            links.keep_answers(&[]);
+            for probe in decision.probes {
+                links.handle_answer(now, probe, Answer::FlushWait(MS));
+            }
+            if matches!(decision.action, Some(Action::Transfer(_, it)) if it == weakness) {
+                return now - began_at;
+            }
+            assert!(now - began_at < 400_000 * MS, "no offer for {weakness:?}");
+        }
+    };
+    let mut slow = Facts { leads: true, ..Facts::default() };
+    slow.flushes.usual = Some(1500 * MS);
+    let rests = Vec::from_iter((0..8).map(|_| wait_for(Weakness::SlowFlushes, slow)));
+    assert!(rests[7] >= 256_000 * MS, "{rests:?}");
+    let mut hung = slow;
+    hung.flushes.awaited = Some(0);
+    assert!(wait_for(Weakness::HungFlush, hung) < 4000 * MS);
+    let blocked = Facts { unblocked_peers: [true; REPLICAS], ..slow };
+    assert_eq!(wait_for(Weakness::BlockedPort, blocked), 100 * MS);
 }
 
 /// The judge, the replica so many `places` after its leader, and its folder.
