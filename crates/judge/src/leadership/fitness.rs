@@ -67,6 +67,10 @@ const MIN_SILENCE: Duration = Duration::from_millis(240);
 const ELECTION_FLUSHES: u32 = 8;
 /// Without this limit, one flush that hung would keep its replica from campaigning for hours.
 const MAX_ELECTION_DELAY: Duration = Duration::from_secs(15);
+/// Raft's random timeouts differ by this much. Over longer round trips they no longer keep candidates apart.
+const ELECTION_JITTER: Duration = Duration::from_millis(200);
+/// Candidates that are further apart go by turns, with at most this long between two.
+const MAX_CANDIDATE_GAP: Duration = Duration::from_millis(400);
 /// How many peers make a quorum with this replica.
 const QUORUM_PEERS: usize = REPLICAS / 2;
 
@@ -227,6 +231,7 @@ impl Fitness {
     /// A vote has just reached the disk, which `took` so long.
     pub fn handle_vote_flush(&mut self, now: Instant, took: Duration) {
         self.election_delay.until = Some(end_of_election(now, took));
+        self.election_delay.turn_at = Some(now + self.id as u32 * self.election_delay.gap);
     }
 
     /// Whether Raft may start the election that it wants. If not, the disk will be timed again.
@@ -235,7 +240,7 @@ impl Fitness {
         if !is_over {
             self.election_delay.refused_at.get_or_insert(now);
         }
-        is_over
+        is_over && self.election_delay.turn_at.is_none_or(|at| at <= now)
     }
 }
 
@@ -533,11 +538,16 @@ struct ElectionDelay {
     until: Option<Instant>,
     /// When Raft was first refused an election since the disk was last timed.
     refused_at: Option<Instant>,
+    /// After a vote, each replica waits this much longer than the one numbered before it. Three distant ones would
+    /// otherwise split their votes again and again.
+    gap: Duration,
+    turn_at: Option<Instant>,
 }
 
 impl ElectionDelay {
     /// One slow flush does not show that the disk is still slow, so a new timing may shorten the delay.
     fn check(&mut self, cx: &mut Context) {
+        self.gap = (3 * cx.links.farthest().saturating_sub(ELECTION_JITTER)).min(MAX_CANDIDATE_GAP);
         let reply = self.refused_at.and_then(|at| cx.ask(cx.id, Question::FlushTime, at));
         if let Some((at, &Answer::FlushTime(took))) = reply {
             self.until = self.until.min(Some(end_of_election(at, took)));

@@ -85,6 +85,21 @@ fn long_rests_after_slow_flushes_delay_no_offer_for_a_hung_flush_or_a_blocked_po
     assert_eq!(wait_for(Weakness::BlockedPort, blocked), 100 * MS);
 }
 
+#[test]
+fn after_a_vote_distant_replicas_campaign_by_turns_and_near_ones_at_once() {
+    let wait_ms = |id, round_trip_ms: u32| {
+        let now = Instant::now();
+        let mut fitness = Fitness::new(id, now);
+        let mut links = LinkTable::default();
+        links.handle_ping(4, Some(round_trip_ms * MS));
+        fitness.decide(now, Facts::default(), &links);
+        fitness.handle_vote_flush(now, Duration::ZERO);
+        (0..2000).find(|&waited_ms| fitness.may_campaign(now + waited_ms * MS))
+    };
+    assert_eq!([0, 1, 3].map(|id| wait_ms(id, 300)), [0, 300, 900].map(Some));
+    assert_eq!(wait_ms(3, 150), Some(0));
+}
+
 /// The judge, the replica so many `places` after its leader, and its folder.
 async fn start(places: ReplicaId) -> (LocalJudge, ReplicaId, TempDir) {
     let directory = TempDir::new().unwrap();
