@@ -51,6 +51,9 @@ async fn lose_two_disks_once_two_others_answer(refill_delay: Duration) {
     let obstacle = bench.nodes[keeper].replica.status().waiting_because.unwrap_or_default();
     assert!(!obstacle.contains("operator salvage"), "a disk that has answered counts as lost");
     sold.unwrap();
+    // A replica that has yet to append that last claim may fetch its payload, which is not among `sales`.
+    let last = bench.nodes.iter().map(|node| node.log.state().last).max().unwrap();
+    until(|| bench.nodes.iter().all(|node| node.log.state().last >= last)).await;
     for node in &bench.nodes {
         node.assert_holds(&sales).await;
     }
