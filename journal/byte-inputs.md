@@ -50,6 +50,15 @@ A name keeps its meaning in a market that has registered it. The manifest does n
 
 ## Speed
 
+A replay of 1,020 + 129 tokens on SmolLM2-1.7B, with its root, in seconds on one thread. The command is the example `replay MODEL 1 1020 129 1` of `model-import`. The two ran by turns, from one development build, on a busy machine. Processor time was within 7% of wall time.
+
+| Precision | Three turns | Median | The roofline's share of it |
+|---|---|--:|--:|
+| `+q8`, the earlier default | 20.3, 19.7, 21.5 | 20.3 | |
+| `+a8` | 11.1, 11.4, 12.5 | 11.4 | 81% |
+
+That is **1.78 times as fast**, and 1.72 to 1.83 turn by turn. The goal was 1.8. Both sides have this section's last two changes, whose gain was not timed. Several threads, long prompts, a quiet machine and `testing/bench/llama_server.py` have no figures yet.
+
 The product alone, in G products a second on one core of a busy machine. Each is the median of about 200 calls, with weights from memory.
 
 | Kernel | 2,048 columns, 96 vectors | 16 vectors |
@@ -70,4 +79,4 @@ Two more changes keep every precision's bits. Gathers were 60% of softmax's time
 
 - **Softmax is not fused with attention's products.** A weight's rounding depends on the sum of all weights, and each of those on the best score, so the same bits take three passes. One pass needs another format of attention.
 - **AMX, NEON and the GPU take `+a8` as 16-bit inputs,** so they do twice the products that they need. On AMX and ARM that is the product of `+rows`, which is quicker than that of blocks. On a GPU it is the product of blocks with every multiplier 1. None could be timed here, and AMX was not run. AVX2 has no exact product of bytes that is quicker.
-- **No H200 could be had,** in four tries. The GPU's kernels for `+a8` have run only emulated.
+- **No H200 could be had,** in five tries. The GPU's kernels for `+a8` have run only emulated.
