@@ -21,7 +21,8 @@ The model check of recovery does not have these messages. The argument above and
 
 ## What is left before it can be applied
 
-- The judge's 25 tests of distance, failover and receipts were run with it, and 24 passed. The other [fails by chance](bug-T14-two-tests-of-recovery-fail-by-chance.md), perhaps more often with the patch. Trace that first.
+- The judge's 25 tests of distance, failover and receipts were run with it, and 24 passed. The other met [a bug that is now fixed](bug-T14-two-tests-of-recovery-fail-by-chance.md). Run it a few hundred times with both.
+- It has been timed only on the paused clock. Run `far-4000` and `far-latch` with it and without.
 - The simulator draws no distance for its random runs, so it hardly runs this code. Let it draw one, and plant a bug that counts two followers.
 - The test of the read has not been seen to fail without its fix, and the test of the count has not been run.
 - Rename the test that [three-signatures](three-signatures.md) cites.
