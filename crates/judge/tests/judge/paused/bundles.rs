@@ -108,3 +108,16 @@ async fn a_follower_that_sends_past_its_windows_loses_its_call_and_leaves_nothin
     assert!(timeout(MOMENT, responses.next()).await.unwrap().unwrap().is_err());
     assert_eq!(leader.reading("queue_depth"), 0);
 }
+
+/// A reply on that call could otherwise tell a peer of a process that it had never heard of.
+#[tokio::test(start_paused = true)]
+async fn an_idle_call_of_pushes_ends_when_its_receiver_stops() {
+    let bench = Bench::new().await;
+    let [sender, receiver, ..] = bench.roles();
+    let push = Request { kind: Some(request::Kind::Push(<_>::default())), ..Request::default() };
+    let pushes = stream::iter([push]).chain(stream::pending()).boxed();
+    let mut responses = receiver.replica.exchange(Caller::Replica(sender.id), pushes);
+    assert!(timeout(MOMENT, responses.next()).await.is_err());
+    receiver.replica.stop();
+    assert!(timeout(MOMENT, responses.next()).await.expect("the call is open").is_none());
+}
