@@ -66,6 +66,10 @@ So the tail fell to a quarter, the limit rose by under a tenth, the storm is unc
   covered went at once, and the rest a flush later. A test that counts entries found that; one that counted flushes had passed.
 - **The storm's bytes are not what its Raft thread costs.** It ran 140 entries a second at 370 ms a second, of which TLS and copying
   were a tenth. So appends by reference to bundles were not built.
+- **Pushing short payloads opened a call that had been rare.** It is idle between claims, and outlived a replica that a test had stopped
+  inside its process. `a_replica_that_was_pushed_while_its_clock_was_ahead_comes_back_with_an_empty_disk` then failed in about a third of
+  its runs, with the successor shut out. Ending the call at a stop cured that in 64 runs of 64. The likely way is that a reply showed a peer the
+  stopped process's later date, but that message was not traced.
 
 ## Two patches
 
@@ -75,10 +79,43 @@ Both are against `e58c68f4`, and the second applies on top of the first.
 Ticks and reads go with a beat's entry, a turn's claims make one entry, and the window of claims follows the distance. On a paused
 clock, 3,000 claims a second then make one flush and at most one and a half entries in 6 ms.
 
-It is not in because the simulator's crowd seed 207 breaks the pace with it, in
+It is not in yet, because the simulator's crowd seed 207 breaks the pace with it, in
 `log_time_does_not_wait_for_a_crowd_whose_goodbyes_were_read_while_nobody_led`. Log time freezes for 9.9 s, of which 4.9 are excused, under
-a leader that has just lost power. The run has eight claims, so there is no beat in it, and the patch only shifts the schedule.
+a leader that has just lost power. The run has eight claims, so there is no beat in it, and the patch only shifts the schedule. The seed passes without it.
 
 [bundles-framed-links.patch](bundles-framed-links.patch) carries all calls between replicas but snapshots and refills on plain frames, with one
 task for each connection, and reads 128 KiB at a time where TLS asks for 4. It adds about 780 lines, and gRPC must stay for the operator and
 for telling releases apart. Its unit tests and the fault tests on real processes have not been run, and it has no fuzz target.
+
+Three runs each on a quiet 32-core machine, built with `CARGO_PROFILE_RELEASE_LTO=false`, with parties on frames. The load is 12 s of
+`watchers-4000`. Processor time is the kernel's count for 5 s of it, with `perf` sampling the two replicas shown.
+
+| | `e58c68f4` | With the beat | With framed links too |
+|---|--:|--:|--:|
+| Entries a second | 332, 325, 313 | 150, 147, 148 | 148, 148, 148 |
+| The leader's cores | 1.35, 1.39, 1.42 | 1.03, 1.01, 0.95 | 0.95, 1.02, 1.01 |
+| Its `consensus` thread, ms a second | 614, 628, 629 | 427, 421, 403 | 362, 380, 383 |
+| One follower's cores | 1.26, 1.30, 1.33 | 1.10, 1.09, 1.05 | 1.04, 1.12, 1.27 |
+| Receipt p50, ms | 19.1, 19.5, 20.4 | 22.4, 21.9, 21.2 | 21.6, 22.4, 22.0 |
+| Its p99 | 55, 43, 51 | 50, 42, 49 | 48, 38, 52 |
+| The shortened `storm-brief`: verdict p99, s | 1.15, 1.39, 1.17 | Not run | 1.41, 1.25, 1.20 |
+| Its median purchase, ms | 22.8, 23.3, 23.0 | Not run | 23.3, 21.1, 20.6 |
+
+**The beat saves the leader 28% and a follower 17%, for 2 ms more at the median, and should go in next.** Framed links save a tenth of one
+thread, which is within the noise of a whole replica. That does not pay for a second transport.
+
+## What stands in the way
+
+The goal is 0.8 cores at 2,300 claims a second, and both patches leave 1.0 to 1.1. With them, in ms a second:
+
+| Threads | Leader | Follower | Mostly |
+|---|--:|--:|---|
+| `consensus` | 362 | 227 | Switching, Tokio and sockets: two thirds. The leader's still wakes 2,100 times a second, or 14 times for each entry |
+| `checks` | 278 | 296 | Signatures, nearly half, and hashing, a fifth |
+| `parties` | 83 | 306 | Switching and sockets. A follower's wakes 2,000 times a second, since the port reads each claim as it comes |
+| Flushes of payloads and of the log | 133 | 88 | |
+| `rules` | 63 | 63 | |
+
+So the cost is wake-ups, and not the encoding of messages. What is left to try is fewer of them: a port that reads on the beat, receipts'
+signatures sent only to the replicas that took the entry's claims, and news of a commit in the same message as the fates. A purchase at a quiet
+judge takes 21 ms against a goal of 9, with or without a beat, and where its receipt's 11 ms go has not been traced.
