@@ -73,7 +73,7 @@ So the tail fell to a quarter, the limit rose by under a tenth, the storm is unc
 
 ## Two patches
 
-Both are against `e58c68f4`, and the second applies on top of the first.
+The first applies to `f8baba72`, and the second on top of it. They were last built and measured on `e58c68f4`.
 
 [bundles-beat.patch](bundles-beat.patch) lets the beat follow the rate of claims in the log: none up to 500 a second, and 6 ms from 2,000.
 Ticks and reads go with a beat's entry, a turn's claims make one entry, and the window of claims follows the distance. On a paused
