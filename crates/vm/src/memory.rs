@@ -23,11 +23,7 @@ pub(crate) struct Sizes([usize; Segment::ALL.len()]);
 
 impl Sizes {
     pub fn new(depths: Depths) -> Self {
-        let mut sizes = [0; _];
-        for segment in Segment::ALL {
-            sizes[segment.index()] = LEAF_BYTES << depths.of(segment);
-        }
-        Self(sizes)
+        Self(Segment::ALL.map(|segment| LEAF_BYTES << depths.of(segment)))
     }
 }
 

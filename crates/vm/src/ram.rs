@@ -50,11 +50,6 @@ impl Ram {
         &mut self.get_mut(segment)[..bytes]
     }
 
-    /// Has the next timeline that [follows](Timeline::follow) it compare all of it.
-    pub(crate) fn mark_all(&mut self) {
-        self.marks = [Marks::ALL; _];
-    }
-
     /// The leaves to write into `other` to make it like this one, as far as it reaches.
     pub fn differences(&self, other: &Self) -> Vec<(Segment, usize, Leaf)> {
         let within = |segment: Segment| {
@@ -96,17 +91,16 @@ impl Marks {
     }
 }
 
-/// A run's memory at a series of moments within one position, whose roots are hashed together. Each moment
-/// costs only what has changed since the last, so it pays to keep a timeline for the rest of a move.
+/// A run's memory at a series of moments within one position, whose roots are hashed together.
 #[derive(Debug)]
-pub struct Timeline {
+pub struct Timeline<'a> {
     model: Root,
-    histories: [History; OWN.len()],
+    histories: [History<'a>; OWN.len()],
 }
 
-impl Timeline {
+impl<'a> Timeline<'a> {
     /// A timeline of no moments. The cache starts with the first `rows` nodes of `cache`'s floor.
-    pub fn new(image: &Image, cache: &Tree, rows: usize) -> Self {
+    pub fn new(image: &Image, cache: &'a Tree, rows: usize) -> Self {
         let histories = OWN.map(|segment| match segment {
             Segment::Cache => History::after(cache, rows),
             _ => History::new(image.depths.of(segment)),
@@ -119,8 +113,7 @@ impl Timeline {
         self.histories.iter_mut().zip(OWN).for_each(|(history, of)| history.record(ram.get(of)));
     }
 
-    /// [`Self::record`] for a RAM whose every change since the last moment has left a mark, and that nothing
-    /// else follows.
+    /// [`Self::record`] for a RAM that is followed from moment to moment, and by nothing else.
     pub fn follow(&mut self, ram: &mut Ram) {
         for (history, of) in self.histories.iter_mut().zip(OWN) {
             let marks = std::mem::take(&mut ram.marks[of.index()]);
@@ -132,12 +125,12 @@ impl Timeline {
         }
     }
 
-    /// The root of the memory at each moment since roots were last taken.
-    pub fn take_roots(&mut self) -> Vec<Root> {
-        MemoryRoots::root_of_each(&self.take_memories())
+    /// The root of the memory at each moment.
+    pub fn roots(&self) -> Vec<Root> {
+        MemoryRoots::root_of_each(&self.memories())
     }
 
-    /// The RAM as it was at one `moment` of those whose roots have just been taken.
+    /// The RAM as it was at one `moment`.
     pub fn ram_at(&self, moment: usize) -> Ram {
         let mut ram = Ram::default();
         for (history, of) in self.histories.iter().zip(OWN) {
@@ -146,14 +139,9 @@ impl Timeline {
         ram
     }
 
-    /// The memory that it holds.
-    pub fn bytes(&self) -> usize {
-        self.histories.iter().map(History::bytes).sum()
-    }
-
-    pub(crate) fn take_memories(&mut self) -> Vec<MemoryRoots> {
+    pub(crate) fn memories(&self) -> Vec<MemoryRoots> {
         let [prompt, header, output, cache, scratch] =
-            History::take_roots(self.histories.each_mut());
+            History::roots_of_each(self.histories.each_ref());
         let memory = |at: usize| MemoryRoots {
             model: self.model,
             prompt: prompt[at],
@@ -165,7 +153,7 @@ impl Timeline {
         (0..header.len()).map(memory).collect()
     }
 
-    pub(crate) fn history(&self, segment: Segment) -> &History {
+    pub(crate) fn history(&self, segment: Segment) -> &History<'a> {
         &self.histories[segment.index() - OWN[0].index()]
     }
 }

@@ -4,8 +4,6 @@
 //! only two nodes of a layer touch it. So the first walk notes what those nodes wrote, which is about as
 //! much as three rows of the cache, and later walks copy that in their place.
 
-use std::ops::ControlFlow;
-
 use tollgate_vm::NodeIndex;
 
 use super::Replay;
@@ -31,13 +29,12 @@ impl Focus {
 }
 
 impl Replay {
-    /// Shows `visit` each of `nodes`, which are ascending boundaries of a `position` that has been reached,
-    /// until it has seen enough.
+    /// Shows `visit` each of `nodes`, which are ascending boundaries of a `position` that has been reached.
     pub(super) fn walk(
         &mut self,
         position: usize,
         nodes: &[NodeIndex],
-        mut visit: impl FnMut(&Record, &Boundary) -> ControlFlow<()>,
+        mut visit: impl FnMut(&Record, &Boundary),
     ) {
         let model = self.record.engine.model().clone();
         let known = self.focus.as_ref().filter(|focus| focus.position == position);
@@ -48,14 +45,12 @@ impl Replay {
         let noted_by = at.next.0 + last_use.map_or(0, |last| last as u32 + 1);
         let is_noting = known.is_none() && nodes.last().is_some_and(|&last| last > at.next);
         let (mut changes, mut uses) = (Vec::new(), 0);
-        let mut nodes = nodes;
+        let mut nodes = nodes.iter().peekable();
         loop {
-            while let [node, later @ ..] = nodes
-                && *node == at.next
-            {
-                nodes = if visit(&self.record, &at).is_continue() { later } else { &[] };
+            while nodes.next_if_eq(&&at.next).is_some() {
+                visit(&self.record, &at);
             }
-            if nodes.is_empty() && !(is_noting && at.next.0 < noted_by) {
+            if nodes.peek().is_none() && !(is_noting && at.next.0 < noted_by) {
                 break;
             }
             let Record { engine, run, .. } = &mut self.record;

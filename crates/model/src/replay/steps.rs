@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 
 use bytemuck::cast_slice;
 use tollgate_merkle::{LEAF_BYTES, Leaf, Root, leaf_at};
@@ -103,9 +102,9 @@ impl Replay {
         let checkpoint = self.machine_before(node, start);
         let mut prover = self.checkpoint.insert(checkpoint).prover.clone();
         let rows = self.gather(node);
-        let mut timeline = self.take_timeline(node);
         let _core = self.record.engine.occupy_core();
-        prover.roots_after(&mut timeline, legs(self.gathered(rows), start, steps))
+        let rom = self.gathered(rows);
+        prover.roots_after(rom, legs(rom, start, steps))
     }
 
     /// [`Self::agreed_nodes`], for its roots at `steps` of `node`. It runs from `start` to a little beyond
@@ -122,12 +121,10 @@ impl Replay {
     ) -> usize {
         let mut prover = self.machine_before(node, start).prover;
         let rows = self.gather(node);
-        let mut timeline = self.take_timeline(node);
         let core = self.record.engine.occupy_core();
-        let legs = legs(self.gathered(rows), start, steps);
-        let agreed = prover.run_while_agreed(&mut timeline, legs, agreeing);
+        let rom = self.gathered(rows);
+        let agreed = prover.run_while_agreed(rom, legs(rom, start, steps), agreeing);
         drop(core);
-        self.leave_timeline(node, timeline);
         let step = steps[..agreed].last().map_or(start, |step| step.0);
         self.checkpoint = Some(Checkpoint { node, step, prover });
         agreed
@@ -166,7 +163,8 @@ impl Replay {
 
     /// Gathers what `node` reads of the earlier rows, and says how many those are.
     fn gather(&mut self, node: NodeIndex) -> usize {
-        let rows = self.position_reached(node);
+        let boundary = self.record.reach_node(node);
+        let rows = self.model().shape().node(boundary).position;
         if self.earlier.node != Some(node) {
             let leaves = self.model().cache_layout().layer_bytes / LEAF_BYTES;
             self.earlier = self.layer_read_by(node).map_or_else(Earlier::default, |layer| {
@@ -207,7 +205,6 @@ impl Replay {
             let (boundary, mut ram) = (self.record.reach_node(node), Ram::default());
             self.walk(self.model().shape().node(boundary).position, &[boundary], |record, at| {
                 at.write(record.engine.model(), &record.run, &mut ram);
-                ControlFlow::Continue(())
             });
             Checkpoint::entering(node, ram)
         });
