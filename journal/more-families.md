@@ -50,3 +50,7 @@ Naming a product's result in the VM's routine freed two registers one line earli
 - **Gemma 4** has heads of 256 and 512 in one model, so the cache's rows and the routines need a shape for each kind of layer. Padding every head to 512 would double the cache, and no GPU kernel has that size.
 - **Capped logits** are not built, since only Gemma 2 and 4 use them, and both need more. The sigmoid's table would be off by up to 0.06 in a logit, so they need one with interpolation.
 - **MiniMax M2** needs only a norm across all heads. GGUF files of the new families need their keys and names.
+
+## Vectors that are left out
+
+The test against llama.cpp's vectors skips three of Qwen 3.5's that are not in NFC, and does not hold `gpt-4o` or `deepseek-v3` to them. Recorded tokens stand in. Nobody else has confirmed that this is as strict.

@@ -25,7 +25,9 @@ A profile of the storm gave the parties 12.5 processor-seconds, of which the gam
 
 ## What changed in a game
 
-A history of versions now keeps its nodes. So a pick hashes eight or sixteen roots at a time and stops at the first false one, and the dissection goes on from what the pick has hashed. No root changed: a hash of all the moves of 600 games is the same before and after.
+**This change is reverted** (`2a29b04c`). It took a game in attention to 897 KB beside a cache of 16 MB, and `a_game_in_attention_at_the_end_of_a_long_answer_takes_no_second_cache` allows 819. It can return once it fits.
+
+With it, a history of versions keeps its nodes. So a pick hashes eight or sixteen roots at a time and stops at the first false one, and the dissection goes on from what the pick has hashed. No root changed: a hash of all the moves of 600 games is the same before and after.
 
 600 games of the storm's lengths, a round at a time so that traces are cold. Release builds ran side by side on a crowded EPYC with AVX-512, three runs each.
 
