@@ -51,4 +51,14 @@ To keep the empty database for the next transfer would be quicker, but would cur
 **Test.** `a_follower_that_is_slow_to_begin_every_transfer_gets_its_snapshot`. In the tester's case the follower now serves after 53 s, or 78 s with two replicas down, in one run each.
 
 **Cost.** The first transfers are still wasted, and each leader counts for itself. A hung follower now holds up to a whole retention more of a quiet judge's log, as it already did of a busy one's.
-A follower that pauses for as long as a whole retention takes to write is still given up every time; a longer retention cures that.
+A follower that paused for as long as a whole retention takes to write was still given up every time.
+
+## A pause of a whole retention
+
+**How it showed.** `a_flipped_bit_in_any_file_stops_the_replica_or_does_no_harm` failed on a starved machine. A follower began a snapshot every 10 s for a minute, and refused none. Only the end of its log was kept, so the cause is by reading: that test keeps 1 MiB of log, which lasts under 3 s, and making the empty database took longer.
+
+**Fix.** A transfer that is outgrown lets go of the log, and goes on. The leader notes the longest pause that the follower came out of, and keeps the log for twice as long the next time, up to a minute. That was the rule for installs already, so one rule now covers both. A hung follower ends no pause, and gains nothing.
+
+**Not chosen.** To double the second after each stall lets a hung follower hold 20 s of log, which is what the first fix had to prevent. To have the follower report its pauses needs a new field, and says no more.
+
+**Test.** `a_follower_that_begins_each_snapshot_after_a_whole_retention_catches_up`.

@@ -2,9 +2,10 @@
 //!
 //! Nothing is purged after the [anchor](crate::host::Anchor), so the leader has a new one made in time.
 //!
-//! Nothing is purged that a follower is being sent. So one that hangs, or is too slow, must be given
-//! up on, or its leader's disk would fill, and then the next leader's.
+//! Nothing is purged that a follower is being sent. So one that hangs, or is too slow, must lose its hold
+//! on the log, or its leader's disk would fill, and then the next leader's.
 
+use std::future::pending;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::encode;
 use tollgate_wire::{Backoff, REPLICAS};
 
@@ -30,9 +31,9 @@ const KEPT_AFTER: Duration = Duration::from_secs(2);
 /// How long a follower may at first go without taking a part of its snapshot. The whole transfer
 /// may take any time.
 const STALLED_TRANSFER: Duration = Duration::from_secs(20);
-/// A stalled transfer gets only this long if a whole retention's worth of log is written meanwhile.
+/// A stalled transfer keeps the log only this long if a whole retention's worth of log is written meanwhile.
 const COSTLY_STALL: Duration = Duration::from_secs(1);
-/// The most that a follower gains by having been slow to install its last snapshot.
+/// The most that a follower gains by having paused in its last snapshot.
 const LONGEST_GRACE: Duration = Duration::from_secs(60);
 /// The range of the pause after a failed snapshot, which doubles with each failure.
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
@@ -52,8 +53,8 @@ const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Transfers {
     indexes: Arc<Mutex<Vec<Weak<u64>>>>,
     wanted: watch::Sender<Purge>,
-    /// How long each follower took to install its last snapshot, once it had been sent.
-    install_times: Arc<Mutex<[Duration; REPLICAS]>>,
+    /// The longest pause that each follower came out of in its last snapshot. The install is one.
+    longest_pauses: Arc<Mutex<[Duration; REPLICAS]>>,
     /// How often each follower has run out of time since its last install. Each doubles the time.
     ///
     /// A slow disk is as slow at the next try, and looks like a hung one until it has finished.
@@ -63,6 +64,26 @@ pub struct Transfers {
     /// A follower needs rows that its peers have hashed.
     pub hash_wanted: Arc<Notify>,
     pub catch_ups: CatchUps,
+}
+
+/// How far a snapshot has gone.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    moved_at: Instant,
+    longest_pause: Duration,
+    is_sent: bool,
+}
+
+impl Progress {
+    pub fn begin() -> Self {
+        Self { moved_at: Instant::now(), longest_pause: Duration::ZERO, is_sent: false }
+    }
+
+    /// The follower has taken a part, or has installed them all.
+    pub fn handle_move(&mut self, is_sent: bool) {
+        let longest_pause = self.longest_pause.max(self.moved_at.elapsed());
+        *self = Self { moved_at: Instant::now(), longest_pause, is_sent };
+    }
 }
 
 /// The purge that the retention calls for.
@@ -81,22 +102,42 @@ impl Transfers {
         kept
     }
 
-    /// Runs `transfer`, and keeps the entries that it needs meanwhile. Returns None if it reports
-    /// no `progress` for too long, and its `grace` runs out too.
+    /// Runs `transfer`, and keeps the entries that it needs until it stalls. It goes on without them, since
+    /// only a pause that has ended tells a slow follower from a hung one. Returns None if the follower
+    /// takes no part for too long.
     pub async fn keep_during<T>(
         &self,
         follower: ReplicaId,
         kept: Arc<u64>,
         halt: &Halt,
-        progress: &Notify,
-        grace: impl FnOnce() -> Duration,
+        progress: watch::Receiver<Progress>,
         transfer: impl Future<Output = T>,
     ) -> Option<T> {
+        let limit = STALLED_TRANSFER * 2u32.saturating_pow(self.stalls.lock()[follower as usize]);
+        let grace = LONGEST_GRACE.min(2 * self.longest_pauses.lock()[follower as usize]);
+        let mut kept = Some(kept);
+        let release = async {
+            self.stall(progress.clone(), limit, grace).await;
+            kept = None;
+            pending().await
+        };
+        let silence = async {
+            let mut progress = progress.clone();
+            while let Ok(Ok(())) = timeout(limit, progress.changed()).await {}
+            // To begin again would not hasten an install.
+            if progress.borrow().is_sent {
+                pending().await
+            }
+            self.stalls.lock()[follower as usize] += 1;
+        };
         let outcome = tokio::select! {
             biased;
-            outcome = transfer => outcome,
-            () = self.stall(follower, progress).then(|()| sleep(grace())) => return None,
+            outcome = transfer => Some(outcome),
+            () = silence => None,
+            never = release => never,
         };
+        self.longest_pauses.lock()[follower as usize] = progress.borrow().longest_pause;
+        let outcome = outcome?;
         halt.spawn(async move {
             sleep(KEPT_AFTER).await;
             drop(kept);
@@ -104,16 +145,12 @@ impl Transfers {
         Some(outcome)
     }
 
-    /// An install shows no progress, so only one that has ended tells a slow follower from a hung one.
-    pub fn install_grace(&self, follower: ReplicaId) -> Duration {
-        LONGEST_GRACE.min(2 * self.install_times.lock()[follower as usize])
-    }
-
     /// How long to wait before another snapshot. Each has every replica read its whole state.
     pub fn backoff_after(&self, follower: ReplicaId, is_installed: bool) -> Duration {
         let backoff = &mut self.backoffs.lock()[follower as usize];
         if is_installed {
             *backoff = None;
+            self.stalls.lock()[follower as usize] = 0;
             return Duration::ZERO;
         }
         backoff.get_or_insert(Backoff::new(FIRST_BACKOFF, LONGEST_BACKOFF)).next_wait()
@@ -124,13 +161,13 @@ impl Transfers {
         self.backoffs.lock()[follower as usize].is_some()
     }
 
-    pub fn handle_install(&self, follower: ReplicaId, took: Duration) {
-        self.install_times.lock()[follower as usize] = took;
-        self.stalls.lock()[follower as usize] = 0;
-    }
-
-    async fn stall(&self, follower: ReplicaId, progress: &Notify) {
-        let limit = STALLED_TRANSFER * 2u32.saturating_pow(self.stalls.lock()[follower as usize]);
+    /// Ends `grace` after a pause has lasted for `limit`, or for a whole retention's worth of log.
+    async fn stall(
+        &self,
+        mut progress: watch::Receiver<Progress>,
+        limit: Duration,
+        grace: Duration,
+    ) {
         let mut wanted = self.wanted.subscribe();
         loop {
             let began = wanted.borrow().last;
@@ -140,11 +177,8 @@ impl Transfers {
             };
             tokio::select! {
                 biased;
-                () = progress.notified() => {}
-                outcome = timeout(limit, outgrown) => {
-                    self.stalls.lock()[follower as usize] += u32::from(outcome.is_err());
-                    return;
-                }
+                Ok(()) = progress.changed() => {}
+                () = timeout(limit, outgrown).then(|_| sleep(grace)) => return,
             }
         }
     }

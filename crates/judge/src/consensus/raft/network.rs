@@ -3,8 +3,8 @@
 mod catch_up;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -21,12 +21,12 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::applier::SnapshotData;
 use super::choosing::Chooser;
-use super::compaction::Transfers;
+use super::compaction::{Progress, Transfers};
 use super::convert::{Wire, log_id};
 use super::heartbeats::HeartbeatCall;
 use super::piggyback::piggyback;
@@ -275,35 +275,28 @@ impl Connection {
         let position = Some(log_id(export.position).encode());
         let end = snapshot_part::End { vote: Some(vote.encode()), position };
         let Connector { peers, cpu, transfers, halt, .. } = self.via.clone();
-        let sending = Arc::<Sending>::default();
+        let (progress, progressed) = watch::channel(Progress::begin());
         let parts = snapshot::parts(export, end, cpu, halt.clone()).map({
-            let sending = sending.clone();
+            let progress = progress.clone();
             let catch_ups = transfers.catch_ups.clone();
             let peer = self.peer;
             move |part| {
                 catch_ups.handle_gain(peer);
-                sending.progress.notify_one();
-                if part.end.is_some() {
-                    sending.done_at.get_or_init(Instant::now);
-                }
+                progress.send_modify(|it| it.handle_move(part.end.is_some()));
                 let position = Some(log_id(entry).encode());
                 request::Kind::Snapshot(proto::SnapshotPart { position, anchor_digest, ..part })
             }
         });
         let mut responses = peers.exchange(self.peer, Link::Bulk, parts);
-        let (Sending { progress, done_at }, peer) = (&*sending, self.peer);
-        let grace = || done_at.get().map(|_| transfers.install_grace(peer)).unwrap_or_default();
-        let transfer = transfers.keep_during(peer, kept, &halt, progress, grace, responses.next());
-        let response = match transfer.await {
-            Some(response) => response,
-            // To begin again would not hasten an install, and this holds nothing any more.
-            None if done_at.get().is_some() => responses.next().await,
-            None => return Err(io::Error::other("it takes no more of its snapshot")),
+        let install = async {
+            let answer = responses.next().await.ok_or_else(unexpected)??;
+            let response::Kind::Installed(theirs) = answer else { return Err(unexpected()) };
+            progress.send_modify(|it| it.handle_move(true));
+            Ok(theirs)
         };
-        let response::Kind::Installed(theirs) = response.ok_or_else(unexpected)?? else {
-            return Err(unexpected());
-        };
-        done_at.get().inspect(|done_at| transfers.handle_install(peer, done_at.elapsed()));
+        let theirs = transfers.keep_during(self.peer, kept, &halt, progressed, install).await;
+        let theirs =
+            theirs.ok_or_else(|| io::Error::other("it takes no more of its snapshot"))??;
         match Wire::decode(theirs)? {
             theirs if theirs > vote && is_made_up(self.via.chooser.id, &theirs) => {
                 Err(unexpected())
@@ -311,13 +304,6 @@ impl Connection {
             theirs => Ok(SnapshotResponse::new(theirs)),
         }
     }
-}
-
-/// How far a snapshot has been read.
-#[derive(Default)]
-struct Sending {
-    progress: Notify,
-    done_at: OnceLock<Instant>,
 }
 
 impl NetTransferLeader<Types> for Connection {

@@ -243,6 +243,17 @@ async fn a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up
     assert!(leader.now().since(slow.now()) < 1000, "it is sent snapshots for ever");
 }
 
+/// A slow disk takes that long to make the empty store into which the rows go.
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_begins_each_snapshot_after_a_whole_retention_catches_up() {
+    let bench = Bench::new().await;
+    let [leader, slow, ..] = bench.roles();
+    install_slowly(&bench, leader, slow, Duration::ZERO).await;
+    bench.lose(|it| it.link == Link::Bulk && it.called_at.elapsed() < 18 * SECOND);
+    sleep(60 * SECOND).await;
+    assert!(leader.now().since(slow.now()) < 1000, "each transfer is given up");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_was_very_slow_to_install_does_not_hold_the_log_for_twice_as_long() {
     let bench = Bench::new().await;
