@@ -77,3 +77,19 @@ The guess that `dev` was slow to rebuild was wrong for so small an edit. `quick`
 - **Two cores need over three hours,** by the sum above. Their stages take turns. That path was tried only on a toy workspace.
 
 A run on an idle machine at `b51e46ff` took 894 s. It too failed one test by chance, which was [a bug of the tracker](bug-T13-a-pick-out-of-order.md).
+
+## The searches no longer run beside tests with deadlines
+
+A run on a host that was taking much of the machine's processor failed five tests, and took 1,980 s. The same tests had passed an hour before.
+
+| | The run that passed them | The one that failed |
+|---|--:|--:|
+| `processes`: seconds, and seconds of processor | 480; 3,411 | 1,100; 5,616 |
+| `libraries` | 499; 4,049 | 1,117; 6,352 |
+| `workloads`, which ran after both | 180; 459 | 181; 468 |
+
+Two fault tests need 33 claims a second from 16 writers, who each wait for a receipt. Alone they get about 230. Ten at once on nine cores got about 90, since each takes 2.3 cores and every hop of a claim then waits for one. A third test met [a real bug](bug-C5-hung-follower-holds-the-log.md#a-pause-of-a-whole-retention).
+
+So a fault test now counts as two of its group's threads, and the searches start when the groups with deadlines have ended. Idle priority had not made them free: they fill the other half of each core, and a host that shares out processor by machines charges them to the tests. That last is a guess. No test's limit changed.
+
+The first guess was the disk. Flushes took 0.4 ms at the median under a load of 200, and the test was no quicker with its files in memory.

@@ -9,10 +9,10 @@ mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0
 # A smaller machine runs one stage at a time, on all of its cores.
 has_cores_to_share=$((${#cores[@]} >= 16))
 
-# A lane is a range of the cores, in 32nds. `searches` overlaps other lanes, and gets only the time
-# that they leave idle. `beside` is for stages that are small, or that end about when the build does.
+# A lane is a range of the cores, in 32nds. `beside` is for stages that are small, or that end about when
+# the build does. `searches` fill every core, so they start once the tests with deadlines have ended.
 declare -A lanes=([deadlines]='0 8' [processes]='8 17' [libraries]='17 28' [counting]='28 29'
-    [rules]='29 32' [searches]='8 32' [beside]='8 32' [all]='0 32')
+    [rules]='29 32' [searches]='0 32' [beside]='8 32' [all]='0 32')
 
 # cores_of LANE: prints the lane's cores, one a line.
 cores_of() {
@@ -28,17 +28,14 @@ logged() {
 }
 
 # stage NAME LANE COMMAND...: runs the command in the background, and prints its result and time.
-# The stages of one lane take turns, except in `beside`.
+# The stages of one lane take turns, except in `beside` and `searches`.
 stage() {
     local name=$1 lane=$2 lock=$2
-    [[ $lane != beside ]] || lock=$name
+    [[ $lane != beside && $lane != searches ]] || lock=$name
     ((has_cores_to_share)) || lock=all
     (
         flock 9
         taskset --pid --cpu-list "$(cores_of "$lane" | paste -sd,)" $BASHPID >/dev/null
-        if ((has_cores_to_share)) && [[ $lane == searches ]]; then
-            chrt --idle --pid 0 $BASHPID
-        fi
         # Bash ignores `set -e` inside a condition, so the command must not run in one.
         set +e
         TIMEFORMAT=%0R\ %0U\ %0S
