@@ -79,7 +79,7 @@ The price of starting volunteers from the top is a second game's windows for a c
 
 ## Planted mistakes
 
-`crates/game-tree/planted/catch.sh` plants 37 mistakes, one at a time, and the searches catch each. Among them are assertions keyed by interval, a last segment that inherits nothing, backups that are not counted, and enrolment that stays open.
+`testing/planted game-tree` plants 37 mistakes, one at a time, and the searches catch each. Among them are assertions keyed by interval, a last segment that inherits nothing, backups that are not counted, and enrolment that stays open.
 
 The first run missed three, and each was a gap in the check. The frontier's model took an honest seat's refused report for a dead end, and not for a loss. No scene had a seat leave after passing an answer.
 And no game with moves out of turn was long enough for one to cost the server anything.

@@ -76,7 +76,7 @@ That run itself failed, with 12 forfeits by honest watchers, at a load of over 1
 
 ## Altered replicas
 
-`crates/mirror/planted/catch.sh` builds replicas that break the rules, and runs them beside an honest mirror. `tollgate verify` accepted each file.
+`testing/planted mirror` builds replicas that break the rules, and runs them beside an honest mirror. `tollgate verify` accepted each file.
 
 | Alteration | Who | The mirror | Evidence |
 |---|---|---|--:|

@@ -1,6 +1,6 @@
 //! Makes runs until one breaks a promise: `hunt KIND RUNS THREADS [SEED]`. The kind may be `any`.
 //!
-//! It is `tollgate sim --stop-early`, in a fraction of the time to build. `planted/catch.sh` builds
+//! It is `tollgate sim --stop-early`, in a fraction of the time to build. `testing/planted` builds
 //! it once for each bug.
 
 use std::error::Error;

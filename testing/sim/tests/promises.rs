@@ -1,4 +1,4 @@
-//! The market, held to its promises. `planted/catch.sh` shows that these checks can fail.
+//! The market, held to its promises. `testing/planted` shows that these checks can fail.
 
 use std::num::NonZeroUsize;
 

@@ -1,29 +1,12 @@
 #!/usr/bin/env bash
-# Shows that a mirror catches real replicas whose code has been altered. Builds the altered release in a
-# scratch copy of the source, and runs a local cluster of it beside an honest mirror.
-#
-#     crates/mirror/planted/catch.sh HONEST_BINARY
-#     crates/mirror/planted/catch.sh --check       only that the patch still applies; builds nothing
+# deviations.sh HONEST ALTERED: runs a local cluster of the altered binary beside an honest mirror, which
+# must catch each deviation. `testing/planted mirror` builds both.
 #
 # A rollback and a fork need no altered code, and are in crates/tollgate/tests/market/mirrors.rs.
 set -euo pipefail
-planted=$(cd "$(dirname "$0")" && pwd)
-root=$(cd "$planted/../../.." && pwd)
-export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target/planted}
-git -C "$root" apply --check "$planted/deviant-replica.patch"
-[[ $1 != --check ]] || exit 0
-
-honest=$(realpath "$1")
+honest=$1 altered=$2
 scratch=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$scratch"' EXIT
-git -C "$root" ls-files -z | tar -C "$root" --null -T - -c | tar -C "$scratch" -xm
-cd "$scratch"
-# Or git might take a directory above for the root, and pass over every file in the patch.
-git init --quiet
-git apply "$planted/deviant-replica.patch"
-cargo build --quiet -p tollgate
-altered=$scratch/altered
-cp "$CARGO_TARGET_DIR/debug/tollgate" "$altered"
 
 # Prints a Python expression of `it`, which is the JSON on stdin.
 pick() { python3 -c "import json, sys; it = json.load(sys.stdin); print($1)"; }
