@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tollgate_durable::Readers;
 
 /// All that `tollgate up` has started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,9 +129,7 @@ impl Roster {
     /// Writes it for its owner's eyes only, and all at once: scripts take its appearance to mean
     /// that the cluster is ready.
     pub fn write(&self, path: &Path) -> anyhow::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        serde_json::to_writer_pretty(&mut file, self)?;
-        file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(())
+        tollgate_durable::replace(path, Readers::Owner, &serde_json::to_vec_pretty(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }

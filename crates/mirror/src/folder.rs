@@ -92,8 +92,7 @@ impl Write for FileDraft {
 impl Draft for FileDraft {
     fn commit(self: Box<Self>) -> io::Result<()> {
         let Self { file, path } = *self;
-        file.into_inner()?.sync_all()?;
-        fs::rename(path.with_added_extension("draft"), &path)?;
-        File::open(path.parent().expect("it is in a directory"))?.sync_all()
+        file.into_inner()?;
+        tollgate_durable::publish(&path.with_added_extension("draft"), &path)
     }
 }

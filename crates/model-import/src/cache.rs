@@ -79,16 +79,10 @@ impl Entry {
         tempfile::tempdir_in(&self.directory)
     }
 
-    /// Without the syncs, a power cut could leave the name on a file with holes in it, or lose the name.
     fn publish(&self, draft: &Path) -> io::Result<()> {
-        File::open(draft)?.sync_all()?;
-        fs::rename(draft, &self.file)?;
+        tollgate_durable::publish(draft, &self.file)?;
         // The directory may be new too.
-        self.directory
-            .canonicalize()?
-            .ancestors()
-            .take(2)
-            .try_for_each(|it| File::open(it)?.sync_all())
+        tollgate_durable::flush_name(&self.directory.canonicalize()?)
     }
 }
 

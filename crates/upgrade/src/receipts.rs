@@ -1,6 +1,6 @@
 //! Writes the [list of earlier receipts](tollgate_evidence::earlier_receipts).
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufWriter};
 use std::path::Path;
 
@@ -24,7 +24,5 @@ pub fn list(conversion: &Conversion, cluster: ClusterId, folder: &Path) -> io::R
     let file = File::create(&draft)?;
     let receipts = rows.map(|row| receipt_in_row(&row?.value));
     earlier_receipts::write(BufWriter::new(&file), cluster, receipts)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    File::open(folder)?.sync_all()
+    tollgate_durable::publish(&draft, &path)
 }

@@ -1,13 +1,13 @@
 //! Small versioned TOML files.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Serialize};
-use tempfile::{NamedTempFile, PersistError};
+use tollgate_durable::Readers;
 use toml::de::DeTable;
 
 /// Something that has a file.
@@ -90,7 +90,7 @@ pub fn check_secret(path: &Path) -> Result<(), FileError> {
 }
 
 pub(crate) fn write(path: &Path, value: &(impl Serialize + Versioned)) -> Result<(), FileError> {
-    save(path, value, 0o666, |draft| draft.persist(path))
+    save(path, value, Readers::Anyone, tollgate_durable::replace)
 }
 
 /// The same, unless there is a file at `path` already.
@@ -98,7 +98,7 @@ pub(crate) fn write_new(
     path: &Path,
     value: &(impl Serialize + Versioned),
 ) -> Result<(), FileError> {
-    save(path, value, 0o666, |draft| draft.persist_noclobber(path))
+    save(path, value, Readers::Anyone, tollgate_durable::create)
 }
 
 /// Never replaces a file: a key that is overwritten is gone, with all that it owned.
@@ -106,27 +106,19 @@ pub(crate) fn write_secret(
     path: &Path,
     value: &(impl Serialize + Versioned),
 ) -> Result<(), FileError> {
-    save(path, value, 0o600, |draft| draft.persist_noclobber(path))
+    save(path, value, Readers::Owner, tollgate_durable::create)
 }
 
-/// The file takes its name only once it is whole, so a crash or a full disk leaves what was there.
 fn save<T: Serialize + Versioned>(
     path: &Path,
     value: &T,
-    mode: u32,
-    name: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+    readers: Readers,
+    write: fn(&Path, Readers, &[u8]) -> io::Result<()>,
 ) -> Result<(), FileError> {
     let body = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
     let save = || -> io::Result<()> {
-        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        let directory = directory.unwrap_or(Path::new("."));
-        fs::create_dir_all(directory)?;
-        let permissions = Permissions::from_mode(mode);
-        let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
-        draft.write_all(format!("version = {}\n{body}", T::VERSION).as_bytes())?;
-        draft.as_file().sync_all()?;
-        name(draft)?;
-        File::open(directory)?.sync_all()
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        write(path, readers, format!("version = {}\n{body}", T::VERSION).as_bytes())
     };
     save().map_err(|error| FileError::new(path, error))
 }

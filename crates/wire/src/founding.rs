@@ -167,7 +167,7 @@ impl Founding {
         file::write(&dir.join(UNFOUNDED), &Unfounded::of(dir).map_err(failed)?)?;
         // One renaming ends the draft, so that none is left to list a real cluster's keys.
         self.cluster.write(&draft)?;
-        fs::rename(draft, path).and_then(|()| directory.sync_all()).map_err(failed)
+        tollgate_durable::publish(&draft, &path).map_err(failed)
     }
 
     /// Whether [`write`](Self::write) wrote into this very directory, and no judge has been founded from it.

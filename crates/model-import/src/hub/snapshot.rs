@@ -128,8 +128,7 @@ impl<'a> Snapshot<'a> {
             Err(Failure::Damaged(_)) if was_begun => complete()?,
             result => result?,
         }
-        partial.sync_all()?;
-        Ok(fs::rename(&partial_path, path)?)
+        Ok(tollgate_durable::publish(&partial_path, &path)?)
     }
 
     fn failed(&self, name: &str, why: Failure) -> Error {

@@ -1,7 +1,7 @@
 //! The operator's [record](OperatorRecord), as a file beside its key.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -113,12 +113,8 @@ impl RecordFile {
 
 /// Durably replaces the file `name` in `dir`.
 pub fn save_json(dir: &Path, name: &str, content: &impl Serialize) -> io::Result<()> {
-    let mut draft = tempfile::NamedTempFile::new_in(dir)?;
-    serde_json::to_writer(&mut draft, content)?;
-    writeln!(draft)?;
-    draft.as_file().sync_all()?;
-    draft.persist(dir.join(name))?;
-    File::open(dir)?.sync_all()
+    let line = serde_json::to_string(content)? + "\n";
+    tollgate_durable::replace(&dir.join(name), tollgate_durable::Readers::Owner, line.as_bytes())
 }
 
 impl RecordStore for RecordFile {

@@ -2,7 +2,6 @@
 //! no flags.
 
 use std::fs;
-use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
@@ -188,12 +187,8 @@ impl Plan {
 
 /// Saves JSON that only its owner can read. A kill leaves the file whole, or as it was.
 pub(super) fn write_whole(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let dir = path.parent().expect("it is in the cluster's directory");
-    let mut draft = tempfile::NamedTempFile::new_in(dir)?;
-    draft.write_all(&serde_json::to_vec_pretty(value)?)?;
-    draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    Ok(fs::File::open(dir)?.sync_all()?)
+    let json = serde_json::to_vec_pretty(value)?;
+    Ok(tollgate_durable::replace(path, tollgate_durable::Readers::Owner, &json)?)
 }
 
 #[cfg(test)]
