@@ -166,7 +166,8 @@ and [rejoining](rejoining.md).
 | [api-keys-and-usage](api-keys-and-usage.md) | Keys that change at once, spending limits, and telling a buyer of a verdict |
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
 | [payments](payments.md) | References, issuers, transfers that free nothing at risk, and several names for one model |
-| [redemptions](redemptions.md) | Paying credits out, and a restore that pays nothing twice. It is a patch, until B80 and B126 are closed |
+| [redemptions](redemptions.md) | Paying credits out, and a restore that pays nothing twice |
+| [closed-histories](closed-histories.md) | A restored market waits for its operator, and nothing that was signed before is taken |
 | [cached-prefixes](cached-prefixes.md) | A discount that only the server states, and keeping a conversation on its server with no memory |
 | [first-token-flushes](first-token-flushes.md) | Two flushes in place of four; the time is not yet measured |
 | [agents-routing-and-customers](agents-routing-and-customers.md) | Namespaces, XML calls, sorting by pace, `/v1/keys` and the log of requests |
@@ -562,7 +563,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B190](bug-B190-lane-that-slows-down.md) | A server that slows down loses the runs that it has taken | No |
 | [B191](bug-B191-real-market.md) | `real-market` has never passed | [Yes](../README.md#known-issues) |
 | [Leads about selling](leads-selling.md) | Prices, joined sales and quotes | No |
-| [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | [Yes](../README.md#known-issues) |
+| [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | No |
 | [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../README.md#known-issues) |
 | [B130](bug-B130-an-accomplices-early-pass.md) | An accomplice's early pass delivered a wrong audited answer | [Yes](../README.md#known-issues) |
 | [B131](bug-B131-a-watcher-named-as-a-standby.md) | A watcher that was named as a standby volunteered in vain | No |
@@ -571,7 +572,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B222](bug-B222-a-wrong-orphan-was-dropped.md) | A watcher found a late server's answer wrong, and did not challenge it | No |
 | [B140](bug-B140-backup-refuses-its-own-file.md) | After two true vouches, `backup` refused its own file | No |
 | [B141](bug-B141-a-failed-read-loses-tokens.md) | A read that failed once could lose tokens for good | No |
-| [B142](bug-B142-restore-admits-a-removed-reader.md) | A restore let a removed reader read again | [Yes](../README.md#known-issues) |
+| [B142](bug-B142-restore-admits-a-removed-reader.md) | A restore let a removed reader read again | No |
 | [B143](bug-B143-restore-lists-no-earlier-receipts.md) | A restore of an old backup left its receipts unverifiable | No |
 | [B144](bug-B144-ports-take-the-stores-files.md) | Strangers could use up a replica's files | No |
 | [B145](bug-B145-third-disk-fills.md) | Claims went on once two of three short disks were full | No |
@@ -594,7 +595,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B300](bug-B300-a-replaced-replica-wakes-ready.md) | A replaced replica can say that it is ready just after it wakes | No |
 | [B299](bug-B299-a-restarted-seat-held-its-report-and-was-lost.md) | A restarted watcher held its report back, and lost its seat within its allowance | No |
 | [B298](bug-B298-a-closed-stream-paid-as-one-token.md) | A closed stream whose server is cut off was paid for as one token | No |
-| [B263](bug-B263-a-barred-seat-reads-new-audits.md) | A barred reader's seat reads prompts that were sold after its removal (partly open) | [Yes](../README.md#known-issues) |
+| [B263](bug-B263-a-barred-seat-reads-new-audits.md) | A barred reader's seat reads prompts that were sold after its removal | No |
 | [B297](bug-B297-the-old-judge-inherited-bind.md) | An upgrade's old judge inherited the variable that opens it to parties | No |
 | [B296](bug-B296-an-upgraded-mirror-mixed-two-histories.md) | An upgraded mirror mixed two histories | [Yes](../README.md#known-issues) |
 | [B295](bug-B295-one-overturned-choice-stranded-the-rest.md) | One overturned choice stranded the others, which were paid for | No |
@@ -602,7 +603,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B293](bug-B293-voided-collateral-shown-as-lost.md) | The explorer showed a voided answer's collateral as lost | No |
 | [B292](bug-B292-a-backup-replaced-the-only-copy-of-tokens.md) | A backup that lacked tokens replaced their only copy | No |
 | [B291](bug-B291-a-seats-allowance-in-no-gauge.md) | A seat's spent allowance was in no gauge | No |
-| [B290](bug-B290-a-vouch-admitted-a-removed-reader.md) | A vouch let a removed reader read again | [Yes](../README.md#known-issues) |
+| [B290](bug-B290-a-vouch-admitted-a-removed-reader.md) | A vouch let a removed reader read again | No |
 | [B238](bug-B238-stated-limit-sold-for-nothing.md) | A stated limit that filled the context was sold for nothing | No |
 | [B239](bug-B239-second-gateway-copied-the-books.md) | A second gateway copied the books of a running one | No |
 | [B240](bug-B240-bound-with-a-fraction-rounded-outwards.md) | A large bound with a fraction or an exponent was rounded outwards | No |
@@ -630,7 +631,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B47](bug-B47-stop-string-in-reasoning.md) | A stop string matched inside reasoning | No |
 | [B74](bug-B74-only-books-in-a-cache.md) | A named cache held the only books | No |
 | [B79, B94 and the rest of B13](bug-B79-choices-paid-in-part.md) | Requests with several choices | No |
-| [B80](bug-B80-undone-answer-claimed-again.md) | An answer that a restore has undone could be claimed past its key's limit | [Yes](../README.md#known-issues) |
+| [B80](bug-B80-undone-answer-claimed-again.md) | An answer that a restore has undone could be claimed past its key's limit | No |
 | [B161, B162](bug-B161-B162-retries-across-midnight.md) | Retries across midnight | [Yes](../README.md#known-issues) |
 | [B180 to B188](bug-B180-to-B188-books-and-closed-streams.md) | The books, and closed streams; and [the leads](leads-books.md) beside them | No |
 | [B81](bug-B81-paused-peer.md) | A paused gateway stopped those that share its books | No |

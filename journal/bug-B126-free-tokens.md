@@ -1,4 +1,6 @@
-# B126: tokens for nothing, again and again (partly open)
+# B126: tokens for nothing, again and again
+
+Current. What remains is [a limit](../docs/guarantees.md#buyers-who-do-not-pay), for the reasons below.
 
 **Found by** reading. The list of attacks admitted both cases, and a review of it called them bugs.
 
@@ -9,8 +11,8 @@
 
 **Cost.** A user's first stream at each server waits for one read of the judge. An honest user whose [last credits were promised twice](bug-N2-last-credits.md) has fewer calls at once there, until it has paid.
 
-**What stays open.** Such a user still gets its first 64 contexts, and then one order in ten minutes. A server forgets defaults when it restarts. Only a judge that held credits before each run could prevent that.
-To shut the user out for good would punish an honest race as hard. gateway `a_user_who_moves_its_balance_during_a_run_gets_no_token` is expected to fail.
+**What that left.** Such a user still got its first 64 contexts, and then one order in ten minutes. A server forgets defaults when it restarts. Only a judge that held credits before each run could prevent that.
+To shut the user out for good would punish an honest race as hard.
 
 **Why no server can prevent it.** A stream's tokens go out before its claim. A user can spend its whole balance at a server of its own just before that claim lands, and until then it looks like any honest user.
 So whatever a server streams to the one, it streams to the other. To withhold the tokens of orders that are not streamed would pass that test and gain nothing, since the user says which are.
@@ -34,4 +36,17 @@ The third is what an honest failover does, and the judge cannot tell the two apa
 
 The third needs no new mechanism, and holds as long as only the operator and its issuers open accounts. That is why [a transfer](payments.md) opens none.
 Today an account costs its first deposit, which never comes back. Once credits can be redeemed, the operator must charge for an account instead, and servers must be able to set their trust below that charge.
-64 contexts at each of 400 servers is far above any such charge. So the step that is left is to start a new account's trust small, such as one order, and let it grow with what the account has paid that server.
+64 contexts at each of 400 servers is far above any such charge.
+
+## Small starting trust
+
+A new user now gets four contexts, or 65,536 tokens if that is more, and earns a quarter of what it pays for. Once defaults have used all that up, each further one doubles its wait. A seller can lower the start to one order with `--starting-trust 0`.
+
+| What an account that never pays gets from one server | At once | Orders in the next year |
+|---|---|---|
+| Before | 64 contexts | 52,560 |
+| Now | 4 contexts | 16 |
+
+**Why not one order.** A chat with no stated limit counts as a whole context, and pays for a few hundred tokens. A gateway has one account for all its customers, so at a context of 8,192 it would earn its second place at a server after about a hundred answers, and at 131,072 after 1,700. Those are reasoned, not run. Counting tokens as they are made would have to stall runs that are under way, which is how [B48](bug-B48-batch-deadlocks-on-trust.md) deadlocked. Earning by an order's limit would let short answers buy trust for long ones.
+
+**Tests.** server `a_new_user_has_one_order_or_its_starting_trust_and_earns_the_rest_by_paying` and `a_user_who_never_pays_gets_its_starting_trust_and_16_more_orders_in_a_year`; gateway `a_new_user_of_a_wary_server_can_default_on_one_order_and_gets_no_other`. The last replaces an expected failure that asked for no token at all, which no server can give.

@@ -1,5 +1,7 @@
 # B142: a restore let a removed reader read again
 
+Closed by [a history that begins closed](closed-histories.md), which replaced the bars that are described here.
+
 **Found by** two independent tests of the operator's tools, by reading.
 
 **Cause.** `admit --remove` and `permit --deny` are entries like any other, so a restore or a salvage undid them. Nothing said so.
@@ -18,16 +20,14 @@
 
 **Cost.** One lookup in memory for each batch and each read of tokens. The list is in memory, so a replica that restarts before the removal has been repeated serves that reader until `wait` has run.
 
-**Test.** judge `a_reader_whose_removal_the_state_lacks_neither_reads_nor_challenges`. No test races a reader against the command on real processes.
-
 ## Removals that were made elsewhere
 
 An independent test showed that a removal by an earlier release stayed undone. `wait` and `backup` now ask a replica for the removed readers, and add them to `removals.json`.
 
 **Test.** tollgate `a_removal_that_was_made_elsewhere_outlasts_a_restore_once_wait_has_run`.
 
-## What is left
+## What was left
 
-If all five disks are lost before this directory has run either command, nothing that takes part in the restore knows of the removal. The backup and the directory are then the same as if it had never been made, so no fix exists. Expected to fail: tollgate `a_removal_that_this_directory_never_heard_of_outlasts_a_restore`.
+If all five disks are lost before this directory has run either command, nothing that takes part in the restore knows of the removal. The backup and the directory are then the same as if it had never been made, so no fix exists. A fix had to ask the operator.
 
 Bars on seats are not learned in this way, and one on a key whose account was undone too is repeated only by a `wait` after that key has an account again. Neither lets anybody read.

@@ -1,4 +1,6 @@
-# B263: a barred reader's seat reads prompts that were sold after its removal (partly open)
+# B263: a barred reader's seat reads prompts that were sold after its removal
+
+Closed by [a history that begins closed](closed-histories.md), which replaced the bars that are described here.
 
 **Found by** an independent test of [B251's fix](bug-B251-a-barred-reader-could-not-move.md), on real processes.
 
@@ -8,6 +10,4 @@
 
 **Fix.** While a key is barred, only its games let it read. So it can miss such an audit's deadline, as before B251.
 
-**What is left.** Once the removal is repeated, it reads the audits that were drawn meanwhile and are still owed. Not tried: repeating the removal with a bar on its seat, which has those audits drawn again.
-
-**Tests.** rules `an_audit_does_not_stand_in_for_an_admission_but_a_game_does`, which failed without the fix. judge `a_barred_readers_seat_never_reads_an_answer_that_was_sold_during_the_bar` is expected to fail.
+**What was left.** Once the removal is repeated, it reads the audits that were drawn meanwhile and are still owed. Not tried: repeating the removal with a bar on its seat, which has those audits drawn again.

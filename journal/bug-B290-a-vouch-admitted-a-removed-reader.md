@@ -1,4 +1,6 @@
-# B290: a vouch let a removed reader read again (partly open)
+# B290: a vouch let a removed reader read again
+
+Closed by [a history that begins closed](closed-histories.md), which replaced the bars that are described here.
 
 **Found by** an independent test of the core, on real processes.
 
@@ -16,5 +18,4 @@
 
 If the lost hosts came back between two vouches, the last was refused as needless, and repeated nothing. A refused vouch now repeats the removals too, if the judge has a leader. So one that is refused with no leader waits 10 s. tollgate `a_last_vouch_that_is_no_longer_needed_still_repeats_removals` shows it.
 
-**Still open.** If the operator then runs nothing more, the removal stays undone, and replicas that have started since do not bar the key. Each vouch says to run `wait`. Only the operator's key can sign the removal, and the judge takes none until it has a leader. Not tried: leaving it signed with the replicas, for the first leader to log.
-`a_removal_outlasts_vouches_though_the_operator_runs_nothing_once_the_judge_serves` is expected to fail.
+**What was left.** If the operator then runs nothing more, the removal stays undone, and replicas that have started since do not bar the key. Each vouch says to run `wait`. Only the operator's key can sign the removal, and the judge takes none until it has a leader. Not tried: leaving it signed with the replicas, for the first leader to log.

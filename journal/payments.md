@@ -17,7 +17,7 @@ A trial of the manual found that no market could be run for money. Funding 30,00
 
 Deposits share one set of references. A set for each issuer would pay twice if a webhook were repeated after its key had been replaced, and a set for each receiver if the buyer had changed its key meanwhile. The cost is that a rogue issuer can use up another's references, which is refused loudly.
 
-A reference drops a number's leading zeros, and a file's `1.2E+17` is refused. Otherwise a file that was mended in a spreadsheet and run again would pay twice.
+A reference drops a number's leading zeros, and a file's `1.2E+17` is refused. Otherwise a file that was mended in a spreadsheet and run again would pay twice. An independent test of 240 ways to save a file found four more: `1001.0`, dates, curly quotes and decomposed accents. The first now reads as `1001`, and a file with any of the others is refused.
 
 ## Speed
 
@@ -41,15 +41,11 @@ Refusing claims at once would leave every run under way unpaid. Offers go at onc
 
 ## Two faults that a review found
 
-- **A refused payment stayed valid for ever.** A refusal writes no row, so a copy was taken once the balance covered it, and a sender who had paid again under another reference paid twice. Readers of the log cannot send a copy, since the log lacks the batch's secret, but a replica that received it can. A payment now expires, after 30 s for the commands. Letting a refusal use up the reference would close it wholly, but then a refusal would change the state, and anyone could fill the disks with them.
+- **A refused payment stayed valid for ever.** A refusal writes no row, so a copy was taken once the balance covered it, and a sender who had paid again under another reference paid twice. Readers of the log cannot send a copy, since the log lacks the batch's secret, but a replica that received it can. A payment now expires, in log time and with its [history](closed-histories.md). At first that took 30 s, which left the fault for as long. Now it takes 2 s, and the command reports a refusal only once that is over and the judge still lacks the payment. One that arrives late is signed again for twice as long. A serial number for each sender would stop the copy only once the sender had paid again. Letting a refusal use up the reference would close it wholly, but then a refusal would change the state, and anyone could fill the disks with them.
 - **The held prices counted as cover for the fine,** though they go to the buyers first. So a seller could cut each fine by one price. They are now part of the liability.
 
 ## What is open
 
-Neither of the first two has a failing test yet.
-
-- A replica can still send a refused payment again within its 30 s, and an undone one after a restore, which takes log time back. Using the same reference again is safe against both. An epoch in the payment would close the second.
-- A restore undoes an issuer's revocation, as it does a reader's removal, and nothing repeats it.
 - Locked collateral counts as cover for a fine, though it may then be lost in games.
 - An answer does not say which edition was bought, so `tollgate answer` decodes it by the tokenizer of the model's own name.
 - The explorer shows neither editions nor transfers, and no workload of `tollgate load` transfers.

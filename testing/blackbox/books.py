@@ -159,7 +159,7 @@ def books(s: Any) -> None:
         sleep(4)
     with m.fault("new-epoch", s.servers + s.cheaters + s.watchers + s.gateways):
         m.cli("operator", "salvage", "--accept-loss")
-        m.cli("operator", "wait", timeout=90)
+        m.cli("operator", "wait", "--reopen", timeout=90)
     s.recover()
     faults_of_gateways(s)
 

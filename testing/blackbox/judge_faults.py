@@ -201,7 +201,7 @@ def salvage(s: Any) -> None:
         # Parties may start again by themselves, which costs them what a restart does.
         with m.fault("new-epoch", parties):
             m.cli("operator", "salvage", "--accept-loss")
-            m.cli("operator", "wait", timeout=90)
+            m.cli("operator", "wait", "--reopen", timeout=90)
         s.recover()
         returner = lost[0]
         with m.down([returner]):
@@ -244,7 +244,7 @@ def salvage_behind(s: Any) -> None:
         m.start(lost)
         sleep(2)
         m.cli("operator", "salvage", "--accept-loss")
-        m.cli("operator", "wait", timeout=90)
+        m.cli("operator", "wait", "--reopen", timeout=90)
     with m.fault("new-epoch", parties):
         m.watching.set()
         sleep(3)

@@ -797,7 +797,7 @@ def restore(s):
         shutil.rmtree(m.judges[0].data)
         m.cli("operator", "restore", backup, "--data", m.judges[0].data)
         m.start(m.judges)
-        m.cli("operator", "wait", timeout=90)
+        m.cli("operator", "wait", "--reopen", timeout=90)
     # Parties start again by themselves, which may cost them what a restart does.
     with m.fault("new-epoch", parties):
         m.watching.set()

@@ -54,7 +54,7 @@ def status(judge: Any) -> dict[str, Any]:
 
 
 def wait_until_whole(s: Any) -> None:
-    s.m.cli("operator", "wait", timeout=90)
+    s.m.cli("operator", "wait", "--reopen", timeout=90)
 
 
 def purge_logs(s: Any) -> None:

@@ -8,7 +8,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
     Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Charter, ClaimNote, Edition,
     GameHistory, Identity, LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove,
-    PurchaseView, Query, ReadRequest, Refusal, Reply, Scope, Staffing, Transcript,
+    PurchaseView, Query, ReadRequest, Reader, Redeemed, Refusal, Reply, Scope, Staffing,
+    Transcript,
 };
 use tollgate_wire::{ReplicaId, Unavailable};
 
@@ -50,6 +51,17 @@ macro_rules! ask {
             sleep(RETRY_PAUSE).await;
         }
     };
+}
+
+/// The items of every page that `read` gives, from the first on.
+async fn paged_list<T, F: Future<Output = Page<T>>>(read: impl Fn(u64) -> F) -> Vec<T> {
+    let (mut all, mut next) = (vec![], Some(0));
+    while let Some(from) = next {
+        let page = read(from).await;
+        all.extend(page.items);
+        next = page.next;
+    }
+    all
 }
 
 impl Client {
@@ -282,6 +294,17 @@ impl Client {
         ask!(self, Query::Charter => Charter)
     }
 
+    /// Every redemption of this history, in order.
+    pub async fn redemptions(&self) -> Vec<Redeemed> {
+        paged_list(|from| async move { ask!(self, Query::Redemptions { from } => Redemptions) })
+            .await
+    }
+
+    /// Every key that the operator has admitted or removed.
+    pub async fn readers(&self) -> Vec<Reader> {
+        paged_list(|from| async move { ask!(self, Query::Readers { from } => Readers) }).await
+    }
+
     /// A manifest for each name that buyers may ask for: the registered models, and then their other editions.
     pub async fn editions(&self) -> Vec<Manifest> {
         let (mut models, charter) = tokio::join!(self.models(), self.charter());
@@ -306,13 +329,7 @@ impl Client {
 
     /// Every bonded account whose offer has not expired.
     pub async fn offers(&self) -> Vec<AccountView> {
-        let (mut offers, mut next) = (vec![], Some(0));
-        while let Some(from) = next {
-            let page = ask!(self, Query::Offers { from } => Offers);
-            offers.extend(page.items);
-            next = page.next;
-        }
-        offers
+        paged_list(|from| async move { ask!(self, Query::Offers { from } => Offers) }).await
     }
 
     /// An answer with the first page of its games, if such a claim was acknowledged.

@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tollgate_client::{Client, Unraised};
+use tollgate_client::{Client, Unconfirmed};
 use tollgate_judge::LocalJudge;
 use tollgate_protocol::{Batch, Credits, Economics, GameParams, PartyKey, Refusal, Total};
 use tollgate_wire::{MAX_REQUEST_BYTES, new_identity};
@@ -46,7 +46,7 @@ async fn of_two_equal_raises_just_one_is_confirmed_though_two_leaders_die_under_
     };
     let mut pairs: FuturesUnordered<_> = (0..PAIRS).map(pair).collect();
     while let Some(outcomes) = pairs.next().await {
-        let expected = [Ok(()), Err(Unraised::Refused(Refusal::Overtaken))];
+        let expected = [Ok(()), Err(Unconfirmed::Refused(Refusal::Overtaken))];
         assert!(expected.iter().all(|it| outcomes.contains(it)), "{outcomes:?}");
         if [PAIRS - 1, PAIRS / 2].contains(&(pairs.len() as u32)) {
             let leader = judge.ready().await;

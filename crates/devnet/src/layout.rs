@@ -116,7 +116,7 @@ impl Layout {
     }
 
     /// Waits until the five replicas that `supervisor` has started serve. That is `tollgate operator wait`,
-    /// so it founds a new cluster's judge, and fails if an old one's data is gone.
+    /// so it founds a new cluster's judge, reopens a restored one, and fails if an old one's data is gone.
     pub fn wait_for_judge(
         &self,
         supervisor: &mut Supervisor,
@@ -124,8 +124,10 @@ impl Layout {
     ) -> anyhow::Result<()> {
         let mut wait = Command::new(&self.program);
         wait.arg("operator").arg("--dir").arg(&self.dir);
-        supervisor
-            .run("operator", wait.args(["wait", &format!("--timeout={}s", timeout.as_secs())]))
+        supervisor.run(
+            "operator",
+            wait.args(["wait", "--reopen", &format!("--timeout={}s", timeout.as_secs())]),
+        )
     }
 
     /// The mirror, which serves its health, metrics and status at `http`.

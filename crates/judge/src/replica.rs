@@ -64,6 +64,8 @@ pub struct Status {
     pub waiting_because: Option<String>,
     /// Whether it may lack payloads that its peers have. It serves, but its disk cannot stand in for theirs.
     pub is_refilling: bool,
+    /// Whether a new history waits for the operator to reopen it.
+    pub is_closed: bool,
     /// Raft's term.
     pub term: u64,
     /// Who leads in it.
@@ -374,6 +376,7 @@ impl Replica {
             role,
             waiting_because,
             is_refilling: !self.rejoin.is_whole(),
+            is_closed: progress.is_closed_in(term),
             term,
             leader,
             is_unheard: self.clock.path_probe.is_unheard(now),

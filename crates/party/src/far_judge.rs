@@ -240,6 +240,7 @@ fn overview(lies: &[AnswerNo]) -> Overview {
         prunable_before: AnswerNo(0),
         issued: Credits::ZERO,
         burned: Credits::ZERO,
+        redeemed: Credits::ZERO,
         claims_hash: Root::default(),
     }
 }

@@ -1,7 +1,7 @@
 //! Issuing, staking or unstaking an amount exactly once, whatever other commands overlap.
 
 use anyhow::{Context, ensure};
-use tollgate_client::{Party, Unraised};
+use tollgate_client::{Party, Unconfirmed};
 use tollgate_protocol::{Credits, Funds, Refusal, Total};
 
 use crate::patience::patiently;
@@ -31,7 +31,7 @@ pub async fn raise(
 /// [`raise`], at a judge that `read` and `send` reach.
 async fn raise_by(
     read: impl AsyncFn() -> anyhow::Result<Funds>,
-    send: impl AsyncFn(Credits, Credits) -> anyhow::Result<Result<(), Unraised>>,
+    send: impl AsyncFn(Credits, Credits) -> anyhow::Result<Result<(), Unconfirmed>>,
     total: Total,
     amount: impl Fn(Funds) -> anyhow::Result<Credits>,
     unknown: impl Fn(Credits) -> String,
@@ -59,16 +59,16 @@ async fn raise_by(
             let advice = || unknown(from + amount);
             match send(from, amount).await.with_context(advice)? {
                 Ok(()) => return Ok((funds, amount)),
-                Err(Unraised::Refused(Refusal::Overtaken)) => {}
-                Err(Unraised::Refused(why)) if has_shrunk(&why) => {
+                Err(Unconfirmed::Refused(Refusal::Overtaken)) => {}
+                Err(Unconfirmed::Refused(why)) if has_shrunk(&why) => {
                     ensure!(read().await? != funds, CHANGED);
                 }
-                Err(Unraised::Unknown(why)) if has_shrunk(&why) => {
+                Err(Unconfirmed::Unknown(why)) if has_shrunk(&why) => {
                     doubted = Some((from, from + amount));
                     ensure!(read().await? != funds, CHANGED);
                 }
-                Err(Unraised::Refused(why)) => return Err(why.into()),
-                Err(Unraised::Unknown(why)) => return Err(why).with_context(advice),
+                Err(Unconfirmed::Refused(why)) => return Err(why.into()),
+                Err(Unconfirmed::Unknown(why)) => return Err(why).with_context(advice),
             }
         }
     }
@@ -107,7 +107,7 @@ mod tests {
 
     /// Unstakes all but the least stake. The first transaction gets `first`, and the funds are then
     /// `after`. A second is taken.
-    async fn unstake_all(first: Unraised, after: Funds) -> anyhow::Result<Credits> {
+    async fn unstake_all(first: Unconfirmed, after: Funds) -> anyhow::Result<Credits> {
         let is_sent = Cell::new(false);
         let read = async || Ok(if is_sent.get() { after } else { BEFORE });
         let send = async |_, _| Ok(if is_sent.replace(true) { Ok(()) } else { Err(first.clone()) });
@@ -117,20 +117,21 @@ mod tests {
 
     #[tokio::test]
     async fn an_unstaking_that_a_fee_has_overtaken_takes_what_is_then_free() {
-        for first in [Unraised::Refused(NOT_BONDED), Unraised::Unknown(NOT_BONDED)] {
+        for first in [Unconfirmed::Refused(NOT_BONDED), Unconfirmed::Unknown(NOT_BONDED)] {
             assert_eq!(unstake_all(first, funds(28, 0)).await.unwrap(), Credits(398));
         }
     }
 
     #[tokio::test]
     async fn an_unstaking_is_not_sent_again_if_no_funds_have_changed() {
-        let error = unstake_all(Unraised::Refused(NOT_BONDED), BEFORE).await.unwrap_err();
+        let error = unstake_all(Unconfirmed::Refused(NOT_BONDED), BEFORE).await.unwrap_err();
         assert_eq!(error.to_string(), CHANGED);
     }
 
     #[tokio::test]
     async fn an_unstaking_that_may_have_been_taken_is_not_sent_again() {
-        let error = unstake_all(Unraised::Unknown(NOT_BONDED), funds(50, 400)).await.unwrap_err();
+        let error =
+            unstake_all(Unconfirmed::Unknown(NOT_BONDED), funds(50, 400)).await.unwrap_err();
         assert_eq!(format!("{error:#}"), format!("look first: {CHANGED}"));
     }
 

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AnswerNo, LogTime, Signable};
+use crate::{AnswerNo, LogTime, PartyKey, Signable};
 
 /// The most keys that an operator can ever admit. The judge remembers those that were removed too.
 pub const MOST_READERS: usize = 65_536;
@@ -18,6 +18,15 @@ pub struct Admission {
     /// If so, the key may read every answer. If not, it leaves its seats. It can still read the answers on
     /// which it has a game in play or owes an audit.
     pub is_admitted: bool,
+}
+
+/// A key that the operator has admitted or removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reader {
+    /// The key.
+    pub key: PartyKey,
+    /// The last decision about it.
+    pub admission: Admission,
 }
 
 /// Whether one key may read answers that are not its own.

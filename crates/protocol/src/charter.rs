@@ -1,8 +1,8 @@
-//! What the operator has decided about its models and its issuers. No verdict depends on any of it.
+//! What the operator has decided about its models, its issuers and redemptions. No verdict depends on any of it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Credits, LogTime, PartyKey, Refusal, Root};
+use crate::{Credits, LogTime, PartyKey, Refusal, Root, Window};
 
 /// The operator's decisions in force.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,15 @@ pub struct Charter {
     pub retired: Vec<Retirement>,
     /// Every key that has ever been appointed.
     pub issuers: Vec<Issuer>,
+    /// Whether redemptions are taken.
+    pub window: Window,
+    /// The epoch in which this history began: that of the last restore, salvage or vouch that accepted a loss.
+    pub epoch: u64,
+    /// Whether the history waits to be [reopened](Decision::Reopen). Log time stands still meanwhile, only the
+    /// operator's transactions are taken, and a private market's tokens are given to no key.
+    pub is_closed: bool,
+    /// How many redemptions have been taken.
+    pub redemptions: u64,
 }
 
 /// A name under which a model's weights are bought, with the files that go by it. One model may have
@@ -70,6 +79,19 @@ pub enum Decision {
         /// The most that it may ever issue, with what it has issued so far.
         cap: Credits,
     },
+    /// Opens or closes redemptions.
+    Window {
+        /// The [charter's](Charter::epoch).
+        epoch: u64,
+        /// Whether they are to be taken.
+        is_open: bool,
+    },
+    /// Lets a new history trade. The operator has confirmed who may read and issue in it, and has had
+    /// the redemptions that it paid [burned again](crate::Transaction::Reburn).
+    Reopen {
+        /// The [charter's](Charter::epoch).
+        epoch: u64,
+    },
 }
 
 impl Charter {
@@ -96,6 +118,11 @@ impl Charter {
         match *decision {
             Decision::Describe(ref edition) => self.edition(&edition.name) == Some(edition),
             Decision::Retire { model, is_retired } => self.closes_at(model).is_some() == is_retired,
+            Decision::Reopen { epoch } => epoch == self.epoch && !self.is_closed,
+            Decision::Window { epoch, is_open } => {
+                (epoch, if is_open { Window::Open } else { Window::Closed })
+                    == (self.epoch, self.window)
+            }
             Decision::Appoint { key, cap } => {
                 self.issuer(key).map_or(Credits::ZERO, |issuer| issuer.cap) == cap
             }
@@ -118,7 +145,11 @@ impl Decision {
             {
                 Err(Refusal::malformed("a name is 1 to 64 bytes long, and a source 320 at most"))
             }
-            Self::Describe(_) | Self::Retire { .. } | Self::Appoint { .. } => Ok(()),
+            Self::Describe(_)
+            | Self::Retire { .. }
+            | Self::Appoint { .. }
+            | Self::Window { .. }
+            | Self::Reopen { .. } => Ok(()),
         }
     }
 }

@@ -39,6 +39,7 @@ mod pass;
 mod payload;
 mod payment;
 mod query;
+mod redemption;
 mod refusal;
 mod sale;
 mod sealed;
@@ -57,7 +58,7 @@ mod transcript;
 mod units;
 mod verifier;
 
-pub use access::{Access, Admission, MOST_READERS, ReadRequest};
+pub use access::{Access, Admission, MOST_READERS, ReadRequest, Reader};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider, Interest};
 pub use audit::{
@@ -93,12 +94,13 @@ pub use output::{OutputKey, OutputLeaf};
 pub use pass::{PassLock, PassProof};
 pub use payload::packing::{pack_tokens, unpack_tokens};
 pub use payload::{MAX_PAYLOAD_BYTES, Origin, Payload, PayloadContext, PayloadFacts, StopFacts};
-pub use payment::{Payment, Reference};
+pub use payment::{Expiry, Payment, Reference};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
     LateServer, Obligation, Overview, Page, PendingMove, Processes, PurchaseView, Query,
     RecentSales, Record, Reply, Scope, Turn,
 };
+pub use redemption::{Redeemed, Redemption, Window};
 pub use refusal::{BadPayload, Fund, Refusal, Retry};
 pub use sale::{BusyCause, CROWDING, Decline, Delivery, Lack};
 pub use sealed::{Seal, Sealed};

@@ -1,6 +1,7 @@
 //! What a user asks of a server, and agrees to pay.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,6 +29,9 @@ pub struct Order {
     pub tariff: Tariff,
     /// No claim is accepted from this time on.
     pub expires_at: LogTime,
+    /// The judge's epoch as the user signs. No claim is accepted in a [history](crate::Charter::epoch) that began
+    /// later, since a restore takes log time back, and would otherwise revive every order since the backup.
+    pub epoch: u64,
     /// Whether the answer is audited for certain. The user then pays the price of one replay on top,
     /// at the terms in force when the claim is filed, and has it back unless the audit is passed.
     pub audit: bool,
@@ -37,29 +41,63 @@ pub struct Order {
     pub stop_seal: Option<Root>,
 }
 
-/// The fields in their order, except that bit 1 of `audit` says whether there is a seal. An order with no stop
-/// strings thus has the encoding that it has always had.
+/// The fields in their order, except that bit 1 of `audit` says whether there is a seal, and bit 2 whether an epoch
+/// other than 0 comes last. An order with neither thus has the encoding that it has always had.
 impl BorshSerialize for Order {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { nonce, server, model, task, tariff, expires_at, audit, shortened_by, stop_seal } =
-            self;
-        let flags = u8::from(*audit) | u8::from(stop_seal.is_some()) << 1;
+        let Self { nonce, server, model, task, tariff, expires_at, shortened_by, .. } = self;
+        let flags =
+            u8::from(self.audit) | u8::from(self.stop_seal.is_some()) << 1 | epoch_flag(self.epoch);
         (nonce, server, model, task, tariff, expires_at, flags, shortened_by).serialize(writer)?;
-        stop_seal.iter().try_for_each(|seal| seal.serialize(writer))
+        self.stop_seal.iter().try_for_each(|seal| seal.serialize(writer))?;
+        write_epoch(self.epoch, writer)
     }
 }
 
 impl BorshDeserialize for Order {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (nonce, server, model, task, tariff, expires_at, flags @ 0_u8..4, shortened_by) =
+        let (nonce, server, model, task, tariff, expires_at, flags @ 0_u8..8, shortened_by) =
             BorshDeserialize::deserialize_reader(reader)?
         else {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "an order has unknown flags"));
+            return Err(unknown_flags());
         };
         let audit = flags & 1 != 0;
         let stop_seal = (flags & 2 != 0).then(|| Root::deserialize_reader(reader)).transpose()?;
-        Ok(Self { nonce, server, model, task, tariff, expires_at, audit, shortened_by, stop_seal })
+        let epoch = read_epoch(flags, reader)?;
+        Ok(Self {
+            nonce,
+            server,
+            model,
+            task,
+            tariff,
+            expires_at,
+            epoch,
+            audit,
+            shortened_by,
+            stop_seal,
+        })
     }
+}
+
+const HAS_EPOCH: u8 = 4;
+
+fn epoch_flag(epoch: u64) -> u8 {
+    if epoch > 0 { HAS_EPOCH } else { 0 }
+}
+
+fn write_epoch(epoch: u64, writer: &mut impl io::Write) -> io::Result<()> {
+    if epoch > 0 { epoch.serialize(writer) } else { Ok(()) }
+}
+
+fn read_epoch(flags: u8, reader: &mut impl io::Read) -> io::Result<u64> {
+    match flags & HAS_EPOCH {
+        0 => Ok(0),
+        _ => NonZeroU64::deserialize_reader(reader).map(NonZeroU64::get),
+    }
+}
+
+fn unknown_flags() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "an order has unknown flags")
 }
 
 impl Order {
@@ -85,6 +123,7 @@ impl Order {
             ref task,
             tariff,
             expires_at,
+            epoch,
             audit,
             shortened_by,
             stop_seal,
@@ -103,6 +142,7 @@ impl Order {
             max_tokens: task.max_tokens,
             tariff,
             expires_at,
+            epoch,
             audit,
             form,
         }
@@ -110,7 +150,7 @@ impl Order {
 }
 
 /// The public part of an [`Order`]. One signature serves for both.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OrderHeader {
     /// The answer's id. It commits to the nonce and the task, and the task's salt hides them.
     pub id: AnswerId,
@@ -129,9 +169,46 @@ pub struct OrderHeader {
     /// As in the order.
     pub expires_at: LogTime,
     /// As in the order.
+    pub epoch: u64,
+    /// As in the order.
     pub audit: bool,
     /// How the user signed it.
     pub form: OrderForm,
+}
+
+/// The fields in their order, but for the epoch, which is written as in an [`Order`].
+impl BorshSerialize for OrderHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, server, model, prompt_len, steering_len, max_tokens, tariff, .. } = self;
+        (id, server, model, prompt_len, steering_len, max_tokens, tariff).serialize(writer)?;
+        let flags = u8::from(self.audit) | epoch_flag(self.epoch);
+        (self.expires_at, flags, &self.form).serialize(writer)?;
+        write_epoch(self.epoch, writer)
+    }
+}
+
+impl BorshDeserialize for OrderHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, server, model, prompt_len, steering_len, max_tokens, tariff) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (expires_at, flags, form): (_, u8, _) = BorshDeserialize::deserialize_reader(reader)?;
+        if flags & !HAS_EPOCH > 1 {
+            return Err(unknown_flags());
+        }
+        Ok(Self {
+            id,
+            server,
+            model,
+            prompt_len,
+            steering_len,
+            max_tokens,
+            tariff,
+            expires_at,
+            epoch: read_epoch(flags, reader)?,
+            audit: flags & 1 != 0,
+            form,
+        })
+    }
 }
 
 /// Which kind of order a header stands for.
@@ -196,6 +273,7 @@ impl EarlierOrder {
             task,
             tariff,
             expires_at,
+            epoch: 0,
             audit,
             shortened_by: 0,
             stop_seal: None,
@@ -332,6 +410,7 @@ impl PlacedOrder {
             task,
             tariff,
             expires_at,
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,
@@ -421,6 +500,7 @@ mod tests {
             task,
             tariff: Tariff { prompt_token: crate::Credits(1), output_token: crate::Credits(2) },
             expires_at: LogTime(6),
+            epoch: 0,
             audit: true,
             shortened_by: 0,
             stop_seal: None,
@@ -494,15 +574,18 @@ mod tests {
                 }
             }
         }
-        assert_unique(&order());
-        assert_unique(&order().header(CLUSTER, PartyKey([7; 32])));
+        for order in [order(), Order { epoch: 9, ..order() }] {
+            assert_unique(&order);
+            assert_unique(&order.header(CLUSTER, PartyKey([7; 32])));
+        }
     }
 
     #[test]
     fn one_signature_holds_for_an_order_and_its_header_and_covers_the_private_fields() {
         let signed = Identity::from_secret([7; 32]).sign(CLUSTER, order());
         assert_eq!(signed.header(CLUSTER).verify(CLUSTER), Ok(()));
-        let alterations: [fn(&mut Order); 6] = [
+        let alterations: [fn(&mut Order); 7] = [
+            |order| order.epoch = 1,
             |order| order.nonce[15] ^= 1,
             |order| order.task.prompt_root = Root::default(),
             |order| order.task.sampling.seed = 1,

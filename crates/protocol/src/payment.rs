@@ -12,12 +12,14 @@ use crate::{Credits, LogTime, PartyKey};
 pub struct Reference(pub [u8; 16]);
 
 impl Reference {
-    /// The reference that people write as `text`. White space around it does not count, and nor do the leading
-    /// zeros of a number, which a spreadsheet drops.
+    /// The reference that people write as `text`. White space around it does not count, and nor do the zeros
+    /// that a spreadsheet drops from a whole number or adds to it.
     pub fn of(text: &str) -> Self {
         let text = text.trim();
-        let is_number = text.bytes().all(|byte| byte.is_ascii_digit());
-        let text = if is_number { text.trim_start_matches('0') } else { text };
+        let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
+        let is_number =
+            whole.bytes().all(|byte| byte.is_ascii_digit()) && matches!(fraction, "" | "0" | "00");
+        let text = if is_number { whole.trim_start_matches('0') } else { text };
         let hash = blake3::derive_key("tollgate 1 reference", text.as_bytes());
         Self(*hash.first_chunk().expect("a hash is longer"))
     }
@@ -33,19 +35,32 @@ pub struct Payment {
     /// The same party and amount again are [`Repeated`](crate::Refusal::Repeated), and others are
     /// [`ReferenceUsed`](crate::Refusal::ReferenceUsed).
     pub reference: Reference,
-    /// From then on it is [late](crate::Refusal::Late), unless it has been made. A refusal uses up no reference, so
-    /// a replica could otherwise keep a refused payment, and send it again whenever it would pass.
-    pub expires_at: LogTime,
+    /// When it can no longer be made.
+    pub expiry: Expiry,
 }
 
-impl Payment {
-    /// How long the commands' payments last. A command has given up by then.
-    pub const LIFETIME_MS: u64 = 30_000;
+/// When a payment becomes [late](crate::Refusal::Late), unless it has been made.
+///
+/// A refusal uses up no reference, and a restore frees the references that it undoes. So a replica could otherwise
+/// keep a payment, and send it again whenever it would pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Expiry {
+    /// It is late from this time on.
+    pub at: LogTime,
+    /// The judge's epoch as it is signed. It is late in any [history](crate::Charter::epoch) that began later.
+    pub epoch: u64,
+}
+
+impl Expiry {
+    /// For a sender that wants the payment made, whenever that may be.
+    pub const NEVER: Self = Self { at: LogTime(u64::MAX), epoch: u64::MAX };
 }
 
 #[test]
 fn a_reference_is_the_same_after_a_spreadsheet_has_saved_it() {
     assert_eq!(Reference::of(" 00120\u{a0}"), Reference::of("120"));
+    assert_eq!(Reference::of("120.0"), Reference::of("120"));
+    assert_ne!(Reference::of("120.5"), Reference::of("120"));
     assert_ne!(Reference::of("120"), Reference::of("12"));
     assert_ne!(Reference::of("0a"), Reference::of("a"));
 }

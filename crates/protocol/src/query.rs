@@ -1,7 +1,6 @@
 //! What anyone can ask the judge. A party can rebuild all that it needs from the replies, so it
 //! can afford to lose its disk or its place in the feed.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Access, AnswerId, AnswerNo, AssertionNo, AuditView, Charter, ClaimNote, Credits, Economics,
     Fingerprint, GameParams, Interval, LeastMove, Lengths, LogTime, Manifest, Offer, PartyKey,
-    Permit, ReadRequest, Receipt, Refusal, Root, Sealed, SeatView, SequenceNo, Side, Signed, Span,
-    Speed, Staffing, Status, Total, Transcript, Verdict, Work,
+    Permit, ReadRequest, Reader, Receipt, Redeemed, Refusal, Root, Sealed, SeatView, SequenceNo,
+    Side, Signed, Span, Speed, Staffing, Status, Total, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -24,6 +23,16 @@ pub enum Query {
     Staffing,
     /// The models' editions and sources, which models are retired, and the issuers.
     Charter,
+    /// The redemptions of this history, in order.
+    Redemptions {
+        /// 0, or the last page's `next`.
+        from: u64,
+    },
+    /// The operator's last decision about each key that it has admitted or removed, in the order of the keys.
+    Readers {
+        /// 0, or the last page's `next`.
+        from: u64,
+    },
     /// One party's account.
     Account(PartyKey),
     /// The bonded accounts whose offer has not expired.
@@ -97,6 +106,8 @@ pub enum Reply {
     Models(Vec<Manifest>),
     Staffing(Vec<Staffing>),
     Charter(Charter),
+    Redemptions(Page<Redeemed>),
+    Readers(Page<Reader>),
     Account(Option<AccountView>),
     Offers(Page<AccountView>),
     Answer(Option<AnswerView>),
@@ -122,15 +133,9 @@ impl Query {
     /// A `games_from` that is past every game, for whoever wants only the claim.
     pub const NO_GAMES: u64 = u64::MAX;
 
-    /// The answers whose tokens the reply can show, to a connection whose key may read them.
-    pub fn tokens_shown(&self) -> Option<Cow<'_, Scope>> {
-        if let Self::Transcripts(scope) = self {
-            Some(Cow::Borrowed(scope))
-        } else if let &(Self::GameHistory { answer, .. } | Self::StepProof { answer, .. }) = self {
-            Some(Cow::Owned(Scope::Only(vec![answer])))
-        } else {
-            None
-        }
+    /// Whether the reply can show tokens, to a connection whose key may read them.
+    pub fn shows_tokens(&self) -> bool {
+        matches!(self, Self::Transcripts(_) | Self::GameHistory { .. } | Self::StepProof { .. })
     }
 
     /// How much it can cost to answer, where one lookup with a small reply is 1.
@@ -143,6 +148,8 @@ impl Query {
             Self::Models
             | Self::Staffing
             | Self::Charter
+            | Self::Redemptions { .. }
+            | Self::Readers { .. }
             | Self::Account(_)
             | Self::Offers { .. }
             | Self::Answer { .. }
@@ -215,10 +222,12 @@ pub struct Overview {
     pub pruned_before: AnswerNo,
     /// Those before this one may be. None of them is in dispute, or can ever be again.
     pub prunable_before: AnswerNo,
-    /// All credits ever issued: those in accounts, and those burned.
+    /// All credits ever issued: those in accounts, those burned, and those redeemed.
     pub issued: Credits,
     /// All credits ever burned.
     pub burned: Credits,
+    /// All credits ever redeemed.
+    pub redeemed: Credits,
     /// The [hash](crate::ClaimSummary::hash_after) of all the claims that `counts` counts.
     pub claims_hash: Root,
 }
@@ -294,7 +303,7 @@ pub struct AccountView {
     pub seats: Vec<SeatView>,
     /// What the operator last decided about its seats.
     pub permit: Option<Permit>,
-    /// All that has been transferred to it, less all that it has transferred.
+    /// All that has been transferred to it, less all that it has transferred or redeemed.
     pub net_transfers: i64,
     /// What it would lose in refunds and fines if all its final answers whose tokens are still kept were contradicted.
     pub liability: Credits,

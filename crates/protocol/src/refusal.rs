@@ -183,6 +183,9 @@ pub enum Refusal {
          their retention has ended"
     )]
     Liable,
+    /// The operator has not opened redemptions, or has not opened them again in this history.
+    #[error("this market takes no redemptions just now; ask the operator")]
+    NotRedeeming,
 }
 
 /// Whether a transaction that was refused may be taken if it is sent again, unchanged.
@@ -240,6 +243,7 @@ impl Refusal {
             | Self::NoAccount
             | Self::TooOften
             | Self::Liable
+            | Self::NotRedeeming
             | Self::Retired
             | Self::NotStandby => Retry::Later,
             Self::Malformed(_)

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Admission, AnswerId, AnswerNo, Answers, AssertionNo, Claim, ClusterId, Contradiction, Credits,
-    Decision, Economics, Manifest, Move, PartyKey, PassProof, Payment, Permit, Reach, Refusal,
-    Root, SignedDigest, Speed, StepProof, Tariff, Work,
+    Decision, Economics, Expiry, Manifest, Move, PartyKey, PassProof, Payment, Permit, Reach,
+    Redemption, Refusal, Root, SignedDigest, Speed, StepProof, Tariff, Work,
 };
 
 /// The most that one transaction, and so any one check, may take up.
@@ -252,6 +252,21 @@ pub enum Transaction {
         /// What changes.
         decision: Box<Decision>,
     },
+    /// A party burns some of its balance, for the operator to pay it.
+    Redeem {
+        /// What it asks for.
+        redemption: Box<Redemption>,
+        /// When it can no longer be made.
+        expiry: Expiry,
+    },
+    /// The operator has the judge take again a redemption that it may have paid, and that a restore has undone.
+    /// That burns free stake too. What the account lacks is burned when this is sent again.
+    Reburn {
+        /// Whose it is.
+        party: PartyKey,
+        /// As it was made.
+        redemption: Box<Redemption>,
+    },
 }
 
 /// One of an account's running totals, which only grow.
@@ -382,6 +397,8 @@ impl Transaction {
             | Self::Deposit(_)
             | Self::Transfer(_)
             | Self::Decide { .. }
+            | Self::Redeem { .. }
+            | Self::Reburn { .. }
             | Self::Amend { .. } => TrafficClass::Other,
         }
     }
@@ -421,6 +438,8 @@ impl Transaction {
             | Self::Deposit(_)
             | Self::Transfer(_)
             | Self::Decide { .. }
+            | Self::Redeem { .. }
+            | Self::Reburn { .. }
             | Self::Amend { .. } => 0,
         }
     }
@@ -471,6 +490,8 @@ impl Transaction {
             | Self::Deposit(_)
             | Self::Transfer(_)
             | Self::Decide { .. }
+            | Self::Redeem { .. }
+            | Self::Reburn { .. }
             | Self::Amend { .. } => None,
         }
     }
@@ -479,6 +500,7 @@ impl Transaction {
     pub fn newcomer(&self) -> Option<PartyKey> {
         if let Self::Issue { to, .. }
         | Self::Raise { total: Total::Issued(to), .. }
+        | Self::Reburn { party: to, .. }
         | Self::Deposit(Payment { to, .. }) = *self
         {
             Some(to)
@@ -565,6 +587,7 @@ impl Transaction {
                 Err(Refusal::malformed("a transfer must go to another key"))
             }
             Self::Decide { decision, .. } => decision.check(),
+            Self::Redeem { redemption, .. } | Self::Reburn { redemption, .. } => redemption.check(),
             Self::Register(manifest) => manifest.check(),
             Self::Amend { terms, .. } => terms.check(),
             Self::Challenge { .. }

@@ -46,6 +46,7 @@ use tollgate_protocol::{
     Refusal, SignedDigest, Status, Transaction, Verifier, all_valid,
 };
 
+pub use crate::accounts::history::begins_history;
 pub use crate::answers::retention::LiveAnswers;
 pub use crate::clock::outlook::Outlook;
 pub use crate::disputes::import::{
@@ -184,7 +185,11 @@ impl<S: Store> Rules<S> {
         transaction: &Transaction,
         observer: &mut impl Observer,
     ) -> Result<Effect, Refusal> {
-        let outcome = self.dispatch(signer, transaction, observer);
+        let outcome = if self.is_closed() && signer != self.state.genesis.operator {
+            Err(Refusal::Busy { retry_after_ms: 500 })
+        } else {
+            self.dispatch(signer, transaction, observer)
+        };
         observer.checked();
         outcome
     }
@@ -281,6 +286,12 @@ impl<S: Store> Rules<S> {
             Transaction::Transfer(payment) => {
                 self.run(observer, |state| state.transfer(party, payment))
             }
+            Transaction::Redeem { redemption, expiry } => {
+                self.run(observer, |state| state.redeem(party, redemption, *expiry))
+            }
+            Transaction::Reburn { party, redemption } => {
+                self.run(observer, |state| state.reburn(signer, *party, redemption))
+            }
             Transaction::Decide { version, decision } => {
                 self.state.decide(signer, *version, decision)
             }
@@ -334,7 +345,8 @@ impl<S: Store> Rules<S> {
         self.state.ledger.page(turn)
     }
 
-    /// For how much longer log time stands still, so that parties can come back after an upgrade.
+    /// For how much longer log time stands still, so that parties can come back after an upgrade. It has no
+    /// end while the history [is closed](Self::is_closed).
     pub fn grace_ms(&self) -> u64 {
         self.state.grace_ms
     }

@@ -74,6 +74,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         },
         tariff: Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO },
         expires_at: LogTime(0),
+        epoch: 0,
         audit: false,
         shortened_by: 0,
         stop_seal: None,

@@ -42,6 +42,8 @@ pub struct Limits {
     pub memory_bytes: Option<usize>,
     /// The most tokens that one user gets on trust.
     pub unclaimed_tokens: u64,
+    /// What a new user gets of that, beyond one order. It earns the rest by paying.
+    pub starting_tokens: u64,
     /// What each provider may declare, and so how much it may have pending.
     pub speeds: Speeds,
 }
@@ -58,7 +60,7 @@ pub enum OpenError {
 }
 
 impl Limits {
-    /// Limits under which one user can have dozens of the longest orders under way, at the floor speed.
+    /// Limits under which a user who has paid for many can have dozens of the longest orders under way, at the floor speed.
     pub fn for_model(manifest: &Manifest) -> Self {
         let context = u64::from(manifest.context);
         let most_steering = (MAX_STEERING as u64).div_ceil(Lengths::STEERING_A_TOKEN.into());
@@ -67,6 +69,7 @@ impl Limits {
             queued: 256,
             memory_bytes: None,
             unclaimed_tokens: (64 * context).max(context + most_steering),
+            starting_tokens: (4 * context).max(1 << 16),
             speeds: Speeds::exactly(Speed::FLOOR),
         }
     }

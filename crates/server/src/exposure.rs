@@ -4,8 +4,9 @@
 //! only the first. No server can prevent that. Each can bound what it loses: a user gets only so
 //! many tokens on trust, and a run that goes unpaid keeps using up that trust for a good while.
 //!
-//! A run for which the user has paid nobody is a *default*. Waiting does not bring that trust back, and only
-//! paying does. A user with none left is served one order at a time.
+//! A new user's trust is small, and grows by a quarter of what the user pays for. A run for which the user has paid
+//! nobody is a *default*. Waiting does not bring that trust back, and only paying does. A user with none left is
+//! served one order at a time, and waits twice as long after each further default.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +23,10 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 /// How long an order that has been paid for is held against a user who sends it again. Honest buyers
 /// do that in crowds when the judge has been away.
 const REPEAT_FORGIVEN_AFTER: Duration = Duration::from_secs(5);
-/// So many tokens that are paid for make up for one of a default.
-const PAID_PER_DEFAULTED: u64 = 4;
+/// So many tokens that are paid for earn one of trust.
+const PAID_PER_TRUSTED: u64 = 4;
+/// The most users whose earned trust is remembered.
+const MOST_CUSTOMERS: usize = 1 << 18;
 /// About how soon a sale under way makes room.
 const SOON_MS: u32 = 200;
 
@@ -39,6 +42,9 @@ pub struct Risk {
 #[derive(Debug)]
 pub struct Exposures {
     cap_tokens: u64,
+    starting_tokens: u64,
+    /// The trust that each user has earned beyond that.
+    earned_tokens: BTreeMap<PartyKey, u64>,
     users: BTreeMap<PartyKey, Exposure>,
     /// The trust that is held by runs which began on an advance. Their users' balances may not be known yet.
     advanced_tokens: BTreeMap<PartyKey, u64>,
@@ -52,6 +58,8 @@ struct Exposure {
     unpaid_tokens: u64,
     defaulted_tokens: u64,
     forgiven_at: Instant,
+    /// How often a run has gone unpaid since defaults used up all its trust.
+    relapses: u32,
     repeated_tokens: u64,
     repeats_forgiven_at: Instant,
 }
@@ -63,8 +71,21 @@ impl Exposure {
 }
 
 impl Exposures {
-    pub fn new(cap_tokens: u64) -> Self {
-        Self { cap_tokens, users: BTreeMap::new(), advanced_tokens: BTreeMap::new() }
+    /// A user's trust grows from `starting_tokens` to `cap_tokens`.
+    pub fn new(starting_tokens: u64, cap_tokens: u64) -> Self {
+        Self {
+            cap_tokens,
+            starting_tokens,
+            earned_tokens: BTreeMap::new(),
+            users: BTreeMap::new(),
+            advanced_tokens: BTreeMap::new(),
+        }
+    }
+
+    /// The user's trust, if it had never defaulted.
+    fn trust(&self, user: PartyKey) -> u64 {
+        let earned = self.earned_tokens.get(&user).copied().unwrap_or(0);
+        self.starting_tokens.saturating_add(earned).min(self.cap_tokens)
     }
 
     /// A mark for the reading, if the user's balance must be read before `risk` can be judged.
@@ -88,6 +109,7 @@ impl Exposures {
             unpaid_tokens: 0,
             defaulted_tokens: 0,
             forgiven_at: now,
+            relapses: 0,
             repeated_tokens: 0,
             repeats_forgiven_at: now,
         });
@@ -105,7 +127,7 @@ impl Exposures {
         let advanced = self.advanced_to(risk.user) + risk.tokens;
         if is_doubtful
             || exposure.map_or(0, |it| it.unclaimed_tokens + it.defaulted_tokens) + advanced
-                > self.cap_tokens
+                > self.trust(risk.user)
         {
             return false;
         }
@@ -133,8 +155,10 @@ impl Exposures {
     /// Fails if the user's unpaid runs leave too little trust for `risk`.
     pub fn check_unpaid(&self, risk: Risk, now: Instant) -> Result<(), Decline> {
         let debtor = self.users.get(&risk.user).filter(|it| now < it.forgiven_at);
-        if debtor.map_or(0, |it| it.unpaid_tokens.max(it.defaulted_tokens)) + risk.tokens
-            <= self.cap_tokens
+        let (unpaid, defaulted) =
+            debtor.map_or((0, 0), |it| (it.unpaid_tokens, it.defaulted_tokens));
+        if unpaid + risk.tokens <= self.cap_tokens
+            && (defaulted == 0 || defaulted + risk.tokens <= self.trust(risk.user))
         {
             return Ok(());
         }
@@ -146,6 +170,7 @@ impl Exposures {
     pub fn reserve(&mut self, risk: Risk, now: Instant) -> Result<(), Decline> {
         self.check_unpaid(risk, now)?;
         let advanced = self.advanced_to(risk.user);
+        let trust = self.trust(risk.user);
         let soon = Decline::Capped { retry_after_ms: SOON_MS };
         let exposure = self.users.get_mut(&risk.user).ok_or(soon.clone())?;
         if now >= exposure.forgiven_at {
@@ -161,12 +186,11 @@ impl Exposures {
             });
         }
         let under_way = exposure.unclaimed_tokens + advanced;
-        let defaulted = if under_way > 0 { exposure.defaulted_tokens } else { 0 };
-        let trusted = exposure.unpaid_tokens.max(defaulted)
-            + exposure.repeated_tokens
-            + under_way
-            + risk.tokens;
-        if (risk.tokens > 0 && trusted > self.cap_tokens) || !exposure.covers(risk.price) {
+        let at_risk = under_way + risk.tokens;
+        let is_capped = exposure.unpaid_tokens + exposure.repeated_tokens + at_risk
+            > self.cap_tokens
+            || under_way > 0 && exposure.defaulted_tokens + at_risk > trust;
+        if (risk.tokens > 0 && is_capped) || !exposure.covers(risk.price) {
             return Err(soon);
         }
         exposure.balance.reserve(risk.price);
@@ -176,6 +200,7 @@ impl Exposures {
 
     /// The sale is over: the user has `paid`, and had `unpaid_tokens` run for nothing.
     pub fn release(&mut self, risk: Risk, paid: Credits, unpaid_tokens: u64, now: Instant) {
+        let trust = self.trust(risk.user);
         let exposure =
             self.users.get_mut(&risk.user).expect("an exposure with a reservation is kept");
         exposure.balance.release(risk.price, paid);
@@ -185,7 +210,9 @@ impl Exposures {
             exposure.balance.doubt();
             // The wait starts with the first unpaid run, so that rare ones never add up.
             if now >= exposure.forgiven_at {
-                (exposure.unpaid_tokens, exposure.forgiven_at) = (0, now + FORGIVEN_AFTER);
+                exposure.unpaid_tokens = 0;
+                exposure.forgiven_at = now + FORGIVEN_AFTER * (1 << exposure.relapses.min(16));
+                exposure.relapses += u32::from(exposure.defaulted_tokens >= trust);
             }
             exposure.unpaid_tokens += unpaid_tokens;
         }
@@ -200,9 +227,21 @@ impl Exposures {
 
     /// The user has paid for so many `tokens`.
     pub fn handle_sale(&mut self, user: PartyKey, tokens: u64) {
-        if let Some(Exposure { defaulted_tokens, .. }) = self.users.get_mut(&user) {
-            *defaulted_tokens =
-                defaulted_tokens.saturating_sub(tokens.div_ceil(PAID_PER_DEFAULTED));
+        let trust = self.trust(user);
+        let mut earned = tokens.div_ceil(PAID_PER_TRUSTED);
+        if let Some(exposure) = self.users.get_mut(&user) {
+            let made_up = earned.min(exposure.defaulted_tokens);
+            exposure.defaulted_tokens -= made_up;
+            earned -= made_up;
+            if exposure.defaulted_tokens == 0 {
+                exposure.relapses = 0;
+            }
+        }
+        if trust < self.cap_tokens {
+            if self.earned_tokens.len() >= MOST_CUSTOMERS {
+                self.earned_tokens.retain(|user, _| self.users.contains_key(user));
+            }
+            *self.earned_tokens.entry(user).or_default() += earned;
         }
     }
 
@@ -242,7 +281,7 @@ mod tests {
     const RISK: Risk = Risk { user: USER, price: Credits(40), tokens: 10 };
 
     fn exposures(cap_tokens: u64, balance: u64, now: Instant) -> Exposures {
-        let mut exposures = Exposures::new(cap_tokens);
+        let mut exposures = Exposures::new(cap_tokens, cap_tokens);
         exposures.handle_reading(USER, Mark::default(), Credits(balance), now);
         exposures
     }
@@ -291,8 +330,42 @@ mod tests {
             orders
         };
         assert_eq!([(); 3].map(|()| crowd(&mut exposures)), [10, 1, 1]);
-        exposures.handle_sale(USER, 50 * PAID_PER_DEFAULTED);
+        exposures.handle_sale(USER, 50 * PAID_PER_TRUSTED);
         assert_eq!(crowd(&mut exposures), 5);
+    }
+
+    /// How many orders the user gets at once. It defaults on them all, or else pays for them.
+    fn burst(exposures: &mut Exposures, now: Instant, defaults: bool) -> usize {
+        exposures.sweep(now);
+        let asked = exposures.poll_reading(RISK, now).unwrap();
+        exposures.handle_reading(USER, asked, Credits(1 << 40), now);
+        let orders = std::iter::from_fn(|| exposures.reserve(RISK, now).ok()).count();
+        for _ in 0..orders {
+            match defaults {
+                true => exposures.handle_default(USER, RISK.tokens),
+                false => exposures.handle_sale(USER, RISK.tokens),
+            }
+            exposures.release(RISK, Credits::ZERO, RISK.tokens * u64::from(defaults), now);
+        }
+        orders
+    }
+
+    #[test]
+    fn a_new_user_has_one_order_or_its_starting_trust_and_earns_the_rest_by_paying() {
+        let start = Instant::now();
+        assert_eq!(burst(&mut Exposures::new(0, 100), start, false), 1);
+        let mut exposures = Exposures::new(40, 100);
+        let orders =
+            [1, 2, 3, 4, 5, 6].map(|it| burst(&mut exposures, start + FORGIVEN_AFTER * it, false));
+        assert_eq!(orders, [4, 5, 6, 8, 10, 10]);
+    }
+
+    #[test]
+    fn a_user_who_never_pays_gets_its_starting_trust_and_16_more_orders_in_a_year() {
+        let start = Instant::now();
+        let mut exposures = Exposures::new(40, 640);
+        let moments = (0..365 * 144).map(|it| start + FORGIVEN_AFTER * it);
+        assert_eq!(moments.map(|now| burst(&mut exposures, now, true)).sum::<usize>(), 4 + 16);
     }
 
     #[test]

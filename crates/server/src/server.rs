@@ -83,7 +83,12 @@ impl Server {
         let shared = Arc::new(Shared {
             providers: providers.await?,
             terms: config.client.overview().await.terms.into(),
-            exposures: Exposures::new(config.limits.unclaimed_tokens).into(),
+            epoch: config.client.charter().await.epoch,
+            exposures: Exposures::new(
+                config.limits.starting_tokens,
+                config.limits.unclaimed_tokens,
+            )
+            .into(),
             advances: Advances::new(config.limits.unclaimed_tokens),
             losses: Losses::new(config.limits.unclaimed_tokens).into(),
             stranger_queries: Semaphore::new(QUERIES_AT_ONCE),

@@ -60,6 +60,8 @@ pub(crate) struct Shared {
     pub config: Config,
     pub providers: BTreeMap<PartyKey, OpenProvider>,
     pub terms: Mutex<Economics>,
+    /// The epoch in which the judge's history began. A server's process starts again with each history.
+    pub epoch: u64,
     pub exposures: Mutex<Exposures>,
     pub advances: Advances,
     pub losses: Mutex<Losses>,
@@ -85,6 +87,9 @@ impl Shared {
         let provider = provider.filter(|it| !it.is_withdrawn.load(Relaxed));
         provider.ok_or(Decline::NotOffered)?.tariffs.lock().check(order.tariff)?;
         manifest.admits(&order.task)?;
+        if order.epoch < self.epoch {
+            return Err(Refusal::Expired.into());
+        }
         if !order.task.has_input(prompt) {
             return Err(Refusal::malformed("the prompt is not the one that the order names").into());
         }

@@ -83,6 +83,7 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
             task: task(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: LogTime(0),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

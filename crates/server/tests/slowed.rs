@@ -39,6 +39,7 @@ fn start_runs(
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: LogTime(0),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

@@ -89,7 +89,9 @@ enum Command<R: Rigs> {
     /// Move stake that is not at risk back to a party's balance
     Unstake(buy::stake::Args),
     /// Move credits from a party's balance to another's
-    Transfer(buy::transfer::Args),
+    Transfer(buy::withdraw::TransferArgs),
+    /// Burn credits from a party's balance, for the operator to pay them out
+    Redeem(buy::withdraw::RedeemArgs),
     /// Make or show a party's key
     #[command(subcommand)]
     Key(key::Command),
@@ -163,7 +165,8 @@ impl<R: Rigs> Command<R> {
             Self::Balance(args) => buy::balance::execute(args, output),
             Self::Stake(args) => buy::stake::stake(&args, output),
             Self::Unstake(args) => buy::stake::unstake(&args, output),
-            Self::Transfer(args) => buy::transfer::execute(args, output),
+            Self::Transfer(args) => buy::withdraw::transfer(args, output),
+            Self::Redeem(args) => buy::withdraw::redeem(args, output),
             Self::Market(args) => market::execute(&args, output),
             Self::Key(command) => key::execute(command, output),
             Self::Gateway(args) => tollgate_gateway::role::run(args),

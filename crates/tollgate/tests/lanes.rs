@@ -34,6 +34,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: LogTime(0),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

@@ -89,6 +89,7 @@ fn order(user: &Identity) -> PlacedOrder {
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
+        epoch: 0,
         audit: false,
         shortened_by: 0,
         stop_seal: None,

@@ -37,6 +37,7 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
+        epoch: 0,
         audit: false,
         shortened_by: 0,
         stop_seal: None,

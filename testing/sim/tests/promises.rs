@@ -267,13 +267,22 @@ fn shortened_orders_end_the_bill_and_cost_no_honest_server_its_collateral() {
 
 #[test]
 fn a_restore_loses_nothing_from_before_its_backup_and_parties_play_on() {
-    let events = ["overturned by a step", "restarts in a new epoch", "restores"];
+    let events =
+        ["overturned by a step", "restarts in a new epoch", "restores", "histories reopened"];
     assert_holds_through(&conduct(Kind::Restores, 24, cores()), &events);
 }
 
 #[test]
-fn each_transfer_is_made_once_through_restarts_lost_replicas_and_restores() {
-    let events = ["overturned by a step", "restores", "transfers", "transfers repeated"];
+fn each_transfer_and_payout_is_made_once_through_restarts_lost_replicas_and_restores() {
+    let events = [
+        "overturned by a step",
+        "restores",
+        "transfers",
+        "transfers repeated",
+        "redemptions paid",
+        "redemptions burned again",
+        "undone payments refused",
+    ];
     assert_holds_through(&conduct(Kind::Transfers, 16, cores()), &events);
 }
 

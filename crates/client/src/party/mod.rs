@@ -1,5 +1,7 @@
 //! One identity's transactions, from being asked for until they have an outcome.
 
+mod payments;
+mod redemptions;
 mod requests;
 mod sender;
 
@@ -7,7 +9,9 @@ use std::sync::{Arc, Mutex};
 
 use tollgate_protocol::{Batch, Filing, Identity, Outcome, PartyKey, Transaction, encode};
 
-pub use self::requests::Unraised;
+pub use self::payments::PaymentOutcome;
+pub use self::redemptions::Reckoning;
+pub use self::requests::Unconfirmed;
 use crate::queues::{Queued, Queues};
 use crate::{Client, lock};
 

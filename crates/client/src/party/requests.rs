@@ -41,10 +41,10 @@ async fn outcome_of(send: impl FnOnce(&Arc<dyn Listener>)) -> Outcome {
     }
 }
 
-/// Why a [raise](Party::raise) is not confirmed.
+/// Why a [raise](Party::raise) or a [payment](Party::pay) is not confirmed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Unraised {
-    /// It has not taken effect, and never will. If it was [overtaken](Refusal::Overtaken), read the total
+pub enum Unconfirmed {
+    /// It has not taken effect, and never will. If a raise was [overtaken](Refusal::Overtaken), read the total
     /// and raise it from there.
     Refused(Refusal),
     /// One copy was refused so. Another may have taken effect, or may do so yet.
@@ -112,8 +112,8 @@ impl Party {
         total: Total,
         from: Credits,
         amount: Credits,
-    ) -> Result<(), Unraised> {
-        let overflow = || Unraised::Refused(Refusal::malformed("no total can be so high"));
+    ) -> Result<(), Unconfirmed> {
+        let overflow = || Unconfirmed::Refused(Refusal::malformed("no total can be so high"));
         let to = Credits(from.0.checked_add(amount.0).ok_or_else(overflow)?);
         let batches = || self.client().stats().batches;
         let batches_before = batches();
@@ -122,14 +122,14 @@ impl Party {
             .await
         {
             Ok(_) | Err(Refusal::Repeated) => Ok(()),
-            Err(why @ Refusal::Forgotten) => Err(Unraised::Unknown(why)),
+            Err(why @ Refusal::Forgotten) => Err(Unconfirmed::Unknown(why)),
             // The credits may be there when a copy that was held up arrives.
             Err(why @ (Refusal::Unfunded { .. } | Refusal::NotBonded { .. }))
                 if batches() - batches_before > 1 =>
             {
-                Err(Unraised::Unknown(why))
+                Err(Unconfirmed::Unknown(why))
             }
-            Err(why) => Err(Unraised::Refused(why)),
+            Err(why) => Err(Unconfirmed::Refused(why)),
         }
     }
 

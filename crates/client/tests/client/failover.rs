@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tollgate_client::{Feed, News, Party, Standing, Unraised};
+use tollgate_client::{Feed, News, Party, Standing, Unconfirmed};
 use tollgate_protocol::*;
 use tollgate_wire::{Cursor, MAX_QUERIES};
 
@@ -110,7 +110,7 @@ async fn a_raise_is_called_refused_only_if_no_copy_of_it_can_take_effect() {
             stage.edit(|script| (script.term, script.leader) = (1, 4));
         };
         let raised = tokio::join!(party.raise(Total::Staked, Credits(0), Credits(1)), election).0;
-        let expected = if is_known { Unraised::Refused } else { Unraised::Unknown };
+        let expected = if is_known { Unconfirmed::Refused } else { Unconfirmed::Unknown };
         assert_eq!(raised, Err(expected(why)));
         let batches = &stage.seen.lock().unwrap().batches;
         assert_eq!(batches.len() > 1, is_sent_twice);

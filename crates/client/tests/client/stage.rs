@@ -401,6 +401,7 @@ fn overview(script: &Script) -> Overview {
         prunable_before: AnswerNo(0),
         issued: Credits::ZERO,
         burned: Credits::ZERO,
+        redeemed: Credits::ZERO,
         claims_hash: Root::default(),
     }
 }
@@ -469,6 +470,7 @@ pub fn piece(server: &Party) -> Transaction {
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
+        epoch: 0,
         audit: false,
         shortened_by: 0,
         stop_seal: None,

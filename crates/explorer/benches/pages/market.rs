@@ -268,6 +268,7 @@ impl State for Market {
                 prunable_before: AnswerNo(0),
                 issued: Credits(0),
                 burned: Credits(0),
+                redeemed: Credits(0),
                 claims_hash: model,
             }),
             _ => unreachable!("an archive without gaps asks nothing else"),

@@ -165,23 +165,6 @@ fn an_unsent_order_frees_its_reservation_only_if_no_other_stands() {
     assert_eq!(free(), 70);
 }
 
-/// Each order can cost 30, and is first claimed at 10.
-#[test]
-#[should_panic(expected = "the open orders can pass the limit")]
-fn the_orders_that_a_restore_opens_again_fit_their_keys_limit() {
-    let db = empty();
-    let limit = Credits(50);
-    let mut sold = 0;
-    while Room::read(&db, &ann(), limit, &[]).unwrap().free >= Credits(30) {
-        order(&db, sold);
-        rows::set_claim(&db, &claim(sold)).unwrap();
-        sold += 1;
-    }
-    (0..sold).for_each(|byte| rows::set_unclaimed(&db, id(byte), LogTime(8), LogTime(99)).unwrap());
-    let open: Credits = rows::reserved(&db, &ann()).unwrap().into_iter().map(|it| it.1).sum();
-    assert!(open <= limit, "the open orders can pass the limit");
-}
-
 #[tokio::test]
 async fn what_one_gateway_has_set_aside_is_kept_from_another_until_it_is_released_or_lapses() {
     let now = Arc::new(AtomicI64::new(0));

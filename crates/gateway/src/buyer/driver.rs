@@ -140,6 +140,7 @@ impl<'a, R: Route> Driver<'a, R> {
         self.has_hung_up = self.purchase.early_end.is_abandoned();
         Now {
             moment: Moment { log: self.buyer.client.now(), real: Instant::now().into_std() },
+            epoch: self.buyer.client.epoch().unwrap_or_default(),
             has_hung_up: self.has_hung_up,
             is_clear: self.lookout.is_clear(),
         }

@@ -7,7 +7,7 @@ use tollgate_protocol::{
     CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, PartyKey, PlacedOrder,
     Refusal, Side, Tariff, Token,
 };
-use tollgate_server::{Next, Provider, Server};
+use tollgate_server::{Limits, Next, Provider, Server};
 use tollgate_wire::market::{OrderTaker, Seller};
 use tollgate_wire::{new_identity, random};
 
@@ -24,13 +24,17 @@ struct Victim {
 
 impl Victim {
     async fn open(tariff: Tariff, trusted_tokens: u64) -> Self {
+        Self::open_with(tariff, |limits| limits.unclaimed_tokens = trusted_tokens).await
+    }
+
+    async fn open_with(tariff: Tariff, limit: impl FnOnce(&mut Limits)) -> Self {
         let square = Square::open().await;
         if !tariff.covers(TARIFF) {
             square.allow_free_offers().await;
         }
         let provider = Provider { tariff, ..square.provider("server").await };
         let mut config = square.config(&provider);
-        config.limits.unclaimed_tokens = trusted_tokens;
+        limit(&mut config.limits);
         let runs = Runs::hold(&mut config);
         let server = Server::open(config, vec![provider.clone()]).await.unwrap();
         let listing =
@@ -283,14 +287,22 @@ async fn a_sponsor_cannot_lend_an_answer_to_a_key_with_no_account() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it has had tokens for nothing")]
-async fn a_user_who_moves_its_balance_during_a_run_gets_no_token() {
-    let mut victim = Victim::open(TARIFF, 256).await;
-    let user = victim.square.party(PRICE).await;
+async fn a_new_user_of_a_wary_server_can_default_on_one_order_and_gets_no_other() {
+    let mut victim = Victim::open_with(TARIFF, |limits| limits.starting_tokens = 0).await;
+    let user = victim.square.party(PRICE.times(100)).await;
     let order =
         || victim.server.sell(victim.square.order(&user, &victim.listing, |_| {}), PROMPT.to_vec());
     let (sale, job) = crate::batches::start(&mut victim.runs, order).await;
-    victim.square.client.party(user).stake(PRICE).await.unwrap();
+    assert!(matches!(
+        victim.decline(&user, |_| {}).await,
+        Decline::Capped { .. } | Decline::Busy { .. }
+    ));
+
+    let party = victim.square.client.party(user.clone());
+    party.stake(PRICE.times(100)).await.unwrap();
     victim.runs.release(job);
-    assert_eq!(sale.count().await, 1, "it has had tokens for nothing");
+    assert!(matches!(last(sale).await, Delivery::Declined(_)));
+    party.unstake(PRICE.times(100)).await.unwrap();
+    let wait = victim.decline(&user, |_| {}).await.retry_after();
+    assert!(wait.is_some_and(|it| it.as_secs() > 60), "it must wait {wait:?}");
 }

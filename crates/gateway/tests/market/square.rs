@@ -199,6 +199,7 @@ impl Square {
             task: task(),
             tariff: listing.tariff,
             expires_at: self.client.now().after(600_000),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

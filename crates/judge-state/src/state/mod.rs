@@ -108,6 +108,8 @@ pub struct Progress {
     pub awaits_draw: Option<AnswerNo>,
     /// Whether anyone may read every answer.
     pub is_public: bool,
+    /// See [`Rules::is_closed`].
+    pub is_closed: bool,
 }
 
 /// The state machine: the rules, their hash chain and their checkpoints.
@@ -403,6 +405,8 @@ impl Machine {
         let mut public = PublicForm::of(&entry.commands);
         let mut time = Duration::ZERO;
         let grace_periods = |rules: &Rules<Buffer>| rules.grace_ms() / HEAD_PERIOD_MS;
+        let epoch_before = self.chain.lock().last().epoch();
+        self.rules().enter_epoch(epoch_before, entry.position.epoch());
         let grace_before = grace_periods(&self.rules());
         let _applying = timing::Applying::entry(entry.position.index);
         for command in commands {
@@ -554,6 +558,12 @@ fn open_rules(genesis: &Genesis, host: &LocalHost, halt: &Halt) -> Result<Rules<
 }
 
 impl Progress {
+    /// Whether the history is closed, or will be by the first entry of `term`.
+    pub fn is_closed_in(&self, term: u64) -> bool {
+        let next = Position { term, index: 0 };
+        self.is_closed || tollgate_rules::begins_history(self.applied.epoch(), next.epoch())
+    }
+
     fn of(rules: &Rules<Buffer>, applied: Position) -> Self {
         Self {
             applied,
@@ -561,6 +571,7 @@ impl Progress {
             has_deferred: rules.has_deferred(),
             awaits_draw: rules.awaits_draw(),
             is_public: rules.reads_all(None),
+            is_closed: rules.is_closed(),
         }
     }
 }

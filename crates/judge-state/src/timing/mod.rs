@@ -105,7 +105,10 @@ pub fn subject(transaction: &Transaction) -> &'static str {
         | Transaction::Confine { .. }
         | Transaction::Process { .. }
         | Transaction::NameStandby { .. } => "a change to an account",
-        Transaction::Deposit(_) | Transaction::Transfer(_) => "a payment",
+        Transaction::Deposit(_)
+        | Transaction::Transfer(_)
+        | Transaction::Redeem { .. }
+        | Transaction::Reburn { .. } => "a payment",
         Transaction::Publish { .. } => "a publication",
         Transaction::Pass { .. } => "a pass",
         Transaction::Seat { .. } | Transaction::SuspendSeat { .. } => "a change of seat",

@@ -165,6 +165,7 @@ impl Shop {
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

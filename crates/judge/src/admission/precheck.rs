@@ -117,22 +117,14 @@ pub fn moot(machine: &Machine, batch: &Batch) -> Option<Refusals> {
 /// Marks the transactions that are refused. They go to the log with the others, since one signature
 /// covers all.
 ///
-/// `verdicts` are those of the signatures that have been [gathered](gather_signatures). The transactions at
-/// the `barred` places are put off.
+/// `verdicts` are those of the signatures that have been [gathered](gather_signatures).
 pub fn check(
     machine: &Machine,
     batch: Received,
-    barred: &[usize],
     flow: Flow,
     verdicts: &[bool],
 ) -> Result<Prechecked, Refusal> {
     let mut refusals = refusals_of(machine, &batch.signed, verdicts)?;
-    for &index in barred {
-        if refusals.iter().all(|&(refused, _)| refused != index) {
-            // The sender's moves wait for as long.
-            refusals.push((index, Refusal::Busy { retry_after_ms: 100 }));
-        }
-    }
     let payloads = check_payloads(machine, &batch, &mut refusals);
     let has_claims = !batch.payloads.is_empty();
     let batch = batch.signed;

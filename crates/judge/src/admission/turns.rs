@@ -27,8 +27,8 @@ use crate::state::Machine;
 const TURN_COST: u64 = 512 << 10;
 
 pub enum Unchecked {
-    /// A party's batch, and the places of those of its transactions that are put off.
-    Own(Box<Request>, Received, Vec<usize>),
+    /// A party's batch.
+    Own(Box<Request>, Received),
     /// One that a follower says that it has checked.
     Forwarded(Proposable),
 }
@@ -156,7 +156,7 @@ impl Turns {
             let first = signatures.len();
             let ids = match &batch {
                 Unchecked::Own(request, ..) if is_stale(request.term, term) => Ok(vec![]),
-                Unchecked::Own(_, batch, _) => {
+                Unchecked::Own(_, batch) => {
                     precheck::gather_signatures(machine, &batch.signed, &mut signatures);
                     Ok(vec![])
                 }
@@ -170,9 +170,8 @@ impl Turns {
             Unchecked::Own(request, ..) if is_stale(request.term, term) => {
                 Verdict::Own(request, None)
             }
-            Unchecked::Own(request, batch, barred) => {
-                let checked =
-                    precheck::check(machine, batch, &barred, request.flow, &are_valid[own]);
+            Unchecked::Own(request, batch) => {
+                let checked = precheck::check(machine, batch, request.flow, &are_valid[own]);
                 Verdict::Own(request, Some(checked))
             }
             Unchecked::Forwarded(it) => Verdict::Forwarded(it, all_valid(&are_valid[own]).and(ids)),

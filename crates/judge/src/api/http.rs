@@ -58,6 +58,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
         "role": status.role,
         "waiting_because": status.waiting_because,
         "refilling": status.is_refilling,
+        "closed": status.is_closed,
         "term": status.term,
         "leader": status.leader,
         "applied": status.applied,
@@ -134,6 +135,7 @@ fn readings(replica: &Replica) -> impl Iterator<Item = Reading> {
         is_unheard,
         is_cut_off,
         is_refilling,
+        is_closed,
         ..
     } = replica.status();
     let level = |name, help, value| Reading { name, help, is_total: false, value };
@@ -145,6 +147,7 @@ fn readings(replica: &Replica) -> impl Iterator<Item = Reading> {
             (role == Role::Rejoining).into(),
         ),
         level("refilling", "1 while it lacks tokens that a peer may have", is_refilling.into()),
+        level("closed", "1 while a new history waits to be reopened", is_closed.into()),
         level("has_leader", "1 while it hears a leader that has a quorum", leader.is_some().into()),
         level(
             "lag_ms",

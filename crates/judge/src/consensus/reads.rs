@@ -18,7 +18,7 @@ use crate::consensus::read_index::Rounds;
 use crate::consensus::read_queue::{Owner, ReadQueue};
 use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
-use crate::state::{Machine, RulesReply};
+use crate::state::{Machine, Progress, RulesReply};
 use crate::{Position, ReplicaId};
 
 /// A replica that takes longer is cut off or far behind, and another will do better.
@@ -137,12 +137,10 @@ impl Reads {
             }
             query => (query, asker.key()),
         };
-        if let (Some(scope), Some(key)) = (query.tokens_shown(), reader) {
-            let is_barred = self.rejoin.barred_readers.bars_read(key, &scope, &self.machine).await;
-            if is_barred.map_err(|_| self.unavailable("has stopped"))? {
-                // Not a refusal, since the list may also name answers that the key may read.
-                return Err(self.unavailable("waits for the operator to remove this reader again"));
-            }
+        let Progress { is_closed, is_public, .. } = *self.machine.progress().borrow();
+        if is_closed && !is_public && reader.is_some() && query.shows_tokens() {
+            // A watcher would take a refusal for its removal.
+            return Err(self.unavailable("waits for the operator to say who may read"));
         }
         let in_turn = async |queue: &ReadQueue, owner, query: Query| {
             let mut turn = queue.take(owner, query.weight()).await;

@@ -9,7 +9,6 @@
 //! | [`fencing`] | Is this peer the latest process of its replica, and in the same history? |
 //! | [`stall_guard`] | Was this process replaced while it was frozen? |
 //! | [`undone_entries`] | Does the leader's log contradict an entry that is committed here? |
-//! | [`removed_readers`] | Has a restore or a salvage undone this reader's removal? |
 //! | [`backup`] | How does a snapshot get into a file, and back onto a disk? |
 //! | [`upgrade`] | What does a disk hold after `tollgate upgrade`? |
 //!
@@ -23,7 +22,6 @@ mod gate;
 mod model;
 pub(crate) mod operator;
 mod rejoin;
-pub(crate) mod removed_readers;
 mod roll_call;
 pub(crate) mod stall_guard;
 pub(crate) mod undone_entries;

@@ -318,7 +318,8 @@ impl<S: RecordStore> Operator<S> {
         let history = match record.pending.filter(still_fits) {
             Some(pending) => pending,
             None => {
-                let next = record.epoch.max(term / TERMS_PER_EPOCH).saturating_add(1);
+                // The rules take the very next epoch for that of a vouch, which gives nothing up.
+                let next = record.epoch.max(term / TERMS_PER_EPOCH).saturating_add(2);
                 let epoch = next.max(self.peers.epoch_by_clocks().await?).max(self.clock_s);
                 order(id, epoch.saturating_mul(TERMS_PER_EPOCH))
             }

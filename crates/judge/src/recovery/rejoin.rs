@@ -20,7 +20,6 @@ use super::advice::{
 };
 use super::fencing::{DiskState, OtherHistory, Roster};
 use super::gate::{Gate, barrier_leader, latest_leader};
-use super::removed_readers::{BarredReaders, RemovedReaders};
 use super::roll_call::{Refusal, RollCall};
 use super::witnesses::{
     Need, everyone, keeps_announcements, mark_after_roll_call, mark_with_bound, need, reaches_start,
@@ -75,7 +74,6 @@ pub(crate) struct Rejoin {
     other_releases: parking_lot::Mutex<BTreeMap<ReplicaId, Instant>>,
     /// The file that shows that an earlier process on this host has served, whatever has become of its disk.
     pub service_mark: OnceLock<String>,
-    pub barred_readers: BarredReaders,
 }
 
 impl Rejoin {
@@ -108,7 +106,6 @@ impl Rejoin {
             is_marked_whole: false.into(),
             other_releases: <_>::default(),
             service_mark: OnceLock::new(),
-            barred_readers: BarredReaders::default(),
         }
     }
 
@@ -302,11 +299,6 @@ impl Rejoin {
             }
             Need::Nothing | Need::Founding | Need::OneHistory => Err(not_as_found()),
         }
-    }
-
-    /// Takes the operator's word that these readers have been `removed`, whatever the state says.
-    pub fn bar_readers(&self, removed: &Signed<RemovedReaders>) -> io::Result<()> {
-        self.authenticate(removed).map(|()| self.barred_readers.extend(&removed.body))
     }
 
     fn authenticate(&self, order: &Signed<impl Signable>) -> io::Result<()> {

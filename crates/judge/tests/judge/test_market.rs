@@ -153,6 +153,7 @@ impl TestMarket {
             task: task.clone(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
+            epoch: u64::MAX,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

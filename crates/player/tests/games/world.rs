@@ -167,6 +167,7 @@ impl World {
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: self.rules.now().after(1000),
+            epoch: 0,
             audit,
             shortened_by: 0,
             stop_seal: None,

@@ -26,6 +26,8 @@ impl State {
             Decision::Describe(ref edition) => self.describe(edition),
             Decision::Retire { model, is_retired } => self.retire(model, is_retired),
             Decision::Appoint { key, cap } => self.appoint(key, cap),
+            Decision::Window { epoch, is_open } => self.set_window(epoch, is_open),
+            Decision::Reopen { epoch } => self.reopen(epoch),
         }?;
         self.charter.version = version;
         Ok(())

@@ -1,7 +1,7 @@
 //! Accounts, and the only code that moves credits.
 //!
 //! Each operation takes from one place exactly what it gives to another, so credits are conserved:
-//! those issued are those in accounts plus those burned. Each also asserts that. The sum over all
+//! those issued are those in accounts plus those burned or redeemed. Each also asserts that. The sum over all
 //! accounts is counted when the ledger is opened and kept up from then on, so it takes constant time.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -150,6 +150,7 @@ pub(crate) struct Ledger {
     pub sellers: BTreeSet<AccountNo>,
     pub issued: Credits,
     pub burned: Credits,
+    pub redeemed: Credits,
     /// The sum of [`Account::held`].
     held: Credits,
 }
@@ -178,12 +179,12 @@ impl Ledger {
     }
 
     /// See [`Rules::ledger_page`](crate::Rules::ledger_page).
-    pub fn page(&self, turn: u64) -> (Credits, Credits, Vec<(PartyKey, Funds)>) {
+    pub fn page(&self, turn: u64) -> ([Credits; 3], Vec<(PartyKey, Funds)>) {
         const ACCOUNTS: u32 = 1024;
         let len = self.accounts.len();
         let first = (turn % u64::from(len.div_ceil(ACCOUNTS).max(1))) as u32 * ACCOUNTS;
         let accounts = (first..len.min(first + ACCOUNTS)).map(|no| &self.accounts[no]);
-        (self.issued, self.burned, accounts.map(|it| (it.key, it.funds)).collect())
+        ([self.issued, self.burned, self.redeemed], accounts.map(|it| (it.key, it.funds)).collect())
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = AccountNo> {
@@ -252,6 +253,18 @@ impl Ledger {
         self.transfer((from, BALANCE), (to, BALANCE), amount);
         self[from].net_transfers = self[from].net_transfers.saturating_sub_unsigned(amount.0);
         self[to].net_transfers = self[to].net_transfers.saturating_add_unsigned(amount.0);
+    }
+
+    /// Takes `amount` out of the market: from a party's balance, and then from its free stake.
+    pub fn redeem(&mut self, party: AccountNo, amount: Credits) {
+        let from_balance = amount.min(self[party].funds.balance);
+        self.change(party, |funds| {
+            funds.balance -= from_balance;
+            funds.stake -= amount - from_balance;
+        });
+        self[party].net_transfers = self[party].net_transfers.saturating_sub_unsigned(amount.0);
+        self.redeemed += amount;
+        self.assert_conserved();
     }
 
     pub fn escrow(&mut self, user: AccountNo, price: Credits) {
@@ -388,7 +401,7 @@ impl Ledger {
     }
 
     fn assert_conserved(&self) {
-        assert_eq!(self.held + self.burned, self.issued, "credits are conserved");
+        assert_eq!(self.held + self.burned + self.redeemed, self.issued, "credits are conserved");
     }
 
     pub fn push(&mut self, account: Account) -> AccountNo {

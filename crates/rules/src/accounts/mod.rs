@@ -2,7 +2,9 @@
 
 pub(crate) mod admin;
 pub(crate) mod charter;
+pub(crate) mod history;
 pub(crate) mod ledger;
 pub(crate) mod obligations;
 pub(crate) mod payments;
 pub(crate) mod raises;
+pub(crate) mod redemptions;

@@ -48,8 +48,20 @@ impl State {
         }
         // Servers give each account some tokens on trust, so accounts must not be free to make.
         let to = self.ledger.find(payment.to).ok_or(Refusal::NoAccount)?;
-        let from = self.ledger.covering(signer, Fund::Balance, payment.amount)?;
-        if self.ledger[from].funds().free_beside(self.liability(from)) < payment.amount {
+        let from = self.allow_withdrawal(signer, payment.amount)?;
+        self.ledger.give(from, to, payment.amount);
+        self.keep_payment(signer, payment);
+        Ok(())
+    }
+
+    /// The last check of a transfer or a redemption. If it passes, it counts that toward the account's pace.
+    pub fn allow_withdrawal(
+        &mut self,
+        signer: Option<AccountNo>,
+        amount: Credits,
+    ) -> Result<AccountNo, Refusal> {
+        let from = self.ledger.covering(signer, Fund::Balance, amount)?;
+        if self.ledger[from].funds().free_beside(self.liability(from)) < amount {
             return Err(Refusal::Liable);
         }
         let now = self.head.now;
@@ -58,9 +70,7 @@ impl State {
             return Err(Refusal::TooOften);
         }
         self.ledger[from].paced_until = paced_until;
-        self.ledger.give(from, to, payment.amount);
-        self.keep_payment(signer, payment);
-        Ok(())
+        Ok(from)
     }
 
     /// A [fine](crate::answers::late_refund) falls on free credits, so a transfer must not carry those off.
@@ -72,7 +82,7 @@ impl State {
 
     fn check_is_new(&self, payer: Option<AccountNo>, payment: &Payment) -> Result<(), Refusal> {
         match self.payment(payer, payment.reference)? {
-            None if self.head.now >= payment.expires_at => Err(Refusal::Late),
+            None if self.has_passed(payment.expiry) => Err(Refusal::Late),
             None => Ok(()),
             Some(made) if made == (payment.to, payment.amount) => Err(Refusal::Repeated),
             Some(_) => Err(Refusal::ReferenceUsed),

@@ -5,8 +5,8 @@
 
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, Claim, ClaimSummary, Credits, Effect, Event, Fund, Lengths, Manifest, PayloadFacts,
-    PayloadId, Refusal, Side, Status, Work,
+    AnswerNo, Claim, ClaimSummary, Credits, Effect, Event, Expiry, Fund, Lengths, Manifest,
+    PayloadFacts, PayloadId, Refusal, Side, Status, Work,
 };
 
 use crate::accounts::ledger::Sells;
@@ -29,7 +29,7 @@ impl State {
         }
         let (now, server) = (self.head.now, self.bonded(signer)?);
         self.check_may_sell(server)?;
-        if now >= order.expires_at {
+        if self.has_passed(Expiry { at: order.expires_at, epoch: order.epoch }) {
             return Err(Refusal::Expired);
         }
         let model = self.find_model(order.model)?;

@@ -4,8 +4,6 @@
 //! reader makes nobody forfeit. That opens no door to strangers, because only a key that may read an answer
 //! already can challenge it, volunteer for it, or take a seat.
 
-use std::ops::Bound;
-
 use tollgate_protocol::{
     Access, Admission, AnswerId, AnswerNo, GameHistory, MOST_READERS, PartyKey, Query, Refusal,
     Reply, Scope, Sealed,
@@ -112,13 +110,10 @@ impl State {
             || self.is_published(answer.no)?)
     }
 
-    fn has_game(&self, dispute: &Dispute, party: AccountNo) -> Result<bool, Refusal> {
-        let games = [dispute.defender(party, false)?, dispute.last_challenge(party)?];
-        Ok(games.iter().flatten().any(|player| dispute.tree.is_in_play(player)))
-    }
-
     fn has_game_or_audit(&self, dispute: &Dispute, party: AccountNo) -> Result<bool, Refusal> {
-        Ok(self.has_game(dispute, party)? || self.audit_owed_by(&dispute.answer, party).is_some())
+        let games = [dispute.defender(party, false)?, dispute.last_challenge(party)?];
+        let has_game = games.iter().flatten().any(|player| dispute.tree.is_in_play(player));
+        Ok(has_game || self.audit_owed_by(&dispute.answer, party).is_some())
     }
 }
 
@@ -132,7 +127,7 @@ impl<S: Store> Rules<S> {
         }
         let Scope::Only(named) = scope else { return Err(Refusal::NotAdmitted) };
         // A page's `next` counts places in the list, so a withheld answer keeps its place.
-        let is_withheld = |no| self.is_withheld(reader, no, State::has_game_or_audit);
+        let is_withheld = |no| self.is_withheld(reader, no);
         let screen = |&no| if is_withheld(no) { NO_ANSWER } else { no };
         let screened = Vec::from_iter(named.iter().take(MOST_SCREENED).map(screen));
         if !screened.is_empty() && screened.iter().all(|&no| no == NO_ANSWER) {
@@ -148,7 +143,7 @@ impl<S: Store> Rules<S> {
             && let Reply::GameHistory(Some(GameHistory { proof: Some(proof), .. }))
             | Reply::StepProof(Some(proof)) = &mut reply
             && !self.reads_all(reader)
-            && self.is_withheld(reader, answer, State::has_game_or_audit)
+            && self.is_withheld(reader, answer)
         {
             *proof = Sealed::withheld(proof);
         }
@@ -160,16 +155,6 @@ impl<S: Store> Rules<S> {
         reader.map_or(self.state.readers.is_public, |key| self.state.access(key).reads_all())
     }
 
-    /// The keys `after` this one that the operator has removed, in order, each with that decision's version.
-    pub fn removed_readers(
-        &self,
-        after: Option<PartyKey>,
-    ) -> impl Iterator<Item = (PartyKey, u64)> {
-        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let decisions = self.state.readers.admissions.range((from, Bound::Unbounded));
-        decisions.filter(|(_, it)| !it.is_admitted).map(|(&key, it)| (key, it.version))
-    }
-
     /// The answer that was the `nth` to be published, counted from 0. A mirror that has missed some entries
     /// has no other way to learn which old answers they have published.
     pub fn nth_publication(&self, nth: u64) -> Option<AnswerNo> {
@@ -178,19 +163,8 @@ impl<S: Store> Rules<S> {
             .then(|| self.read(&(), || state.nth_publication(nth)))??
     }
 
-    /// Whether answer `no` would be withheld from `key` if that were no admitted reader. An audit does not count,
-    /// since a removal would have ended the draws.
-    pub fn needs_admission(&self, key: PartyKey, no: AnswerNo) -> bool {
-        self.is_withheld(Some(key), no, State::has_game)
-    }
-
     /// Whether a `reader` that does not read all answers may not read this one.
-    fn is_withheld(
-        &self,
-        reader: Option<PartyKey>,
-        no: AnswerNo,
-        has_duty: fn(&State, &Dispute, AccountNo) -> Result<bool, Refusal>,
-    ) -> bool {
+    fn is_withheld(&self, reader: Option<PartyKey>, no: AnswerNo) -> bool {
         let state = &self.state;
         let may_read = || match reader {
             Some(key) => state.reads_unadmitted(key, &state.answer(no)?),
@@ -198,7 +172,7 @@ impl<S: Store> Rules<S> {
         };
         let is_playing = || {
             let party = state.ledger.find(reader?).filter(|_| self.dispute_cache.is_live(no))?;
-            let read = |it: &Dispute| self.read(it, || has_duty(state, it, party));
+            let read = |it: &Dispute| self.read(it, || state.has_game_or_audit(it, party));
             self.dispute_cache.read(&self.store, no, read)?
         };
         no.0 < state.head.counts.claimed

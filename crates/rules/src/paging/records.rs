@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tollgate_game_tree::{Assertion, Ending, Reply};
 use tollgate_protocol::{
     AnswerId, AnswerNo, AssertionNo, Credits, DissectionHash, Fingerprint, PartyKey, Payment,
-    Reference, Refusal, Root, Sealed, encode,
+    Redeemed, Reference, Refusal, Root, Sealed, encode,
 };
 
 use crate::answers::answer::Answer;
@@ -74,7 +74,44 @@ fn payment_key(payer: Option<AccountNo>, reference: Reference) -> Vec<u8> {
     encode(&(b'r', payer, reference))
 }
 
+/// The key of the row of the redemption at this `place` in the list.
+fn redemption_key(place: u64) -> Vec<u8> {
+    encode(&(b'l', place.to_be_bytes()))
+}
+
 impl State {
+    pub fn redemption(&self, place: u64) -> Result<Redeemed, Refusal> {
+        Ok(decode(&self.rows.get_kept(Table::Purchases, &redemption_key(place))?))
+    }
+
+    pub fn redemption_place(&self, id: Root) -> Result<Option<u64>, Refusal> {
+        self.rows.read(Table::Purchases, &encode(&(b'i', id)))
+    }
+
+    pub fn has_redeemed_under(
+        &self,
+        party: AccountNo,
+        reference: Reference,
+    ) -> Result<bool, Refusal> {
+        Ok(self.rows.get(Table::Purchases, &encode(&(b'u', party, reference)))?.is_some())
+    }
+
+    pub fn keep_redemption(&mut self, place: u64, redeemed: &Redeemed) {
+        self.rows.write(Table::Purchases, &redemption_key(place), redeemed);
+    }
+
+    pub fn add_redemption(&mut self, party: AccountNo, redeemed: &Redeemed) {
+        let place = self.charter.redemptions;
+        self.charter.redemptions += 1;
+        self.keep_redemption(place, redeemed);
+        self.rows.write(Table::Purchases, &encode(&(b'i', redeemed.id())), &place);
+        self.rows.write(
+            Table::Purchases,
+            &encode(&(b'u', party, redeemed.redemption.reference)),
+            &place,
+        );
+    }
+
     pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
         let row = self.rows.read(Table::Answers, &answer_key(no))?;
         row.map(|row| self.up_to_date(row)).ok_or(Refusal::UnknownAnswer)

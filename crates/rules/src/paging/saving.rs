@@ -21,7 +21,7 @@ pub const FORMAT: u32 = tollgate_protocol::RULES_VERSION;
 /// must keep it, with the format first, so that any other can tell whose the rows are.
 pub const GENESIS: &[u8] = b"genesis";
 
-/// The key in [`Table::Singles`] of the row that holds [`Rules::grace_ms`]. Only an upgrade raises it.
+/// The key in [`Table::Singles`] of the row that holds [`Rules::grace_ms`]. Only an upgrade or a new history raises it.
 pub const GRACE: &[u8] = b"grace";
 
 /// An account is small, but takes as long to save as this much of a dispute.
@@ -48,6 +48,7 @@ impl<S: Store> Rules<S> {
         let (issued, burned) = store.read(Table::Singles, b"supply").unwrap_or_default();
         let mut ledger = Ledger::new(issued, burned);
         store.each(Table::Accounts, |account| _ = ledger.push(account));
+        ledger.redeemed = store.read(Table::Singles, b"redeemed").unwrap_or_default();
         let first = || Head { terms: genesis.terms, ..Head::default() };
         let mut finality: Finality = store.read(Table::Singles, b"finality").unwrap_or_default();
         let mut state = State {
@@ -81,6 +82,7 @@ impl<S: Store> Rules<S> {
         self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
         self.store.write(Table::Singles, GRACE, grace_ms);
         self.store.write(Table::Singles, b"supply", &(ledger.issued, ledger.burned));
+        self.store.write(Table::Singles, b"redeemed", &ledger.redeemed);
     }
 
     /// Writes a dispute that has been made outside any check. The rules see it once they are opened again.

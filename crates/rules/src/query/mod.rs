@@ -7,7 +7,7 @@ use std::iter;
 
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, ClaimNote, KeptClaim, Overview, Page,
-    PurchaseView, Query, Refusal, Reply, Scope, Status,
+    PurchaseView, Query, Reader, Refusal, Reply, Scope, Status,
 };
 
 pub use self::tree::{AssertionCopy, NextMove};
@@ -32,6 +32,18 @@ impl<S: Store> Rules<S> {
             Query::Models => Reply::Models(self.state.head.models.clone()),
             Query::Staffing => Reply::Staffing(self.state.staffing()),
             Query::Charter => Reply::Charter(self.state.charter.clone()),
+            Query::Redemptions { from } => {
+                let places = (*from..self.state.charter.redemptions).map(|place| (place, place));
+                Reply::Redemptions(page(places, |place| {
+                    (4, self.read(&(), || self.state.redemption(place)))
+                }))
+            }
+            Query::Readers { from } => {
+                let decisions = (0..).zip(&self.state.readers.admissions).skip(*from as usize);
+                Reply::Readers(page(decisions, |(&key, &admission)| {
+                    (1, [Reader { key, admission }])
+                }))
+            }
             Query::Account(key) => Reply::Account(ledger.find(*key).map(|no| self.account(no))),
             Query::Offers { from } => {
                 let sellers = ledger.sellers.range(account_from(*from)..);
@@ -88,6 +100,7 @@ impl<S: Store> Rules<S> {
             prunable_before: self.prunable_before(),
             issued: ledger.issued,
             burned: ledger.burned,
+            redeemed: ledger.redeemed,
             claims_hash: head.claims_hash,
         }
     }

@@ -38,7 +38,7 @@ pub enum Table {
     /// Answers, by number.
     Answers,
     /// The number of the answer that each purchase led to. The one lasting table with random keys.
-    /// It also has a row for each published answer, and for each deposit and transfer.
+    /// It also has a row for each published answer, and for each deposit, transfer and redemption.
     Purchases,
     /// Empty. Earlier releases kept each answer's tokens here, and their backups name tables by number.
     Tokens,

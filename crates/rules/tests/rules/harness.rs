@@ -233,6 +233,7 @@ impl<S: Store> Harness<S> {
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: self.rules.now().after(200_000),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,
@@ -349,7 +350,10 @@ impl<S: Store> Harness<S> {
 
     pub fn assert_conserved(&self) {
         let held: Credits = (1..self.parties).map(|party| self.wealth(Party(party))).sum();
-        assert_eq!(held + self.overview().burned, self.overview().issued);
+        assert_eq!(
+            held + self.overview().burned + self.overview().redeemed,
+            self.overview().issued
+        );
     }
 
     /// The prices of a server's final answers that can still be contradicted, since their tokens are kept.

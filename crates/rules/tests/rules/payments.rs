@@ -1,8 +1,7 @@
 //! Deposits by issuers, and transfers between accounts.
 
 use tollgate_protocol::{
-    Credits, Decision, Fund, LogTime, Payment, Query, Reference, Refusal, Reply, Status,
-    Transaction,
+    Credits, Decision, Expiry, Fund, Payment, Query, Reference, Refusal, Reply, Status, Transaction,
 };
 
 use crate::harness::*;
@@ -15,7 +14,7 @@ fn payment(to: Party, amount: u64, reference: &str) -> Payment {
         to: to.key(),
         amount: Credits(amount),
         reference: Reference::of(reference),
-        expires_at: LogTime(u64::MAX),
+        expiry: Expiry::NEVER,
     }
 }
 
@@ -144,8 +143,11 @@ fn transfers_fill_the_state_no_faster_than_their_pace() {
 #[test]
 fn a_refused_payment_cannot_be_made_once_it_has_expired_and_one_that_was_made_stays_made() {
     let mut room = Harness::new();
-    let expires_at = room.rules.now().after(Payment::LIFETIME_MS);
-    let brief = |to, reference| Payment { expires_at, ..payment(to, 5, reference) };
+    let expires_at = room.rules.now().after(2000);
+    let brief = |to, reference| Payment {
+        expiry: Expiry { at: expires_at, epoch: 0 },
+        ..payment(to, 5, reference)
+    };
     let refused = [
         (USER, Transaction::Transfer(brief(STRANGER, "a")), Refusal::NoAccount),
         (ISSUER, Transaction::Deposit(brief(RIVAL, "a")), Refusal::NotIssuer),

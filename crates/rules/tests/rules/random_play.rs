@@ -506,6 +506,7 @@ impl RandomPlay {
                 output_token: Credits(self.mostly(4)),
             },
             expires_at: LogTime(self.mostly(expiry)),
+            epoch: 0,
             audit: self.rng.random_ratio(1, 3),
             shortened_by: 0,
             stop_seal: None,
@@ -729,18 +730,29 @@ impl RandomPlay {
         let before = [from, to].map(|party| funds(self, party));
         let amount = Credits(self.mostly(before[0].balance.0 / 2));
         let reference = Reference::of(&self.rng.random_range(0..500).to_string());
-        let payment =
-            Payment { to: key(to), amount, reference, expires_at: LogTime(self.mostly(u64::MAX)) };
+        let expiry = Expiry { at: LogTime(self.mostly(u64::MAX)), epoch: 0 };
+        let payment = Payment { to: key(to), amount, reference, expiry };
         // The one rogue without an account stays so, since the last count of credits leaves it out.
         let is_deposit = to < self.parties && from != to && self.rng.random_ratio(1, 20);
+        let is_redemption = !is_deposit && self.rng.random_ratio(1, 4);
+        let redemption = Redemption { amount, reference, memo: "cash".into() }.into();
+        if is_redemption {
+            let decision = Decision::Window { epoch: 0, is_open: true }.into();
+            _ = self.transact(OPERATOR, Transaction::Decide { version: 1, decision });
+        }
         let (signer, transaction) = match is_deposit {
             true => (OPERATOR, Transaction::Deposit(payment)),
+            false if is_redemption => (from, Transaction::Redeem { redemption, expiry }),
             false => (from, Transaction::Transfer(payment)),
         };
         let mut expected = before;
         if self.transact(signer, transaction.clone()).is_ok() {
             assert_eq!(self.transact(signer, transaction), Err(Refusal::Repeated));
-            expected[1].balance += amount;
+            if !is_redemption {
+                expected[1].balance += amount;
+            } else if from == to {
+                expected[1].balance -= amount;
+            }
             match is_deposit {
                 true => expected[1].total_issued += amount,
                 false => expected[0].balance -= amount,
@@ -1006,8 +1018,8 @@ impl RandomPlay {
             assert!(party >= ROGUES || it.record.seats_lost == 0, "{it:?}");
             held += it.funds.balance + it.funds.stake;
         }
-        let Overview { issued, burned, counts, .. } = ask!(self, Overview);
-        assert_eq!((held + burned, counts.open_games), (issued, 0));
+        let Overview { issued, burned, redeemed, counts, .. } = ask!(self, Overview);
+        assert_eq!((held + burned + redeemed, counts.open_games), (issued, 0));
         assert_eq!(counts.paid + counts.overturned, counts.claimed);
         self.steady.save();
         self.forgetful.save();

@@ -115,19 +115,6 @@ fn a_removed_auditor_finishes_its_audits_and_is_drawn_for_no_more() {
     assert_eq!([right, wrong].map(|it| room.may_read(WATCHER, it)), [false, true]);
 }
 
-/// A replica asks this of a key whose removal a restore has undone.
-#[test]
-fn an_audit_does_not_stand_in_for_an_admission_but_a_game_does() {
-    let mut room = private_market();
-    room.amend(|terms| terms.audit_share_ppm = MILLION);
-    room.must(OPERATOR, admit(WATCHER, 1, true));
-    room.sit(WATCHER);
-    let answer = room.sell_and_draw(&Run::lying(9, 20));
-    assert!(room.rules.needs_admission(WATCHER.key(), answer));
-    room.challenge(WATCHER, answer);
-    assert!(!room.rules.needs_admission(WATCHER.key(), answer));
-}
-
 #[test]
 fn a_buyer_opens_one_answer_to_all_by_publishing_it() {
     let mut room = private_market();

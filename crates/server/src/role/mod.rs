@@ -95,6 +95,10 @@ pub struct Args {
     /// Memory for the runs on sale [default: a quarter of the machine's, or what games leave of a GPU's]
     #[arg(long, value_name = "MIB")]
     sales_mib: Option<u32>,
+    /// How many tokens a new user may have on order at once, if that is more than one order. This is what a user
+    /// who never pays can take [default: four contexts, or 65536 if that is more]
+    #[arg(long, value_name = "TOKENS")]
+    starting_trust: Option<u64>,
     // A standby saves a lost server's right answers: all 330 became final in one run of
     // `lost-server.json`. It is off by default because it needs a second machine and key. Name one
     // if the server may be away for longer than its allowance. See journal/standbys.md.
@@ -183,6 +187,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             listen: args.listen,
             outbox: args.outbox(),
             memory_bytes: args.sales_mib.map_or(sales_bytes(&engine), |mib| (mib as usize) << 20),
+            starting_trust: args.starting_trust,
             checks_endpoint: args.endpoint.is_some() && !args.skip_endpoint_check,
             client,
             provider,

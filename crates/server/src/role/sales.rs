@@ -58,6 +58,7 @@ pub struct Sales {
     pub checks_endpoint: bool,
     pub outbox: PathBuf,
     pub memory_bytes: usize,
+    pub starting_trust: Option<u64>,
     pub meters: Meters,
     /// What it declares, if that is not what it measures.
     pub speeds: Option<Speeds>,
@@ -236,6 +237,7 @@ impl Sales {
     ) -> anyhow::Result<Server> {
         let outbox = FileOutbox::open(self.outbox.clone())
             .with_context(|| format!("cannot write in {}; check --data", self.outbox.display()))?;
+        let usual = Limits::for_model(&self.manifest);
         let config = Config {
             client: self.client.apart(),
             manifest: self.manifest.clone(),
@@ -246,7 +248,8 @@ impl Sales {
             limits: Limits {
                 speeds,
                 memory_bytes: Some(self.memory_bytes),
-                ..Limits::for_model(&self.manifest)
+                starting_tokens: self.starting_trust.unwrap_or(usual.starting_tokens),
+                ..usual
             },
             on_filing: self.meters.on_filing(self.hooks.clone()),
         };

@@ -9,8 +9,8 @@ mod evidence;
 mod proof;
 pub mod publish;
 pub mod stake;
-pub mod transfer;
 pub mod verify;
+pub mod withdraw;
 
 use std::path::PathBuf;
 

@@ -51,7 +51,7 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
         .with_context(|| format!("cannot save {}", file.display()))?;
     let bytes = draft.keep()?.0.metadata()?.len();
     // The directory may be read-only.
-    _ = super::removals::learn(office, replica).await;
+    _ = super::removals::learn(office).await;
     let lost_payloads = lost_payloads.len() as u64;
     output.print(&Report { file, replica, index: position.index, bytes, lost_payloads })
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Context, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use rayon::prelude::*;
-use tollgate_protocol::{Credits, LogTime, PartyKey, Payment, Reference};
+use tollgate_protocol::{Credits, Expiry, PartyKey, Payment, Reference};
 
 /// So many bad rows are named.
 const NAMED_ROWS: usize = 5;
@@ -25,13 +25,17 @@ struct Columns {
     count: usize,
 }
 
-/// A row with no reference of its own is named by its key and by `round`.
+/// In a file with no references, a row is named by its key and by `round`.
 pub fn parse(bytes: &[u8], round: Option<&str>) -> anyhow::Result<Vec<Row>> {
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let (columns, records) = (b",;\t".iter())
         .find_map(|&delimiter| table(&text, delimiter).transpose())
         .context("it needs a header with the columns `key` and `credits`")??;
+    ensure!(
+        round.is_none() || columns.reference.is_none(),
+        "its rows have references of their own, so leave out --reference"
+    );
     let parsed = Vec::from_par_iter(records.par_iter().map(|it| columns.payment(&it.1, round)));
     let (mut rows, mut flaws, mut lines) = (vec![], vec![], HashMap::new());
     for (&(line, _), payment) in records.iter().zip(parsed) {
@@ -115,6 +119,12 @@ impl Columns {
             "a quote is not closed"
         );
         let cell = |place| record.get(place).unwrap_or_default();
+        ensure!(
+            record.len() <= self.count
+                || cell(self.credits + 1).len() != 3
+                || cell(self.credits + 1).parse::<u16>().is_err(),
+            "it has more cells than there are columns; write credits with no separators"
+        );
         let key = cell(self.key);
         let to = key.parse().ok().with_context(|| {
             format!("`{key:.70}` is no key; a key is 64 hexadecimal digits, in a column of text")
@@ -124,7 +134,7 @@ impl Columns {
             None => Reference::of(&format!("{}\n{to}", round.unwrap_or("csv"))),
             Some(text) => reference(text)?,
         };
-        Ok(Payment { to, amount: credits(cell(self.credits))?, reference, expires_at: LogTime(0) })
+        Ok(Payment { to, amount: credits(cell(self.credits))?, reference, expiry: Expiry::NEVER })
     }
 }
 
@@ -143,7 +153,19 @@ fn credits(text: &str) -> anyhow::Result<Credits> {
 
 fn reference(text: &str) -> anyhow::Result<Reference> {
     ensure!(!text.is_empty(), "its reference is empty");
-    ensure!(!text.contains('\u{fffd}'), "its reference is not in UTF-8; save as `CSV UTF-8`");
+    // A reference that is spelt otherwise once the file has been saved again would be paid twice.
+    ensure!(
+        text.bytes().all(|byte| byte.is_ascii() && !b"'\"".contains(&byte)),
+        "its reference has an accent or a quote, which an editor may respell; use plain ASCII"
+    );
+    let day = Vec::from_iter(text.split([' ', 'T']).next().unwrap_or(text).split(['-', '/', '.']));
+    let is_date_part =
+        |it: &&str| matches!(it.len(), 1 | 2 | 4) && it.parse::<u16>().is_ok_and(|it| it > 0);
+    let is_date = matches!(day.len(), 2 | 3) && day.iter().all(is_date_part);
+    ensure!(
+        !is_date,
+        "a spreadsheet may respell the reference `{text}` as a date; begin it with a letter"
+    );
     let is_rounded = text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok();
     ensure!(!is_rounded, "a spreadsheet has rounded the reference `{text}`; make that column text");
     Ok(Reference::of(text))
@@ -201,6 +223,9 @@ mod tests {
             ("key,credits\n<a>,1\n<a>,2", "line 3 repeats line 2"),
             ("key,credits,reference\n<a>,1,\n", "line 2: its reference is empty"),
             ("key,credits,reference\n<a>,1,1.2E+17", "has rounded"),
+            ("key,credits,reference\n<a>,1,2027-01-10", "as a date"),
+            ("key,credits,reference\n<a>,1,März", "use plain ASCII"),
+            ("key,credits,note\n<a>,1,000,", "line 2: it has more cells"),
             ("key,credits,name\n<a>,1,\"Ann\n<b>,1,Bo", "line 2: a quote is not closed"),
             ("key,credits,amount\n<a>,1,2", "two columns"),
             ("<a>,1,000", "needs a header"),

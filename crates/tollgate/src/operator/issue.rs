@@ -4,12 +4,12 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use tollgate_client::{Client, Party};
+use tollgate_client::{Client, Party, Unconfirmed};
 use tollgate_protocol::{Credits, PartyKey, Payment, Reference, Refusal, Total, Transaction};
 use tollgate_wire::read_key;
 
 use super::{Office, deposits};
-use crate::buy::transfer::{expiry, parse_reference};
+use crate::buy::withdraw::{confirmed, parse_reference};
 use crate::output::Output;
 use crate::patience::patiently;
 use crate::raise::raise;
@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
 
-    /// The payment's id, which makes --add safe to repeat. With --csv, a name for this round of the rows that have none
+    /// The payment's id, which makes --add safe to repeat. With --csv, a name for this round of a file that has none
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<String>,
 
@@ -89,13 +89,11 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
             format!("the credits may have been issued; to be sure, repeat with --total {total}");
         patiently(client, signer.issue(to, Credits(total))).await.context(unknown)??;
     } else if let Some(reference) = reference {
-        let expires_at = expiry(client).await?;
-        let payment = Payment { to, amount, reference: Reference::of(&reference), expires_at };
-        let outcome = patiently(client, signer.transact(Transaction::Deposit(payment))).await;
-        repeated = Some(match outcome.context(REPEATABLE)? {
-            Err(Refusal::Repeated) => true,
-            outcome => outcome.map(|_| false)?,
-        });
+        let reference = Reference::of(&reference);
+        let sign =
+            |(): &(), expiry| Transaction::Deposit(Payment { to, amount, reference, expiry });
+        let outcomes = patiently(client, signer.pay(&[()], sign)).await;
+        repeated = Some(confirmed(outcomes.context(REPEATABLE)?.remove(0), REPEATABLE)?);
     } else {
         ensure!(key.is_none(), "an issuer must give the payment's id, with --reference");
         let unknown = |total| {
@@ -117,18 +115,17 @@ async fn deposit_all(signer: &Party, rows: &[deposits::Row]) -> anyhow::Result<F
     let mut report = FileReport { rows: rows.len(), ..FileReport::default() };
     let mut refused = vec![];
     for rows in rows.chunks(ROWS_AT_ONCE) {
-        let expires_at = expiry(signer.client()).await.context(REPEATABLE)?;
-        let deposits = rows
-            .iter()
-            .map(|row| Transaction::Deposit(Payment { expires_at, ..row.payment }))
-            .collect();
-        let outcomes = patiently(signer.client(), signer.transact_all(deposits)).await;
+        let sign =
+            |row: &deposits::Row, expiry| Transaction::Deposit(Payment { expiry, ..row.payment });
+        let outcomes = patiently(signer.client(), signer.pay(rows, sign)).await;
         for (row, outcome) in rows.iter().zip(outcomes.context(REPEATABLE)?) {
             match outcome {
-                Ok(_) => report.credits += row.payment.amount,
-                Err(Refusal::Repeated) => report.repeated += 1,
-                Err(refusal @ Refusal::NotIssuer) => return Err(refusal.into()),
-                Err(refusal) => refused.push(format!("line {}: {refusal}", row.line)),
+                Ok(false) => report.credits += row.payment.amount,
+                Ok(true) => report.repeated += 1,
+                Err(Unconfirmed::Refused(why) | Unconfirmed::Unknown(why)) => {
+                    ensure!(why != Refusal::NotIssuer, why);
+                    refused.push(format!("line {}: {why}", row.line));
+                }
             }
         }
     }

@@ -6,8 +6,8 @@ use anyhow::ensure;
 use serde::Serialize;
 use tollgate_protocol::{Credits, Decision, PartyKey};
 
-use super::Office;
 use super::audits::confirm;
+use super::{Office, removals};
 use crate::output::Output;
 use crate::patience::patiently;
 
@@ -52,7 +52,11 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
         let cap = Credits(args.cap.unwrap_or_default());
         confirm(patiently(client, operator.decide(Decision::Appoint { key, cap })).await?)?;
     }
-    let issuers = patiently(client, client.charter()).await?.issuers.into_iter();
+    let charter = patiently(client, client.charter()).await?;
+    if let Some(key) = args.key {
+        removals::note_issuer(office, &charter, key);
+    }
+    let issuers = charter.issuers.into_iter();
     let issuers = issuers.map(|it| Issuer { key: it.key, cap: it.cap, issued: it.issued });
     output.print(&Report { issuers: issuers.collect() })
 }

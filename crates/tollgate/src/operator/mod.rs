@@ -15,8 +15,10 @@ mod issuer;
 mod permit;
 mod prune;
 mod record;
+mod redemptions;
 mod register;
 mod removals;
+mod reopen;
 mod replace;
 mod restore;
 mod retire;
@@ -77,8 +79,10 @@ enum Command {
     Replace(replace::Args),
     Vouch(vouch::Args),
     Salvage(salvage::Args),
+    Reopen(reopen::Args),
     Issue(issue::Args),
     Issuer(issuer::Args),
+    Redemptions(redemptions::Args),
     Register(register::Args),
     Retire(retire::Args),
     Terms(terms::Args),
@@ -130,10 +134,12 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Replace(args) => replace::execute(args, &open()?, output),
             Command::Vouch(args) => vouch::execute(args, &open()?, output).await,
             Command::Salvage(args) => salvage::execute(args, &open()?, output).await,
+            Command::Reopen(args) => reopen::execute(&args, &open()?, output).await,
             Command::Issue(args) => issue::execute(args, &open()?, output).await,
             Command::Issuer(args) => issuer::execute(args, &open()?, output).await,
             Command::Retire(args) => retire::execute(args, &open()?, output).await,
             Command::Terms(args) => terms::execute(args, &open()?, output).await,
+            Command::Redemptions(args) => redemptions::execute(args, &open()?, output).await,
             Command::Prune(args) => prune::execute(args, &open()?, output).await,
             Command::Audits(args) => audits::execute(args, &open()?, output).await,
             Command::Admit(args) => admit::execute(args, &open()?, output).await,

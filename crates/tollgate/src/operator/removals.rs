@@ -1,7 +1,7 @@
-//! The readers that the operator has removed, and the watchers that it has barred from seats.
+//! The readers that the operator has removed, the watchers that it has barred from seats, and its revoked issuers.
 //!
-//! A restore, a salvage or a vouch may undo either, and nobody would miss that as they miss credits. So each is kept
-//! beside the operator's key with the version that it took, and is sent again to a judge that has not got that
+//! A restore, a salvage or a vouch may undo any of those, and nobody would miss that as they miss credits. So each is
+//! kept beside the operator's key with the version that it took, and is sent again to a judge that has not got that
 //! far. A later decision has a higher version, and stands.
 //!
 //! A restore takes versions back, so a backup of another history may have a higher one for an earlier decision. A
@@ -9,31 +9,29 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::Context;
-use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
-use tollgate_client::Party;
-use tollgate_judge::{Operator, OperatorError, RemovedReaders};
-use tollgate_protocol::{Admission, PartyKey, Permit, Refusal, TERMS_PER_EPOCH, Transaction};
-use tollgate_wire::{Founding, ReplicaId};
+use tollgate_client::{Client, Party};
+use tollgate_protocol::{
+    Admission, Charter, Credits, Decision, PartyKey, Permit, Refusal, TERMS_PER_EPOCH, Transaction,
+};
+use tollgate_wire::Founding;
 
 use super::record::{RecordFile, save_json};
-use super::{Office, replicas, status};
+use super::{Office, status};
 use crate::patience::patiently;
 
 const FILE: &str = "removals.json";
-const MISSING_AFTER: Duration = Duration::from_secs(3);
-/// How long a judge may take to serve once it has been vouched for.
-const FIRST_ELECTION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Removals {
     readers: BTreeMap<PartyKey, Version>,
     seats: BTreeMap<PartyKey, Version>,
+    /// Each with the version of a charter that had it as revoked.
+    #[serde(default)]
+    issuers: BTreeMap<PartyKey, Version>,
 }
 
 type Version = u64;
@@ -49,6 +47,39 @@ impl Removals {
             format!("cannot read {}; put back a copy, or remove it", path.display())
         })
     }
+
+    fn update(dir: &Path, change: impl FnOnce(&mut Self)) -> anyhow::Result<()> {
+        let _lock = RecordFile::lock(dir)?;
+        let old = Self::read(dir)?;
+        let mut new = old.clone();
+        change(&mut new);
+        if new != old {
+            save_json(dir, FILE, &new)?;
+        }
+        Ok(())
+    }
+
+    fn learn_issuers(&mut self, charter: &Charter) {
+        for issuer in &charter.issuers {
+            if issuer.cap == Credits::ZERO {
+                self.issuers.entry(issuer.key).or_insert(charter.version);
+            } else if !self.is_revocation_undone(charter, issuer.key) {
+                self.issuers.remove(&issuer.key);
+            }
+        }
+    }
+
+    /// A new history raises the charter's version, so while it is closed the version shows nothing.
+    fn is_revocation_undone(&self, charter: &Charter, key: PartyKey) -> bool {
+        self.issuers
+            .get(&key)
+            .is_some_and(|&version| charter.is_closed || charter.version < version)
+    }
+}
+
+/// Whether this directory knows of any removal.
+pub fn are_any_kept(office: &Office) -> bool {
+    !Removals::read(&office.dir).is_ok_and(|it| it == Removals::default())
 }
 
 /// The operator's last decisions about `key`. The second is none if the key has no account, and so no permit.
@@ -69,11 +100,7 @@ pub enum Right {
 
 /// Keeps what the judge now says of `key`. The decision has been made, so a failure is only a warning.
 pub async fn note(office: &Office, operator: &Party, key: PartyKey, taken: Option<Right>) {
-    if let Err(why) = try_to_note(office, operator, key, taken).await {
-        eprintln!(
-            "warning: cannot update {FILE} ({why:#}); run this command again after any restore"
-        );
-    }
+    warn_unless_noted(try_to_note(office, operator, key, taken).await);
 }
 
 async fn try_to_note(
@@ -119,89 +146,54 @@ fn first_version_of_epoch(office: &Office) -> Version {
     term.map_or(0, |term| term - term % TERMS_PER_EPOCH)
 }
 
-/// Keeps the removals of readers that `replica` has and this directory lacks. An earlier release or another copy
-/// of the directory has made those.
-pub async fn learn(office: &Office, replica: ReplicaId) -> anyhow::Result<()> {
-    office.operator()?;
-    let RemovedReaders(removed) = office.peers()?.removed_readers(replica).await?;
-    let _lock = RecordFile::lock(&office.dir)?;
-    let old = Removals::read(&office.dir)?;
-    let mut new = old.clone();
-    for (key, version) in removed {
-        new.readers.entry(key).and_modify(|it| *it = version.max(*it)).or_insert(version);
-    }
-    if new != old {
-        save_json(&office.dir, FILE, &new)?;
-    }
-    Ok(())
+/// Keeps what `charter` says of the issuer `key`, about which the operator has just decided.
+pub fn note_issuer(office: &Office, charter: &Charter, key: PartyKey) {
+    warn_unless_noted(Removals::update(&office.dir, |removals| {
+        removals.issuers.remove(&key);
+        removals.learn_issuers(charter);
+    }));
 }
 
-/// Has all five replicas refuse the removed readers. It must come before any new history begins.
-pub async fn announce(dir: &Path, operator: &Operator<RecordFile>) -> Result<(), OperatorError> {
-    try_join_all(replicas().map(|replica| announce_to(dir, operator, replica))).await.map(drop)
-}
-
-/// The same before a vouch for `vouched`, when others may be missing.
-pub async fn announce_to_those_present(
-    dir: &Path,
-    operator: &Operator<RecordFile>,
-    vouched: ReplicaId,
-) -> Result<(), OperatorError> {
-    let others = replicas().filter(|&it| it != vouched);
-    join_all(others.map(|it| timeout(MISSING_AFTER, announce_to(dir, operator, it)))).await;
-    announce_to(dir, operator, vouched).await
-}
-
-async fn announce_to(
-    dir: &Path,
-    operator: &Operator<RecordFile>,
-    replica: ReplicaId,
-) -> Result<(), OperatorError> {
-    // A file that cannot be read must not keep the judge down. `repeat_undone` reports it.
-    let readers = Vec::from_iter(Removals::read(dir).unwrap_or_default().readers);
-    for page in readers.chunks(RemovedReaders::PER_CALL) {
-        let signed = operator.identity.sign(operator.cluster, RemovedReaders(page.to_vec()));
-        let told = operator.peers.bar_readers(replica, &signed).await;
-        told.map_err(|why| OperatorError::Silent(replica, why))?;
-    }
-    Ok(())
-}
-
-/// Repeats what a new epoch has undone. The epoch has begun, so a failure is only a warning.
-pub async fn repeat_in_new_epoch(office: &Office) {
-    if let Err(why) = repeat_undone(office).await {
+fn warn_unless_noted(outcome: anyhow::Result<()>) {
+    if let Err(why) = outcome {
         eprintln!(
-            "warning: readers that you removed may read again ({why:#}); run `tollgate operator wait`"
+            "warning: cannot update {FILE} ({why:#}); run this command again after any restore"
         );
     }
 }
 
-/// The same after a vouch. The judge has no leader until the last replica that waits has had one.
-pub async fn repeat_after_vouch(office: &Office, is_accepted: bool) {
-    if Removals::read(&office.dir).is_ok_and(|it| it == Removals::default()) {
-        return;
-    }
-    let survey = status::survey_within(&office.cluster, FIRST_ELECTION);
-    match survey.leader() {
-        Ok(_) => repeat_in_new_epoch(office).await,
-        Err(_) if !is_accepted => {}
-        Err(_) => eprintln!(
-            "The judge has no leader yet, so your removals are not yet made again. The next `vouch` \
-             does that. If the judge serves without one, run `tollgate operator wait`."
-        ),
-    }
+/// Keeps the removals of readers and issuers that the judge has and this directory lacks. An earlier release or
+/// another copy of the directory has made those.
+pub async fn learn(office: &Office) -> anyhow::Result<()> {
+    let client = Client::connect_as(&office.cluster, &office.operator()?);
+    let reading = async { tokio::join!(client.readers(), client.charter()) };
+    let (readers, charter) = patiently(&client, reading).await?;
+    Removals::update(&office.dir, |removals| {
+        for removed in readers.iter().filter(|it| !it.admission.is_admitted) {
+            let version = removals.readers.entry(removed.key).or_default();
+            *version = removed.admission.version.max(*version);
+        }
+        removals.learn_issuers(&charter);
+    })
 }
 
 /// Makes each removal again that the judge has undone, if the operator's key is here.
 pub async fn repeat_undone(office: &Office) -> anyhow::Result<()> {
-    if !Founding::operator_path(&office.dir).exists() {
+    if !Founding::operator_path(&office.dir).exists() || !are_any_kept(office) {
         return Ok(());
     }
-    let Removals { readers, seats } = Removals::read(&office.dir)?;
-    if readers.is_empty() && seats.is_empty() {
-        return Ok(());
-    }
+    let removals = Removals::read(&office.dir)?;
     let operator = office.party()?;
+    let client = operator.client();
+    let charter = patiently(client, client.charter()).await?;
+    for key in charter.issuers.iter().filter(|it| it.cap > Credits::ZERO).map(|it| it.key) {
+        if removals.is_revocation_undone(&charter, key) {
+            let revocation = operator.decide(Decision::Appoint { key, cap: Credits::ZERO });
+            patiently(client, revocation).await?.context("cannot repeat a revocation")?;
+            eprintln!("The revocation of issuer {key:.16} had been undone, and is made again.");
+        }
+    }
+    let Removals { readers, seats, .. } = removals;
     for (to, version) in readers {
         if decisions(&operator, to).await?.0.version < version {
             let admission = Admission { version, is_admitted: false };

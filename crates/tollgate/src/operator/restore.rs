@@ -52,9 +52,8 @@ impl fmt::Display for Report {
         write!(
             f,
             "{} holds the state at entry {}. Start one replica on it and four on empty disks, and \
-             run `tollgate operator wait` with the operator's key. Parties start again by themselves. \
-             `wait` repeats the removals of readers and auditors that removals.json has; repeat \
-             any others yourself.",
+             run `tollgate operator wait` with the operator's key. It says how to reopen the market. Parties start \
+             again by themselves.",
             self.data.display(),
             self.index
         )

@@ -5,7 +5,8 @@ use std::fmt;
 use tollgate_judge::Salvaged;
 use tollgate_wire::ReplicaId;
 
-use super::{Office, new_history_id, removals};
+use super::reopen::reopen_or_warn;
+use super::{Office, new_history_id};
 use crate::output::Output;
 use crate::patience::patiently_as_peer;
 
@@ -32,12 +33,10 @@ struct Report {
 
 pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     let operator = office.recovery()?;
-    let salvaging = async {
-        removals::announce(&office.dir, &operator).await?;
-        operator.salvage(new_history_id(), args.accept_loss).await
-    };
+    let salvaging = operator.salvage(new_history_id(), args.accept_loss);
     let Salvaged { source, history } = patiently_as_peer(salvaging).await??;
-    removals::repeat_in_new_epoch(office).await;
+    drop(operator);
+    reopen_or_warn(office).await;
     output.print(&Report {
         replica: source,
         last_index: history.from.index,

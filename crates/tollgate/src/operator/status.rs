@@ -65,6 +65,9 @@ pub struct Status {
     /// Whether it lacks tokens that a peer may have. Earlier releases never do.
     #[serde(default)]
     pub refilling: bool,
+    /// Whether a new history waits to be reopened. Those of earlier releases never do.
+    #[serde(default)]
+    closed: bool,
 }
 
 impl Status {
@@ -91,6 +94,12 @@ impl Report {
 
     pub fn leader(&self) -> anyhow::Result<ReplicaId> {
         self.leader.context("the judge has no leader; see `tollgate operator status`")
+    }
+
+    /// Whether the leader says that the market waits for `operator reopen`.
+    pub fn is_closed(&self) -> bool {
+        let leader = self.leader.and_then(|it| self.replicas[it as usize].status.as_ref());
+        leader.is_some_and(|it| it.closed)
     }
 
     /// A sentence on the replicas that run another release than this program, if any do.
@@ -216,6 +225,9 @@ impl fmt::Display for Report {
             for (replica, history) in histories {
                 write!(f, "\nReplica {replica} is in history {history}.")?;
             }
+        }
+        if self.is_closed() {
+            write!(f, "\nA new history has begun, and is closed; run `tollgate operator reopen`.")?;
         }
         self.other_releases().map_or(Ok(()), |note| write!(f, "\n{note}."))
     }

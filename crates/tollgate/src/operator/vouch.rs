@@ -1,12 +1,17 @@
 //! Lets a replica rejoin on the operator's word.
 
 use std::fmt;
+use std::time::Duration;
 
 use tollgate_wire::ReplicaId;
 
-use super::{Office, removals, replica_parser};
+use super::reopen::reopen_or_warn;
+use super::{Office, removals, replica_parser, status};
 use crate::output::Output;
 use crate::patience::patiently_as_peer;
+
+/// How long a judge may take to serve once it has been vouched for.
+const FIRST_ELECTION: Duration = Duration::from_secs(10);
 
 /// Let a restarted replica rejoin though too few of its peers can confirm its disk
 ///
@@ -24,7 +29,7 @@ pub struct Args {
     // Has every party start again, whatever it was told; that gain was not measured. It is off by
     // default because a true `vouch` loses nothing, and parties then need no restart. Turn it on if
     // you suspect that a disk is an old image. See journal/bug-L3-advice-that-loses-data.md.
-    /// A disk may be an old copy: have every party start again, as after a restore
+    /// A disk may be an old copy: have every party start again and close the market, as a restore does
     #[arg(long)]
     accept_loss: bool,
 }
@@ -41,13 +46,18 @@ pub async fn execute(
     output: Output,
 ) -> anyhow::Result<()> {
     let operator = office.recovery()?;
-    let vouching = async {
-        removals::announce_to_those_present(&office.dir, &operator, replica).await?;
-        operator.vouch(replica, accept_loss).await
-    };
-    let vouched = patiently_as_peer(vouching).await?;
+    let vouched = patiently_as_peer(operator.vouch(replica, accept_loss)).await?;
+    drop(operator);
     // An earlier vouch may have begun the epoch, and this replica have rejoined by itself since.
-    removals::repeat_after_vouch(office, vouched.is_ok()).await;
+    if accept_loss || removals::are_any_kept(office) {
+        if status::survey_within(&office.cluster, FIRST_ELECTION).leader.is_some() {
+            reopen_or_warn(office).await;
+        } else if vouched.is_ok() {
+            eprintln!(
+                "The judge has no leader yet. If it serves with no further `vouch`, run `tollgate operator reopen`."
+            );
+        }
+    }
     let report = vouched?;
     output.print(&Report { replica, last_index: report.last.index })
 }

@@ -3,13 +3,13 @@
 use std::time::{Duration, Instant};
 
 use crate::patience::patiently_as_peer;
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use tollgate_judge::OperatorError;
 use tollgate_protocol::TERMS_PER_EPOCH;
 use tollgate_wire::{Founding, REPLICAS};
 
 use super::record::RecordFile;
-use super::{Office, admit, new_history_id, removals, status};
+use super::{Office, admit, new_history_id, removals, reopen, status};
 use crate::output::Output;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -17,13 +17,17 @@ const POLL: Duration = Duration::from_millis(100);
 /// Wait until all five replicas serve and have caught up, so that one can be stopped
 ///
 /// With the operator's key it also finishes `init` and `restore`: it founds a new cluster's judge,
-/// once only, and has the judge go on from a backup that has been restored. It also removes again
-/// any reader or auditor whose removal has been undone.
+/// once only, and has the judge go on from a backup that has been restored. It also repeats any
+/// removal that has been undone. It fails while a new history waits for `tollgate operator reopen`.
 #[derive(clap::Args)]
 pub struct Args {
     /// Fail after this long
     #[arg(long, value_name = "DURATION", default_value = "10m")]
     timeout: humantime::Duration,
+
+    /// Reopen a new history for whoever may read and issue in it, as `reopen --confirm` does
+    #[arg(long)]
+    reopen: bool,
 }
 
 pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Result<()> {
@@ -33,8 +37,16 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
     let mut removed = Err(anyhow!("the judge has no leader"));
     loop {
         let survey = status::survey(&office.cluster);
-        // The judge answers readers long before all five have refilled.
-        if survey.leader.is_some() && removed.is_err() {
+        // The market can trade long before all five have refilled.
+        let has_key = Founding::operator_path(&office.dir).exists();
+        if survey.is_closed() && has_key {
+            let rights = reopen::reopen(office, args.reopen).await;
+            if let Some(rights) = rights.as_ref().ok().filter(|it| it.closed) {
+                eprintln!("{rights}");
+                bail!("a new history has begun, and the market is closed");
+            }
+            removed = rights.map(drop);
+        } else if survey.leader.is_some() && removed.is_err() {
             removed = removals::repeat_undone(office).await;
         }
         let whole = survey.serving().filter(|(_, status)| !status.refilling);
@@ -43,9 +55,9 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
         if past == REPLICAS || started.elapsed() > *args.timeout {
             output.print(&survey)?;
             ensure!(past == REPLICAS, "only {past} replicas serve and have caught up; stop none");
-            if let Some((replica, status)) = survey.serving().next() {
+            if let Some((_, status)) = survey.serving().next() {
                 // The directory may be read-only, or lack the operator's key.
-                _ = removals::learn(office, replica).await;
+                _ = removals::learn(office).await;
                 _ = RecordFile::note_serving(
                     &office.dir,
                     status.term / TERMS_PER_EPOCH,
@@ -71,11 +83,7 @@ async fn begin_history_if_due(office: &Office) -> anyhow::Result<()> {
         return Ok(());
     }
     let Ok(operator) = office.recovery() else { return Ok(()) };
-    let beginning = async {
-        removals::announce(&office.dir, &operator).await?;
-        operator.begin_if_due(new_history_id()).await
-    };
-    match patiently_as_peer(beginning).await {
+    match patiently_as_peer(operator.begin_if_due(new_history_id())).await {
         Ok(Err(refusal @ OperatorError::Refused(_))) => Err(refusal.into()),
         _ => Ok(()),
     }

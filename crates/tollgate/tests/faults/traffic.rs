@@ -183,6 +183,7 @@ impl Parties {
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(2) },
             expires_at: self.client.now().after(600_000),
+            epoch: u64::MAX,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

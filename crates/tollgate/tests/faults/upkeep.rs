@@ -3,8 +3,8 @@
 use std::fs;
 
 use tollgate_client::Client;
-use tollgate_protocol::AnswerRef;
 use tollgate_protocol::Identity;
+use tollgate_protocol::{AnswerRef, Credits, Decision, PartyKey};
 use tollgate_wire::Founding;
 
 use crate::judges::{ALL, Disk, Judges};
@@ -260,7 +260,7 @@ async fn a_restore_lets_no_reader_or_auditor_back_in_that_the_operator_has_remov
     ALL.into_iter().for_each(|replica| fs::remove_dir_all(judges.data(replica)).unwrap());
     judges.operate(&["restore", &file, "--data", &judges.data(0).display().to_string()]).unwrap();
     ALL.into_iter().for_each(|replica| judges.boot(replica, Disk::Intact));
-    judges.operate(&["wait"]).unwrap();
+    judges.operate(&["wait", "--reopen"]).unwrap();
     let client = Client::connect(&judges.cluster());
     for (key, is_allowed) in [(removed, false), (readmitted, true)] {
         assert_eq!(client.access(key).await.reads_all(), is_allowed);
@@ -268,42 +268,61 @@ async fn a_restore_lets_no_reader_or_auditor_back_in_that_the_operator_has_remov
     }
 }
 
-/// An earlier release, or another copy of the directory, leaves no `removals.json` here.
-async fn assert_a_removal_made_elsewhere_outlasts_a_restore(runs_wait: bool) {
-    let mut judges = Judges::start().await;
+/// A key loses its rights after a backup, by a command that leaves no trace here. An earlier release or another
+/// copy of the directory does so. Gives the key and the backup.
+async fn remove_elsewhere(judges: &Judges) -> (PartyKey, String) {
     let key = Identity::from_secret([1; 32]).key();
     judges.operate(&["admit", &key.to_string()]).unwrap();
+    judges.operate(&["issuer", &key.to_string(), "--cap=9"]).unwrap();
     let file = judges.layout.dir().join("backup").display().to_string();
     judges.operate(&["backup", &file]).unwrap();
     let operator = tollgate_wire::read_key(&Founding::operator_path(judges.layout.dir())).unwrap();
-    Client::connect(&judges.cluster()).party(operator).admit(key, false).await.unwrap();
-    if runs_wait {
-        judges.operate(&["wait"]).unwrap();
-    }
+    let operator = Client::connect(&judges.cluster()).party(operator);
+    operator.admit(key, false).await.unwrap();
+    operator.decide(Decision::Appoint { key, cap: Credits::ZERO }).await.unwrap();
+    (key, file)
+}
 
-    restore(&mut judges, &file);
-    let access = Client::connect(&judges.cluster()).access(key).await;
-    assert!(!access.reads_all(), "a removed reader reads again");
+async fn assert_has_no_rights(judges: &Judges, key: PartyKey) {
+    let client = Client::connect(&judges.cluster());
+    assert!(!client.access(key).await.reads_all(), "a removed reader reads again");
+    let charter = client.charter().await;
+    assert_eq!((charter.is_closed, charter.issuer(key).unwrap().cap), (false, Credits::ZERO));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_removal_that_was_made_elsewhere_outlasts_a_restore_once_wait_has_run() {
-    assert_a_removal_made_elsewhere_outlasts_a_restore(true).await;
+    let mut judges = Judges::start().await;
+    let (key, file) = remove_elsewhere(&judges).await;
+    judges.operate(&["wait"]).unwrap();
+    restore(&mut judges, &file).unwrap();
+    assert_has_no_rights(&judges, key).await;
 }
 
-/// Known issue B142. Neither the backup nor the directory has any trace of it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a removed reader reads again")]
-async fn a_removal_that_this_directory_never_heard_of_outlasts_a_restore() {
-    assert_a_removal_made_elsewhere_outlasts_a_restore(false).await;
+async fn a_restored_market_stays_closed_until_the_operator_has_seen_who_would_read_and_issue() {
+    let mut judges = Judges::start().await;
+    let (key, file) = remove_elsewhere(&judges).await;
+    let name = key.to_string();
+    let said = restore(&mut judges, &file).unwrap_err();
+    assert!(said.contains(&format!("reader  {key}\nissuer  {key}")), "{said}");
+    judges.operate(&["admit", &name, "--remove"]).unwrap();
+    assert!(judges.operate(&["reopen"]).unwrap_err().contains("still closed"));
+    judges.operate(&["issuer", &name, "--revoke"]).unwrap();
+    judges.operate(&["reopen"]).unwrap();
+    assert_has_no_rights(&judges, key).await;
+
+    restore(&mut judges, &file).unwrap();
+    assert_has_no_rights(&judges, key).await;
 }
 
-fn restore(judges: &mut Judges, file: &str) {
+/// Gives the outcome of the `wait` that ends it.
+fn restore(judges: &mut Judges, file: &str) -> Result<serde_json::Value, String> {
     judges.kill(&ALL);
     ALL.into_iter().for_each(|replica| fs::remove_dir_all(judges.data(replica)).unwrap());
     judges.operate(&["restore", file, "--data", &judges.data(0).display().to_string()]).unwrap();
     ALL.into_iter().for_each(|replica| judges.boot(replica, Disk::Intact));
-    judges.operate(&["wait"]).unwrap();
+    judges.operate(&["wait"])
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -315,9 +334,9 @@ async fn a_removal_between_two_restores_outranks_the_admission_in_the_newer_back
     judges.operate(&["backup", &older]).unwrap();
     judges.operate(&["admit", &key.to_string()]).unwrap();
     judges.operate(&["backup", &newer]).unwrap();
-    restore(&mut judges, &older);
+    restore(&mut judges, &older).unwrap();
     judges.operate(&["admit", &key.to_string(), "--remove"]).unwrap();
-    restore(&mut judges, &newer);
+    restore(&mut judges, &newer).unwrap();
     assert!(!Client::connect(&judges.cluster()).access(key).await.reads_all());
 }
 
@@ -331,8 +350,8 @@ async fn vouch(judges: &Judges, replica: &str) {
 }
 
 /// Three replicas come back on images from before a removal, and the first two are vouched for. Then come the
-/// `last_steps`.
-async fn assert_a_removal_outlasts_vouches(last_steps: impl AsyncFnOnce(&mut Judges)) {
+/// `last_steps`. Says whether the key is admitted after those, and whether the market is closed.
+async fn after_vouches(last_steps: impl AsyncFnOnce(&mut Judges)) -> (bool, bool) {
     let mut judges = Judges::start().await;
     let key = Identity::from_secret([1; 32]).key();
     judges.operate(&["admit", &key.to_string()]).unwrap();
@@ -357,8 +376,9 @@ async fn assert_a_removal_outlasts_vouches(last_steps: impl AsyncFnOnce(&mut Jud
         vouch(&judges, replica).await;
     }
     last_steps(&mut judges).await;
-    let access = patiently("a read", Client::connect(&judges.cluster()).access(key)).await;
-    assert!(!access.reads_all(), "a removed reader reads again");
+    let client = Client::connect(&judges.cluster());
+    let access = patiently("a read", client.access(key)).await;
+    (access.reads_all(), client.charter().await.is_closed)
 }
 
 async fn replace_the_lost_replicas(judges: &mut Judges) {
@@ -368,26 +388,24 @@ async fn replace_the_lost_replicas(judges: &mut Judges) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_vouch_for_old_images_lets_no_removed_reader_back_in() {
-    assert_a_removal_outlasts_vouches(async |judges| {
+    let outcome = after_vouches(async |judges| {
         vouch(judges, "2").await;
-    })
-    .await;
+    });
+    assert_eq!(outcome.await, (false, false));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_last_vouch_that_is_no_longer_needed_still_repeats_removals() {
-    assert_a_removal_outlasts_vouches(async |judges| {
+    let outcome = after_vouches(async |judges| {
         replace_the_lost_replicas(judges).await;
         judges.operate(&["vouch", "2", "--accept-loss"]).unwrap_err();
-    })
-    .await;
+    });
+    assert_eq!(outcome.await, (false, false));
 }
 
-/// Known issue B290. Only the operator's key can repeat a removal.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a removed reader reads again")]
-async fn a_removal_outlasts_vouches_though_the_operator_runs_nothing_once_the_judge_serves() {
-    assert_a_removal_outlasts_vouches(replace_the_lost_replicas).await;
+async fn a_market_that_serves_again_with_no_last_vouch_is_closed_to_the_reader_that_it_admits() {
+    assert_eq!(after_vouches(replace_the_lost_replicas).await, (true, true));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -105,6 +105,7 @@ impl Hand {
             task: task(output.len()),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: client.now().after(600_000),
+            epoch: client.epoch().unwrap_or_default(),
             audit: false,
             shortened_by: 0,
             stop_seal: None,

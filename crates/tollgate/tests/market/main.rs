@@ -35,6 +35,7 @@ mod prefixes;
 mod privacy;
 mod proofs;
 mod protocol;
+mod redemptions;
 mod refunds;
 mod repricing;
 #[path = "../../../gateway/tests/market/resent.rs"]

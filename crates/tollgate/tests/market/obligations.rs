@@ -51,6 +51,7 @@ fn claim_on(dir: &Path, client: &Client, manifest: &Manifest) -> Filing {
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: client.now().after(600_000),
+        epoch: 0,
         audit: false,
         shortened_by: 0,
         stop_seal: None,

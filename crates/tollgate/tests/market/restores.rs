@@ -29,7 +29,7 @@ pub fn restore(local: &mut Local, backup: &Path) {
     for judge in &judges {
         local.restarted.start(local.node(judge).clone()).unwrap();
     }
-    local.json("operator wait");
+    local.json("operator wait --reopen");
 }
 
 /// Returns the bookmark's lines after the one that gives its version.

@@ -64,6 +64,7 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
         },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(2) },
         expires_at: client.now().after(600_000),
+        epoch: 0,
         audit: false,
         shortened_by: 0,
         stop_seal: None,

@@ -6,9 +6,9 @@ use tollgate_protocol::{
     Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, Charter, ClaimNote,
     Counts, Economics, Edition, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound,
     Issuer, LateServer, LeastMove, Lengths, Manifest, Obligation, Offer, Overview, Page,
-    PendingMove, Permit, Processes, PurchaseView, Query, Receipt, RecentSales, Record, Reply,
-    ReportView, Retirement, Root, Scope, Sealed, SeatView, Span, Staffing, Tariff, Transcript,
-    Turn, Verdict, encode,
+    PendingMove, Permit, Processes, PurchaseView, Query, Reader, Receipt, RecentSales, Record,
+    Redeemed, Redemption, Reply, ReportView, Retirement, Root, Scope, Sealed, SeatView, Span,
+    Staffing, Tariff, Transcript, Turn, Verdict, encode,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -28,7 +28,7 @@ impl Convert<proto::RoundRoots> for [Root; 2] {
 messages! {
     Overview => Overview {
         now, settings, terms, terms_version, counts, first_open, pruned_before, prunable_before, issued,
-        burned, claims_hash
+        burned, redeemed, claims_hash
     }
     GameParams => Settings {
         arity, challenge_window_ms, response_window_ms, allowance_ms, max_tick_ms, retention_ms,
@@ -97,7 +97,12 @@ messages! {
     Access => Access { is_public, admission }
     Admission => Admission { version, is_admitted }
 
-    Charter => Charter { version, editions, retired, issuers }
+    Charter => Charter { version, editions, retired, issuers, window, epoch, is_closed, redemptions }
+    Reader => Reader { key, admission }
+    Page<Reader> => ReaderPage { items, next }
+    Redemption => Redemption { amount, reference, memo }
+    Redeemed => Redeemed { party, redemption, short }
+    Page<Redeemed> => RedemptionPage { items, next }
     Edition => Edition { name, model, tokenizer, source }
     Retirement => Retirement { model, closes_at }
     Issuer => Issuer { key, cap, issued }
@@ -144,6 +149,8 @@ impl Convert<proto::Query> for Query {
             Self::Models => Kind::Models(Nothing {}),
             Self::Staffing => Kind::Staffing(Nothing {}),
             Self::Charter => Kind::Charter(Nothing {}),
+            Self::Redemptions { from } => Kind::Redemptions(*from),
+            Self::Readers { from } => Kind::Readers(*from),
             Self::Account(party) => Kind::Account(party.to_proto()),
             Self::Offers { from } => Kind::Offers(*from),
             &Self::Answer { answer, games_from } => {
@@ -180,6 +187,8 @@ impl Convert<proto::Query> for Query {
             Kind::Models(_) => Self::Models,
             Kind::Staffing(_) => Self::Staffing,
             Kind::Charter(_) => Self::Charter,
+            Kind::Redemptions(from) => Self::Redemptions { from },
+            Kind::Readers(from) => Self::Readers { from },
             Kind::Account(party) => Self::Account(get(party)?),
             Kind::Offers(from) => Self::Offers { from },
             Kind::Answer(proto::AnswerQuery { answer, games_from }) => {
@@ -220,6 +229,8 @@ impl Convert<proto::Reply> for Reply {
                 Kind::Staffing(proto::StaffingReply { models: models.to_proto() })
             }
             Self::Charter(charter) => Kind::Charter(charter.to_proto()),
+            Self::Redemptions(page) => Kind::Redemptions(page.to_proto()),
+            Self::Readers(page) => Kind::Readers(page.to_proto()),
             Self::Account(view) => Kind::Account(proto::AccountReply { account: view.to_proto() }),
             Self::Offers(page) => Kind::Offers(page.to_proto()),
             Self::Answer(view) => Kind::Answer(proto::AnswerReply { answer: view.to_proto() }),
@@ -249,6 +260,8 @@ impl Convert<proto::Reply> for Reply {
             Kind::Models(reply) => Self::Models(get(reply.models)?),
             Kind::Staffing(reply) => Self::Staffing(get(reply.models)?),
             Kind::Charter(charter) => Self::Charter(get(charter)?),
+            Kind::Redemptions(page) => Self::Redemptions(get(page)?),
+            Kind::Readers(page) => Self::Readers(get(page)?),
             Kind::Account(reply) => Self::Account(get(reply.account)?),
             Kind::Offers(page) => Self::Offers(get(page)?),
             Kind::Answer(reply) => Self::Answer(get(reply.answer)?),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AssertionNo, AuditStatus, BadPayload, By, Credits, Fingerprint, Fund,
-    Interval, LogTime, NodeIndex, PartyKey, PassLock, Root, Salt, SequenceNo, Side, Speed, Status,
-    StepIndex, Work,
+    Interval, LogTime, NodeIndex, PartyKey, PassLock, Reference, Root, Salt, SequenceNo, Side,
+    Speed, Status, StepIndex, Window, Work,
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
@@ -59,6 +59,9 @@ scalars! {
     Salt => Bytes:
         |salt| Bytes::copy_from_slice(&salt.0),
         |bytes| bytes[..].try_into().map(Self).map_err(|_| BadMessage("a salt is not 16 bytes long"));
+    Reference => Bytes:
+        |reference| Bytes::copy_from_slice(&reference.0),
+        |bytes| bytes[..].try_into().map(Self).map_err(|_| BadMessage("a reference is not 16 bytes long"));
     PassLock => Bytes:
         |lock| Bytes::copy_from_slice(&lock.0),
         |bytes| bytes[..].try_into().map(Self).map_err(|_| BadMessage("a lock is not 16 bytes long"));
@@ -108,6 +111,7 @@ enumerations! {
         StopRule => StopRule
     }
     Fund { Balance => Balance, Stake => Stake, Cap => Cap }
+    Window { Unopened => Unopened, Open => Open, Closed => Closed }
     Side { Server => Server, Challenger => Challenger }
     Status {
         Pending => Pending,

@@ -84,6 +84,7 @@ impl Storm {
                 task: task.clone(),
                 tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
                 expires_at: LogTime(1),
+                epoch: 0,
                 audit: false,
                 shortened_by: 0,
                 stop_seal: None,

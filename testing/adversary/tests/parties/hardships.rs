@@ -304,6 +304,7 @@ fn order(test_market: &TestMarket, user: &Party, tariff: Tariff, input: &[Token]
         task: task(1, input, 1),
         tariff,
         expires_at: LogTime(u64::MAX),
+        epoch: 0,
         audit: false,
         shortened_by: 0,
         stop_seal: None,

@@ -84,6 +84,7 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
             task: task.clone(),
             tariff: Tariff { prompt_token: Credits(0), output_token: Credits(0) },
             expires_at: LogTime(u64::MAX),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

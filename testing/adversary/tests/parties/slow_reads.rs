@@ -49,6 +49,7 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
             task: task.clone(),
             tariff: Tariff { prompt_token: Credits(0), output_token: Credits(0) },
             expires_at: LogTime(u64::MAX),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

@@ -81,6 +81,7 @@ impl TestMarket {
             task: task.clone(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: LogTime(u64::MAX),
+            epoch: 0,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

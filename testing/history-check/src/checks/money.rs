@@ -23,17 +23,18 @@ pub fn delivery(evidence: &Evidence, finding: &mut Finding) {
 /// The totals, if nothing moved while the accounts were read.
 fn still_totals<'h>(evidence: &Evidence<'h>) -> Option<&'h Overview> {
     let [before, after] = &evidence.log.overviews[..] else { return None };
-    let motion = |it: &Overview| (it.claimed, it.paid, it.overturned, it.burned);
+    let motion = |it: &Overview| (it.claimed, it.paid, it.overturned, it.burned, it.redeemed);
     (motion(before) == motion(after)).then_some(after)
 }
 
-/// Every credit that was issued is held or burned, and none stays tied up in what is settled.
+/// Every credit that was issued is held, burned or redeemed, and none stays tied up in what is settled.
 pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
     let Some(totals) = still_totals(evidence) else { return };
     let sum = |part: fn(&Account) -> u64| -> u128 {
         evidence.log.accounts.iter().map(|account| u128::from(part(account))).sum()
     };
-    let (issued, burned) = (u128::from(totals.issued), u128::from(totals.burned));
+    let (issued, burned) =
+        (u128::from(totals.issued), u128::from(totals.burned) + u128::from(totals.redeemed));
     let tied = sum(|it| it.escrowed) + sum(|it| it.locked);
     let held = sum(|it| it.balance) + sum(|it| it.stake) + tied;
     if sum(|it| it.total_issued) == issued {

@@ -116,6 +116,8 @@ pub struct Overview {
     pub open_games: u64,
     pub issued: u64,
     pub burned: u64,
+    #[serde(default)]
+    pub redeemed: u64,
 }
 
 #[derive(Deserialize)]

@@ -109,6 +109,8 @@ fn transaction(transaction: &Transaction) -> Value {
         | Transaction::MakePublic
         | Transaction::Deposit(_)
         | Transaction::Transfer(_)
+        | Transaction::Redeem { .. }
+        | Transaction::Reburn { .. }
         | Transaction::Decide { .. }
         | Transaction::Prune { .. }
         | Transaction::Amend { .. } => json!({ "act": "other" }),
@@ -183,6 +185,7 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::TooOften => "too_often",
         Refusal::Retired => "retired",
         Refusal::Liable => "liable",
+        Refusal::NotRedeeming => "not_redeeming",
         Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::Overtaken => "overtaken",
         Refusal::Forgotten => "forgotten",
@@ -349,7 +352,7 @@ pub fn client(share: Share, at: Moment, clock_error_us: u64) -> Value {
 }
 
 pub fn overview(at: Moment, overview: &Overview) -> Value {
-    let Overview { now, counts, issued, burned, .. } = overview;
+    let Overview { now, counts, issued, burned, redeemed, .. } = overview;
     json!({
         "kind": "overview",
         "at_us": at,
@@ -361,6 +364,7 @@ pub fn overview(at: Moment, overview: &Overview) -> Value {
         "open_games": counts.open_games,
         "issued": issued,
         "burned": burned,
+        "redeemed": redeemed,
     })
 }
 

@@ -91,6 +91,7 @@ impl Wish {
             task,
             tariff,
             expires_at,
+            epoch: u64::MAX,
             audit: false,
             shortened_by: 0,
             stop_seal: None,

@@ -25,7 +25,12 @@ impl Actor {
     pub(super) async fn audit(self) {
         tokio::spawn(self.clone().operate());
         let (client, parties) = self.connect();
+        if self.world.scenario.kind.has_recovery() {
+            tokio::spawn(self.clone().reopen(parties[0].clone()));
+        }
         self.open_market(&parties[0]).await;
+        let has_payments = !self.world.scenario.transfers.is_empty();
+        let cashier = has_payments.then(|| tokio::spawn(self.clone().pay_out(parties[0].clone())));
         tokio::spawn(self.clone().probe());
         tokio::spawn(self.clone().probe_privacy());
         if self.world.scenario.kind == Kind::Tokens {
@@ -50,6 +55,9 @@ impl Actor {
             self.world.scenario.attack.is_none() || self.milestones.lock().has_attack_ended
         })
         .await;
+        if let Some(cashier) = cashier {
+            cashier.await.expect("it does not panic");
+        }
         self.clone().transfer_all(client.clone(), 0).await;
         self.wait_for("every answer to settle", || self.close_books(&client)).await;
         for replica in Node::REPLICAS {

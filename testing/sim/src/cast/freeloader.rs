@@ -36,6 +36,7 @@ impl Actor {
             task: scenario.orders(purchase).swap_remove(0).1,
             tariff: listing.tariff,
             expires_at: client.overview().await.now.after(ORDER_LIFETIME_MS),
+            epoch: client.epoch().unwrap_or_default(),
             audit: false,
             shortened_by: 0,
             stop_seal: None,

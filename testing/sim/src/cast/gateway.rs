@@ -31,6 +31,7 @@ impl Actor {
         }
         if let count @ 1.. = scenario.transfers.len() as u64 {
             tokio::spawn(self.clone().transfer_all(client.clone(), scenario.trouble_ms / count));
+            tokio::spawn(self.clone().redeem(client.clone()));
         }
         for errand in 0..scenario.errands.len() {
             tokio::spawn(self.clone().run_errand(client.clone(), buyer.clone(), errand));

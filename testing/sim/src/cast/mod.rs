@@ -2,6 +2,7 @@
 
 mod accomplices;
 mod auditor;
+mod cashier;
 mod challengers;
 mod consents;
 mod crowd;

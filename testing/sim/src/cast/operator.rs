@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::timeout;
+use tollgate_client::Party;
 use tollgate_judge::{HistoryId, Operator, OperatorError, OperatorRecord, Peers, RecordStore};
+use tollgate_protocol::Decision;
 
 use super::{Actor, sleep_ms};
+use crate::checks::require;
 use crate::rng::SharedRng;
 use crate::scenario::Kind;
 use crate::world::Node;
@@ -18,6 +21,8 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_MS: u64 = 100;
 /// How long the operator goes between two rounds of vouching, on average.
 const VOUCH_MS: u64 = 1000;
+/// The longest that the operator takes to confirm a new history.
+const LONGEST_CLOSURE_MS: u64 = 1000;
 
 impl Actor {
     /// Founds the judge. In a run that loses disks, it goes on to run `operator wait` without end, and
@@ -47,6 +52,43 @@ impl Actor {
                 self.salvage(&operator, HistoryId(rng.number())).await;
             }
             _ = timeout(COMMAND_TIMEOUT, operator.begin_if_due(HistoryId(rng.number()))).await;
+        }
+    }
+
+    /// Reopens each new history, as `operator reopen` does, after a while in which log time must stand still.
+    pub(super) async fn reopen(self, operator: Party) {
+        let (client, rng) =
+            (operator.client(), SharedRng::new(self.world.scenario.seed, "reopening"));
+        loop {
+            sleep_ms(POLL_MS).await;
+            let reopening = async {
+                let epoch = Some(client.charter().await).filter(|it| it.is_closed)?.epoch;
+                let found = client.overview().await;
+                sleep_ms(rng.within(0..=LONGEST_CLOSURE_MS)).await;
+                let left = client.overview().await;
+                let is_still = (found.now, found.counts.claimed) == (left.now, left.counts.claimed);
+                if client.charter().await.epoch == epoch {
+                    require!(
+                        self.world.history.lock().story,
+                        Conservation,
+                        is_still,
+                        "a closed history has moved"
+                    );
+                }
+                let register = self.world.history.lock().paid_out.clone();
+                let reburned = operator.reckon(&register).await.ok()?.reburned;
+                self.world
+                    .history
+                    .lock()
+                    .story
+                    .count_many("redemptions burned again", reburned as u64);
+                operator.decide(Decision::Reopen { epoch }).await.ok().map(|()| epoch)
+            };
+            if let Some(epoch) = reopening.await {
+                let history = &mut *self.world.history.lock();
+                history.reopened_epoch = epoch;
+                history.story.count("histories reopened");
+            }
         }
     }
 

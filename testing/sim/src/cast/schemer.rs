@@ -120,6 +120,7 @@ impl Schemer {
             task,
             tariff: TARIFF,
             expires_at: self.client.ready().await.after(60_000),
+            epoch: self.client.epoch().unwrap_or_default(),
             audit: false,
             shortened_by: 0,
             stop_seal: None,

@@ -3,7 +3,7 @@
 //! While three sound replicas can talk, only these excuse a long one, and each only for as long as it lasts:
 //!
 //! - [Work that the judge cannot put off](crate::scenario::Burden). How much more a flood sends excuses nothing.
-//! - A change of leader that the operator has asked for.
+//! - A change of leader that the operator has asked for, or a new history that it has yet to reopen.
 //! - A [promised wait](super::waits) for parties that are cut off or kept out.
 //! - The share of the time that buyers' turns at the leader do not pay for.
 //!
@@ -30,6 +30,8 @@ pub struct Freezes {
     waited: Waited,
     waits: Waits,
     hand_overs_at_ms: Vec<u64>,
+    /// Whether a new history has begun, and the operator has not reopened it.
+    pub is_closed: bool,
     /// Which replicas could send to which, at the last survey.
     links: Vec<bool>,
 }
@@ -40,6 +42,8 @@ struct Waited {
     /// For parties that are absent, and for buyers' turns.
     unheard_ms: u64,
     crowded_ms: u64,
+    /// For the operator to reopen a new history.
+    closed_ms: u64,
 }
 
 impl Freezes {
@@ -71,6 +75,7 @@ impl Freezes {
         let passed_ms = self.surveys.back().map_or(0, |(at_ms, ..)| world.now_ms() - at_ms);
         let slow_port = conditions.obstacle.filter(|it| it.at == leader && it.pace_percent > 0);
         match (self.waits.survey(world, conditions, now, leader), slow_port) {
+            _ if self.is_closed => self.waited.closed_ms += passed_ms,
             (Some(Wait::Absent), _) => self.waited.unheard_ms += passed_ms,
             (Some(Wait::Crowded), _) => self.waited.crowded_ms += passed_ms,
             (None, Some(it)) => self.waited.unheard_ms += passed_ms * (100 - it.pace_percent) / 100,
@@ -88,6 +93,7 @@ impl Freezes {
         let hand_overs = self.hand_overs_at_ms.len() as u64;
         let excused_ms = burden.log_second_ms
             + hand_overs * (HAND_OVER_MS + burden.reign_ms)
+            + (self.waited.closed_ms - earlier.closed_ms)
             + (self.waited.unheard_ms - earlier.unheard_ms)
             + (self.waited.crowded_ms - earlier.crowded_ms).min(rounds_ms);
         require!(

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_model::Engine;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, LogTime, Outcome, PartyKey, PayloadId,
-    Prefix, Query, Receipt, Refusal, Reply, Root, SequenceNo, Side, Status, Task, Token,
-    Transaction, Verdict,
+    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, Identity, LogTime, Outcome, PartyKey,
+    PayloadId, Prefix, Query, Receipt, Redeemed, Refusal, Reply, Root, SequenceNo, Side, Status,
+    Task, Token, Transaction, Verdict,
 };
 use tollgate_wire::EventBatch;
 
@@ -29,6 +29,12 @@ pub struct History {
     cut_offs: [Vec<(LogTime, u64)>; Node::COUNT],
     /// The errands that were called off, each with the reason that its buyer was given.
     pub refunds_told: BTreeMap<usize, String>,
+    /// The operator's register of the redemptions that it has paid. No restore touches it.
+    pub paid_out: Vec<Redeemed>,
+    /// The epoch of the last history that the operator has reopened.
+    pub reopened_epoch: u64,
+    /// What a dishonest replica could have kept of the redemptions that were sent, each with its signer.
+    pub signed_redemptions: Vec<(Identity, Transaction)>,
     /// The lie that a schemer files when its scheme is over.
     pub last_lie: Option<AnswerNo>,
     pub(super) watches: BTreeMap<PartyKey, Watch>,
@@ -105,6 +111,9 @@ impl History {
             cut_off_ms: [0; Node::COUNT],
             cut_offs: Default::default(),
             refunds_told: BTreeMap::new(),
+            paid_out: vec![],
+            reopened_epoch: 0,
+            signed_redemptions: vec![],
             last_lie: None,
             watches: BTreeMap::new(),
             unanswered: BTreeMap::new(),

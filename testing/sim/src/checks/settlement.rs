@@ -20,8 +20,10 @@ pub fn check_books(
     let history = &mut *world.history.lock();
     let wealth = |funds: Funds| funds.balance + funds.escrowed + funds.stake + funds.locked;
     let held: Credits = accounts.iter().map(|account| wealth(account.funds)).sum();
-    let Overview { issued, burned, .. } = *overview;
-    let is_conserved = held + burned == issued;
+    let Overview { issued, burned, redeemed, .. } = *overview;
+    let paid: Credits = history.paid_out.iter().map(|it| it.redemption.amount).sum();
+    require!(history.story, Conservation, paid == redeemed, "{paid} paid for {redeemed} redeemed");
+    let is_conserved = held + burned + redeemed == issued;
     require!(history.story, Conservation, is_conserved, "{held} + {burned} burned, of {issued}");
     for account in accounts {
         let (node, funds) = (history.hosts[&account.key], account.funds);
@@ -38,7 +40,8 @@ pub fn check_books(
             let sign = i64::from(payment.to == account.key) - i64::from(from.key() == account.key);
             sign * payment.amount.0 as i64
         });
-        let moved: i64 = moved.sum();
+        let paid = history.paid_out.iter().filter(|it| it.party == account.key);
+        let moved = moved.sum::<i64>() - paid.map(|it| it.redemption.amount.0 as i64).sum::<i64>();
         let is_moved = account.net_transfers == moved;
         require!(history.story, Conservation, is_moved, "{node} should net {moved}: {account:?}");
         if node == Node::GATEWAY {

@@ -2,7 +2,7 @@
 
 use tollgate_judge::{Replica, Role, Status};
 use tollgate_meter::LIMIT_NS;
-use tollgate_protocol::LogTime;
+use tollgate_protocol::{LogTime, TERMS_PER_EPOCH};
 
 use super::exclusion::Exclusion;
 use super::freezes::Freezes;
@@ -96,6 +96,12 @@ impl Survey {
         self.check_pace(world, &conditions, passed_ms);
         self.exclusion.check(world, &conditions, passed_ms);
         self.pauses.check(world, leader, passed_ms);
+        let reopened_epoch = world.history.lock().reopened_epoch;
+        self.freezes.is_closed = statuses.iter().any(|(_, status)| {
+            status.role == Role::Leader
+                && status.is_closed
+                && status.term / TERMS_PER_EPOCH > reopened_epoch
+        });
         self.freezes.check(world, &conditions, now, &self.serving, self.leader);
 
         let history = &mut *world.history.lock();

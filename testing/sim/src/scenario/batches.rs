@@ -57,6 +57,7 @@ impl Scenario {
             queued: rng.choose(&[0, 2, ample.queued]),
             memory_bytes: rng.choose(&[Some(0), None]),
             unclaimed_tokens: u64::from(self.manifest.context) * rng.choose(&[1, 3, 64]),
+            starting_tokens: u64::from(self.manifest.context) * (1 + self.seed % 3 * 32),
             ..ample
         };
         let longest = Lengths::plain(1, self.manifest.context - 1);

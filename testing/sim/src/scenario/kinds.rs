@@ -99,7 +99,7 @@ pub enum Kind {
     /// As `Calls`, but a replay outlasts a window. So the seats return to a backlog of answers, which they give
     /// up before they have answered the call. Only when asked for.
     Backlogs,
-    /// Users transfer credits to one another, again and again, under faults or through a restore. Only when asked for.
+    /// Users redeem, and transfer credits to one another again and again, under faults or through a restore. Only when asked for.
     Transfers,
 }
 

@@ -228,7 +228,7 @@ impl Scenario {
                 amount: Credits(rng.within(1..=1000)),
                 // Each user has references of its own.
                 reference: Reference::of(&(number / users.len()).to_string()),
-                expires_at: tollgate_protocol::LogTime(u64::MAX),
+                expiry: tollgate_protocol::Expiry::NEVER,
             };
             (users[number % users.len()].clone(), payment)
         };

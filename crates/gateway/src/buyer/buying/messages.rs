@@ -30,6 +30,8 @@ impl Moment {
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     pub moment: Moment,
+    /// The judge's epoch, as far as the gateway has heard.
+    pub epoch: u64,
     /// Whether the reader of the stream has left for good.
     pub has_hung_up: bool,
     /// Whether the judge was read so recently that a false token could still be proved false.

@@ -137,7 +137,7 @@ impl Script {
     #[track_caller]
     fn start(plan: Plan<'static>, expected: &str) -> Self {
         let moment = Moment { log: LogTime(0), real: Instant::now() };
-        let now = Now { moment, has_hung_up: false, is_clear: true };
+        let now = Now { moment, epoch: 0, has_hung_up: false, is_clear: true };
         let mut script = Self { buying: Buying::start(plan, now), now };
         script.expect(expected);
         script

@@ -88,10 +88,10 @@ impl Publisher {
     /// Whether `reader` may have sealed evidence. It is asked for each part, so a removal holds in a stream that
     /// is open. None if the replica is stopping.
     async fn gives_evidence_to(&self, reader: Option<PartyKey>) -> Option<bool> {
-        if let Some(key) = reader
-            && self.rejoin.barred_readers.has(key, &self.machine).await.ok()?
-        {
-            return Some(false);
+        // This read does not wait for a new history's first entry, as a query does.
+        let progress = *self.machine.progress().borrow();
+        if progress.is_closed_in(self.leadership.borrow().term) {
+            return Some(progress.is_public);
         }
         self.machine.with_rules(move |rules| rules.reads_all(reader)).await.ok()
     }

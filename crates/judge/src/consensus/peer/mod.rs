@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use tollgate_protocol::{LogTime, MOST_READERS, ReceiptRoot, Root, RootSignature, Signed, encode};
+use tollgate_protocol::{LogTime, ReceiptRoot, Root, RootSignature, Signed, encode};
 use tollgate_wire::REPLICAS;
 
 pub(crate) use self::hashes::{Footing, Made, Testimony, Wanted};
@@ -23,7 +23,7 @@ pub use self::report::{Disk, Report, Standing, Vouch};
 use crate::host::{Link, Network};
 use crate::proto::{self, HandOver, Nothing, Request, request, response};
 use crate::state::Milestones;
-use crate::{Position, RemovedReaders, ReplicaId};
+use crate::{Position, ReplicaId};
 
 /// How many replicas must have made a hash for it to count.
 pub(crate) const QUORUM: usize = REPLICAS / 2 + 1;
@@ -61,31 +61,6 @@ impl Peers {
         order: &Signed<HistoryStart>,
     ) -> io::Result<Report> {
         report(self.wait(replica, request::Kind::BeginHistory(encode(order).into())).await?)
-    }
-
-    /// Has `replica` refuse these readers until its state has their removal, or it restarts.
-    pub async fn bar_readers(
-        &self,
-        replica: ReplicaId,
-        removed: &Signed<RemovedReaders>,
-    ) -> io::Result<()> {
-        self.ask(replica, request::Kind::BarReaders(encode(removed).into())).await.map(drop)
-    }
-
-    /// The readers that have been removed, as far as `replica` has applied the log.
-    pub async fn removed_readers(&self, replica: ReplicaId) -> io::Result<RemovedReaders> {
-        let mut all = vec![];
-        while all.len() <= MOST_READERS {
-            let after = all.last().map(|(key, _)| encode(key)).unwrap_or_default();
-            let answer = self.ask(replica, request::Kind::RemovedReaders(after.into())).await?;
-            let response::Kind::RemovedReaders(page) = answer else { break };
-            let RemovedReaders(page) = borsh::from_slice(&page)?;
-            if page.is_empty() {
-                return Ok(RemovedReaders(all));
-            }
-            all.extend(page);
-        }
-        Err(unexpected())
     }
 
     /// The Unix time by the middle one of the five hosts' clocks. Two that are wrong cannot move it past

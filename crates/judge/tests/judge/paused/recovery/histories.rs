@@ -255,7 +255,7 @@ async fn a_restore_that_meets_a_disk_of_its_own_epoch_takes_the_next() {
     }
     hosts.connect(&all);
     hosts.assert_balance(&all, 100).await;
-    assert_eq!(hosts.epoch(all[0]), first + 1);
+    assert_eq!(hosts.epoch(all[0]), first + 2);
 }
 
 /// An empty disk that meets both histories joins the one that has a leader.
