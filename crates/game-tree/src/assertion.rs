@@ -114,6 +114,11 @@ impl Assertion {
         self.reply?.dissection
     }
 
+    /// Whether it has a dissection. All have, but for the claim, the challenge and a single step.
+    pub fn is_dissected(&self) -> bool {
+        self.depth > Self::CHALLENGE_DEPTH && !self.is_step()
+    }
+
     /// Whether it is a single step, which only a proof can decide.
     pub fn is_step(&self) -> bool {
         self.span.interval.lone_step().is_some()
@@ -129,6 +134,11 @@ impl Assertion {
     /// contest, which counts their backers itself, backups included.
     pub fn is_live(&self) -> bool {
         self.depth <= Self::CHALLENGE_DEPTH || (self.backers > 0 && !self.is_refuted)
+    }
+
+    /// Whether its side wins its step, given whether that step reaches the span's end.
+    pub(crate) fn stands_if(&self, reaches_end: bool) -> bool {
+        reaches_end == (self.side() == self.end_asserted_by)
     }
 
     /// Whether the backers of its parent owe it a reply or a proof.

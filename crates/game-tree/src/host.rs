@@ -91,8 +91,7 @@ pub trait Host {
         player: PlayerId,
         assertion: AssertionNo,
     ) -> Result<Option<Stance<Self::Debt>>, Self::Error>;
-    /// A player's stance on the first assertion, from this one on, on which it has any. Once the answer has
-    /// fallen, no backing counts any more, so the host may pass over stances that have no debt.
+    /// A player's stance on the first assertion, from this one on, on which it has any.
     fn next_stance(
         &self,
         player: PlayerId,

@@ -33,6 +33,8 @@
 //! The crate has no clock, money or storage. Its [`Host`] has those: the judge's rules, or the model
 //! check in `tests/`. Each call touches a fixed number of rows, and leaves what fans out as a [`Task`].
 //!
+//! Nearly every contest is played by the server and the lead alone. A [`Path`] is the short form of such a tree.
+//!
 //! [`Frontier`] is the other half of "absence costs time": finality waits for the watchers' reports.
 
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
@@ -44,6 +46,7 @@ mod fan_out;
 mod frontier;
 mod host;
 mod moves;
+mod path;
 mod player;
 mod task;
 mod tree;
@@ -54,6 +57,7 @@ pub use assertion::{Assertion, Reply};
 pub use frontier::{BadReport, Frontier, Reporter};
 pub use host::{Foul, Host, Settlement};
 pub use moves::Backed;
+pub use path::{Link, Path, Unfolded};
 pub use player::{Ending, Player, PlayerId, Stance, Standing, Walk};
 pub use task::{Errand, Task};
 pub use tree::{Contest, Entrant, Tree};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{AssertionNo, Dissection, Fingerprint, Move, Side, Span};
+use tollgate_protocol::{AssertionNo, Bisection, Dissection, Fingerprint, Move, Side, Span};
 
 use crate::assertion::{Assertion, Reply};
 use crate::host::{Foul, Host, Settlement};
@@ -173,11 +173,7 @@ fn resolve<H: Host>(
         Some(hash) => host.dissection(hash)?,
         None => Arc::default(),
     };
-    let span = target.span.segment(bisection, &picked_from, made.segment);
-    let span = span.ok_or(Foul::NoSuchSegment)?;
-    // The last segment ends where its parent does. Every other ends at one of the parent's cuts.
-    let is_last = usize::from(made.segment) == picked_from.len();
-    let end_asserted_by = if is_last { target.end_asserted_by } else { target.side() };
+    let (span, end_asserted_by) = narrow(bisection, target, &picked_from, made.segment)?;
 
     let fingerprints = match &made.dissection {
         Dissection::Stated(fingerprints) => fingerprints.clone(),
@@ -187,4 +183,19 @@ fn resolve<H: Host>(
         return Err(Foul::WrongLength.into());
     }
     Ok(Resolved { reply, span, end_asserted_by, fingerprints })
+}
+
+/// The span of one `segment` of `target`, whose dissection is `picked_from`, and the side that asserted its end.
+#[inline]
+pub(crate) fn narrow(
+    bisection: Bisection<'_>,
+    target: &Assertion,
+    picked_from: &[Fingerprint],
+    segment: u8,
+) -> Result<(Span, Side), Foul> {
+    let span = target.span.segment(bisection, picked_from, segment).ok_or(Foul::NoSuchSegment)?;
+    // The last segment ends where its parent does. Every other ends at one of the parent's cuts.
+    let is_last = usize::from(segment) == picked_from.len();
+    let end_asserted_by = if is_last { target.end_asserted_by } else { target.side() };
+    Ok((span, end_asserted_by))
 }

@@ -30,10 +30,9 @@ impl Tree {
         }
         let server = self.contest.and_then(|contest| contest.server);
         let server = server.map(|id| host.player(id)).transpose()?.flatten();
-        let asserter_wins = reaches_end(host, &step)?;
+        let step_wins = step.stands_if(reaches_end(host, &step)?);
 
         step.is_proven = true;
-        let step_wins = asserter_wins == (step.side() == step.end_asserted_by);
         let (winner, refuted) =
             if step_wins { (step.poster, &mut parent) } else { (parent.poster, &mut step) };
         refuted.is_refuted = true;

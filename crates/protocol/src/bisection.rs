@@ -75,6 +75,10 @@ pub struct Bisection<'a> {
     arities: [u32; 3],
 }
 
+/// The arity of each stage of one answer's game.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Arities([u8; 3]);
+
 /// The stages that a game may widen, the cheapest choice first. Roots between positions cost least.
 const WIDENINGS: [&[usize]; 8] = [&[], &[0], &[2], &[1], &[0, 2], &[0, 1], &[1, 2], &[0, 1, 2]];
 
@@ -132,6 +136,17 @@ impl<'a> Bisection<'a> {
             arities[stage] = fewest_segments(sizes[stage], self.limit);
         }
         Self { arities, ..self }
+    }
+
+    /// What [fitting](Self::fitted_to) has chosen. A judge keeps that, so as not to choose again at each move.
+    pub fn arities(self) -> Arities {
+        Arities(self.arities.map(|arity| arity as u8))
+    }
+
+    /// The bisection that has those [`arities`](Self::arities).
+    #[inline]
+    pub fn with_arities(self, Arities(arities): Arities) -> Self {
+        Self { arities: arities.map(u32::from), ..self }
     }
 
     /// The most segments in any of its dissections.

@@ -66,7 +66,7 @@ pub use audit::{
     Permit, Reach, ReportView, SeatView, Staffing,
 };
 pub use batch::Batch;
-pub use bisection::{Bisection, Interval};
+pub use bisection::{Arities, Bisection, Interval};
 pub use certificate::{
     Certificate, CertifiedReceipt, RECEIPT_SIGNERS, ReceiptRoot, ReceiptTree, RootSignature,
 };

@@ -6,6 +6,7 @@
 //! To follow an answer, read `answers::claim` (it is filed), then in `disputes` the modules `entry` and `game` (it is
 //! disputed), `verdict` (it is settled), `payout` and `forfeits` (bonds go back, or to the winners), and last `tick`
 //! (time passes). The game itself is the crate `game-tree`, which `disputes::tree_host` gives its rows, clocks and money.
+//! A dispute between the server and its first challenger alone has a short form: see `duel` and `duelling`.
 //! `clock` has the deadlines, `prices` and `accounts` the money, and `audit` the replays that the judge demands.
 //! `answers::reports` says how far the watchers have got, and `answers::payment` pays for the answers that they have passed.
 //! `rows` and `paging` keep all that in a store, and decide nothing. No rule can reach the store: one that
@@ -222,10 +223,7 @@ impl<S: Store> Rules<S> {
                 self.challenge_each(party, &listed, *refunds, observer, |it| each.push(it));
                 return Ok(Effect::Each(each));
             }
-            Transaction::Move(made) => {
-                return self
-                    .play(made.answer, observer, |state, d| state.make_move(d, party, made));
-            }
+            Transaction::Move(made) => return self.make_move(party, made, observer),
             Transaction::Defend { answer, contest } => {
                 self.play(*answer, observer, |state, d| state.defend(d, party, *contest))
             }
@@ -233,7 +231,7 @@ impl<S: Store> Rules<S> {
                 self.play(*answer, observer, |state, d| state.stand_by(d, party, *contest))
             }
             Transaction::Prove { answer, assertion, proof } => {
-                self.play(*answer, observer, |state, d| state.prove(d, *assertion, proof))
+                self.prove(*answer, (*assertion, proof), observer)
             }
             Transaction::Contradict(contradiction) => {
                 let evidence = &contradiction.discrepancy;
@@ -354,6 +352,14 @@ impl<S: Store> Rules<S> {
     /// Whether the model with this root is closed to new sales.
     pub fn is_retired(&self, model: tollgate_protocol::Root) -> bool {
         self.state.charter.closes_at(model).is_some()
+    }
+
+    /// Has every dispute take the long form from its start. Only its rows and its speed then differ, and tests
+    /// hold the short form to that.
+    #[doc(hidden)]
+    pub fn without_duels(mut self) -> Self {
+        self.dispute_cache.opens_no_duels = true;
+        self
     }
 
     /// Log time.

@@ -9,6 +9,7 @@ use tollgate_protocol::{
 };
 
 use crate::accounts::ledger::Ledger;
+use crate::answers::answer::Answer;
 use crate::answers::reports::Frontiers;
 use crate::audit::open_audits::OpenAudits;
 use crate::audit::rosters::Rosters;
@@ -141,10 +142,23 @@ impl State {
         Bisection::new(&self.manifest(model).graph, self.genesis.settings.arity)
     }
 
+    /// The geometry of the games on `answer`.
+    pub fn bisection_of(&self, answer: &Answer) -> Bisection<'_> {
+        self.bisection(answer.model).fitted_to(answer.lengths)
+    }
+
     /// The number for a move that has just come to be owed.
     pub fn next_sequence(&mut self) -> SequenceNo {
         self.head.sequence.0 += 1;
         self.head.sequence
+    }
+
+    /// Sets the `alarm` of the dispute over answer `no`.
+    pub fn move_alarm(&mut self, no: AnswerNo, alarm: &mut Option<LogTime>, to: Option<LogTime>) {
+        if let Some(old) = std::mem::replace(alarm, to) {
+            self.agenda.remove(&(old, no));
+        }
+        self.agenda.extend(to.map(|to| (to, no)));
     }
 
     /// The signer's account, for a transaction that needs no stake.

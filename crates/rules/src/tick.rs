@@ -8,7 +8,6 @@ use crate::audit::AuditDeferredWork;
 use crate::budget::Budget;
 use crate::disputes::dispute::Dispute;
 use crate::disputes::players::{Owed, Stance};
-use crate::disputes::tree_host::TreeHost;
 use crate::paging::Pager;
 use crate::state::State;
 use crate::{Observer, Rules, Store};
@@ -97,6 +96,9 @@ impl<S: Store> Rules<S> {
     }
 
     fn ring(&mut self, no: AnswerNo, budget: &mut Budget, observer: &mut impl Observer) -> bool {
+        if self.duel(no, observer, |state, duel| state.ring_early(duel)).is_some() {
+            return true;
+        }
         let rung = self.change(no, observer, |pager, state, dispute| {
             state.set_alarm(dispute, None);
             state.attend(dispute, budget, pager);
@@ -217,8 +219,9 @@ impl State {
         let Some((debt, _)) = owed.demand else {
             let player = dispute.player(stance.player)?.ok_or(Refusal::OutOfTurn)?;
             let at = *dispute.assertion(stance.assertion)?;
-            let mut host = TreeHost { state: self, dispute };
-            stance.debt = Some(host.demand(&player, &at, host.effort(&player, &at)));
+            let answer = &dispute.answer;
+            let effort = self.effort(answer, self.bisection_of(answer), &player, &at);
+            stance.debt = Some(self.demand(answer, &player, &at, effort));
             dispute.stances.put(stance);
             return Ok(());
         };
@@ -262,10 +265,6 @@ impl State {
     }
 
     pub fn set_alarm(&mut self, dispute: &mut Dispute, alarm: Option<LogTime>) {
-        let no = dispute.answer.no;
-        if let Some(old) = std::mem::replace(&mut dispute.alarm, alarm) {
-            self.agenda.remove(&(old, no));
-        }
-        self.agenda.extend(alarm.map(|alarm| (alarm, no)));
+        self.move_alarm(dispute.answer.no, &mut dispute.alarm, alarm);
     }
 }

@@ -299,9 +299,7 @@ impl Host for Call<'_> {
 
     fn next_stance(&self, id: PlayerId, from: AssertionNo) -> Result<Option<Stance<Spare>>, Foul> {
         let rows = self.reading();
-        let counts = |it: &&Stance<Spare>| it.debt.is_some() || rows.fell_by.is_none();
-        let next =
-            rows.stances.iter().filter(counts).find(|it| it.player == id && it.assertion >= from);
+        let next = rows.stances.iter().find(|it| it.player == id && it.assertion >= from);
         self.read.borrow_mut().extend(next.map(|next| (id, Some(next.assertion))));
         Ok(next.copied())
     }

@@ -38,11 +38,17 @@ pub(crate) struct Burden {
 
 impl Burden {
     pub fn of(side: Side, answer: &Answer) -> Self {
+        Self::of_one(answer.model, answer.worst_move(side), answer.window_closes_at)
+    }
+
+    /// That of one answer, on which the party's dearest move is `worst_move`.
+    #[inline]
+    pub fn of_one(model: ModelNo, worst_move: Work, window_closes_at: LogTime) -> Self {
         Self {
-            model: answer.model,
+            model,
             count: 1,
-            load_us: answer.worst_move(side).0.into(),
-            last_window_closes_at: answer.window_closes_at,
+            load_us: worst_move.0.into(),
+            last_window_closes_at: window_closes_at,
         }
     }
 

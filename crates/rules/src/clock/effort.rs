@@ -26,16 +26,16 @@ pub(crate) struct Effort {
 
 impl Effort {
     /// The effort of `side`'s reply to an assertion, or of the proof of its step.
+    /// The `bisection` is that of an answer of these `lengths`.
     pub fn of_move(
         settings: &GameParams,
         manifest: &Manifest,
-        lengths: Lengths,
+        (lengths, bisection): (Lengths, Bisection<'_>),
         side: Side,
         at: &Assertion,
     ) -> Self {
-        let bisection = Bisection::new(&manifest.graph, settings.arity).fitted_to(lengths);
         // The first segment is among the shortest, so if any is a single node, it is.
-        let may_hand_over = at.dissection().is_some()
+        let may_hand_over = at.is_dissected()
             && matches!(bisection.segment(at.span.interval, 0), Some(Interval::Steps { .. }));
         let computing = match at.span.interval {
             Interval::Nodes { .. } if may_hand_over => manifest.worst_move(side, lengths),
@@ -98,7 +98,7 @@ fn dissection_bytes(segments: u8) -> usize {
 fn most_cuts(bisection: Bisection, at: &Assertion) -> usize {
     let cuts = |interval| bisection.segments(interval) - 1;
     let whole = at.span.interval;
-    if at.dissection().is_none() {
+    if !at.is_dissected() {
         return cuts(whole).into();
     }
     // Segments have at most two lengths. The first has the shorter, and the last the longer.

@@ -25,7 +25,7 @@ const MOST_BACKUPS: u16 = 512;
 /// The least and the most places by which the list grows.
 const GROWTH: Range<usize> = 16..64;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = fill_filter)]
 #[repr(C)]
 pub(crate) struct Backups {
@@ -126,8 +126,17 @@ impl Backups {
         has_leads_deposit
             && id.serial == 0
             && !challenge.is_backed_by_seat
-            && challenge.rank < MOST_BACKUPS.into()
-            && self.place(account(id)).is_none()
+            && self.admits(account(id), challenge.rank)
+    }
+
+    /// The same for a party's first game, with the lead's deposit and its own bond.
+    #[inline]
+    pub fn admits(&self, challenger: AccountNo, rank: u32) -> bool {
+        rank < MOST_BACKUPS.into() && self.place(challenger).is_none()
+    }
+
+    pub fn contains(&self, challenger: AccountNo) -> bool {
+        self.place(challenger).is_some()
     }
 
     /// Keeps a challenger that there [is room for](Self::has_room_for).

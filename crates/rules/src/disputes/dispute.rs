@@ -1,7 +1,5 @@
 //! All the games on one answer. One that is audited has a dispute too, even with no game.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_game_tree::{Assertion, PlayerId, Task, Tree};
 use tollgate_protocol::{AssertionNo, Credits, LogTime, Refusal, Side};
@@ -16,64 +14,38 @@ use crate::rows::inline_vec::InlineVec;
 use crate::rows::numbers::AccountNo;
 use crate::rows::{Dissections, PagedList, Stack};
 
-/// Its fields up to `answer` are all that a new backup needs beside that, and lie together for the processor's cache.
-#[repr(C)]
+/// The long form, which holds any play. The short one is a [`Duel`](crate::disputes::duel::Duel).
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dispute {
+    pub answer: Answer,
     pub tree: Tree,
+    pub assertions: PagedList<Assertion>,
+    /// Those before this one have been [imported](crate::disputes::import) by an upgrade.
+    pub imported: AssertionNo,
+    /// Games that have ended stay, so that a replayed transaction cannot start one again.
+    pub players: PagedList<Player>,
+    pub stances: PagedList<Stance>,
+    pub backups: Backups,
+    pub tasks: Stack<Task, b't'>,
     /// How many games challengers have started.
     pub challenges: u32,
     /// The sum of [`fees_of`](Self::fees_of) over the games that have not been lost.
     pub fees_advanced: Credits,
-    /// No later than the next time that there is something to do.
-    pub alarm: Option<LogTime>,
     /// One for each version of the terms under which games have started.
     pub deposits: InlineVec<Deposit>,
-    pub backups: Backups,
-    pub answer: Answer,
-    pub assertions: PagedList<Assertion>,
-    /// Games that have ended stay, so that a replayed transaction cannot start one again.
-    pub players: PagedList<Player>,
-    pub stances: PagedList<Stance>,
-    pub tasks: Stack<Task, b't'>,
-    /// They are no part of its row.
-    pub dissections: Dissections,
-    /// What is left to undo, once the answer is settled.
-    pub payout: Option<Payout>,
-    pub forfeits: Stack<Forfeit, b'f'>,
-    /// When volunteers were last asked for.
-    pub called_at: LogTime,
-    /// The defender that has saved the answer in its server's place. It is paid if the answer becomes final.
-    pub defended_by: Option<AccountNo>,
-    /// Those before this one have been [imported](crate::disputes::import) by an upgrade.
-    pub imported: AssertionNo,
     /// Whether volunteers have been asked for in the present contest.
     pub is_server_late: bool,
-}
-
-/// Encodes a dispute's row as these fields, in this order.
-macro_rules! row {
-    ($($field:ident),*) => {
-        impl BorshSerialize for Dispute {
-            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-                $(self.$field.serialize(writer)?;)*
-                Ok(())
-            }
-        }
-
-        impl BorshDeserialize for Dispute {
-            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-                Ok(Self {
-                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
-                    dissections: Dissections::default(),
-                })
-            }
-        }
-    };
-}
-
-row! {
-    answer, tree, assertions, imported, players, stances, backups, tasks, challenges, fees_advanced,
-    deposits, is_server_late, defended_by, payout, alarm, called_at, forfeits
+    /// The defender that has saved the answer in its server's place. It is paid if the answer becomes final.
+    pub defended_by: Option<AccountNo>,
+    /// What is left to undo, once the answer is settled.
+    pub payout: Option<Payout>,
+    /// No later than the next time that there is something to do.
+    pub alarm: Option<LogTime>,
+    /// When volunteers were last asked for.
+    pub called_at: LogTime,
+    pub forfeits: Stack<Forfeit, b'f'>,
+    #[borsh(skip)]
+    pub dissections: Dissections,
 }
 
 /// What stays locked of a lost bond until the answer's verdict says [who gets it](crate::disputes::forfeits).
@@ -97,7 +69,7 @@ pub(crate) enum Claimant {
 }
 
 /// How far the [payout](crate::disputes::payout) of a settled answer has come.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Payout {
     /// What the server has lost and is not burned. It is zero for an answer that is final.
     pub reward: Credits,
@@ -162,16 +134,8 @@ impl Dispute {
         Ok(player.or_else(|| self.backups.find(account(id)).filter(|backup| backup.id == id)))
     }
 
-    /// The lead, if every other challenger that the answer has ever had is still a backup.
-    pub fn sole_lead(&self) -> Option<PlayerId> {
-        self.tree.contest()?.lead.filter(|_| self.challenges == 1 + self.backups.len())
-    }
-
     /// A party's latest game as a challenger.
     pub fn last_challenge(&self, party: AccountNo) -> Result<Option<Player>, Refusal> {
-        if self.sole_lead().is_some_and(|lead| account(lead) != party) {
-            return Ok(self.backups.find(party));
-        }
         let last = self.players.last_up_to(player_key(challenger_id(party, LAST_SERIAL)).into())?;
         let last = last.filter(|it| account(it.id) == party && it.id.side == Side::Challenger);
         Ok(last.copied().or_else(|| self.backups.find(party)))
@@ -206,19 +170,12 @@ impl Dispute {
 
     /// What a challenger has at risk. Its reserve is what is left of the fees that were set aside.
     pub fn deposit(&self, challenge: Challenge, fees_left: u8) -> Deposit {
-        let listed = self.listed_deposit(challenge);
-        if challenge.is_backed_by_seat {
-            let none = Credits::ZERO;
-            return Deposit { bond: none, fee: none, reserve: none, ..listed };
-        }
-        let paid = listed.fee.times((listed.fees - fees_left).into());
-        Deposit { reserve: listed.reserve - paid, ..listed }
+        self.listed_deposit(challenge).left(challenge, fees_left)
     }
 
     /// What a player has paid in fees.
     pub fn fees_of(&self, player: &Player) -> Credits {
         let Risk::Challenge(challenge) = player.deposit else { return Credits::ZERO };
-        let Deposit { fee, fees, .. } = self.deposit(challenge, player.fees_left);
-        fee.times((fees - player.fees_left).into())
+        self.listed_deposit(challenge).paid(challenge, player.fees_left)
     }
 }

@@ -2,8 +2,8 @@
 
 use tollgate_game_tree::{Allowance, Entrant, PlayerId, Standing};
 use tollgate_protocol::{
-    AssertionNo, By, Credits, Effect, FIRST_CHALLENGERS, Fund, Insider, NodeIndex, PartyKey,
-    Refusal, Side, Span, Speed, Work,
+    AnswerNo, AssertionNo, By, Credits, Effect, FIRST_CHALLENGERS, Fund, Insider, NodeIndex,
+    PartyKey, Refusal, Side, Span, Speed, Work,
 };
 
 use crate::Quote;
@@ -22,22 +22,8 @@ use crate::state::State;
 /// What is looked up once for all the challenges of a transaction.
 #[derive(Clone, Copy)]
 pub(crate) struct Challenger {
-    account: Option<AccountNo>,
-    reads_all: bool,
-}
-
-/// The games that one challenger starts as a backup, summed until they are [booked](State::book) to its account.
-/// No other rule may run in between.
-pub(crate) struct Tab {
-    party: AccountNo,
-    /// Its free stake before these games.
-    stake: Credits,
-    /// The load that would take it past its cap.
-    over_cap_us: u128,
-    at_risk: Credits,
-    fees: Credits,
-    /// The games are all on one model.
-    burden: Option<Burden>,
+    pub account: Option<AccountNo>,
+    pub reads_all: bool,
 }
 
 impl State {
@@ -100,67 +86,14 @@ impl State {
         Ok(effect)
     }
 
-    /// An empty tab, if the challenger may challenge any answer. Neither bonds nor fees change that.
-    pub fn open_tab(&self, Challenger { account, reads_all }: Challenger) -> Option<Tab> {
-        let party = self.bonded(account).ok().filter(|_| reads_all)?;
-        Some(Tab {
-            party,
-            stake: self.ledger[party].funds().stake,
-            over_cap_us: self.load_past_cap(party),
-            at_risk: Credits::ZERO,
-            fees: Credits::ZERO,
-            burden: None,
-        })
-    }
-
-    /// Does what [`challenge`](Self::challenge) would, if that is only to add a backup to a dispute in which no
-    /// deferred work is due. Most of a storm's checks are such. Otherwise it changes nothing. It reads no row.
-    #[inline]
-    pub fn add_backup(
-        &mut self,
-        dispute: &mut Dispute,
-        tab: &mut Tab,
-        refunds: bool,
-    ) -> Option<Effect> {
-        let (answer, now) = (&dispute.answer, self.head.now);
-        let (place, deposit) = dispute.current_deposit(self.head.terms_version)?;
-        let at_risk = tab.at_risk + deposit.bond + deposit.reserve;
-        let is_plain = dispute.sole_lead().is_some_and(|lead| account(lead) != tab.party)
-            && answer.audit.is_none()
-            && now < answer.window_closes_at
-            && dispute.alarm.is_some_and(|alarm| now < alarm)
-            && at_risk <= tab.stake;
-        let burden = Burden::of(Side::Challenger, answer);
-        let burden = tab.burden.map_or(Some(burden), |earlier| earlier.and(burden));
-        let burden = burden.filter(|_| is_plain)?;
-        let challenge = Challenge {
-            deposit: place,
-            rank: dispute.challenges,
-            is_over_cap: burden.load_us >= tab.over_cap_us,
-            is_backed_by_seat: false,
-        };
-        let effect = self.follow(dispute, challenger_id(tab.party, 0), challenge)?;
-
-        tab.at_risk = at_risk;
-        tab.fees += deposit.fee;
-        tab.burden = Some(burden);
-        dispute.challenges += 1;
-        dispute.fees_advanced += deposit.fee;
-        if refunds && dispute.answer.refunded_by.is_none() {
-            self.refund(&mut dispute.answer, tab.party);
-        }
-        Some(effect)
-    }
-
-    /// Moves the money for the games on a tab.
-    pub fn book(&mut self, tab: Option<Tab>) {
-        if let Some(Tab { party, at_risk, fees, burden: Some(burden), .. }) = tab {
-            self.start_games(party, at_risk, fees, burden);
-        }
-    }
-
     /// Locks the bonds and reserves of a party's new games, burns their first fees, and counts them.
-    fn start_games(&mut self, party: AccountNo, at_risk: Credits, fees: Credits, burden: Burden) {
+    pub fn start_games(
+        &mut self,
+        party: AccountNo,
+        at_risk: Credits,
+        fees: Credits,
+        burden: Burden,
+    ) {
         self.ledger.lock(party, at_risk);
         self.ledger.charge_fee(party, fees);
         self.ledger[party].obligations.open_all(Side::Challenger, burden);
@@ -196,7 +129,6 @@ impl State {
     }
 
     /// Puts a challenger among the backups, if it can be one and is not yet.
-    #[inline(always)]
     fn follow(
         &mut self,
         dispute: &mut Dispute,
@@ -214,15 +146,20 @@ impl State {
         Some(Effect::Following { challenge: contest.challenge(), ahead: contest.challengers })
     }
 
+    /// What a challenge of `answer` disputes.
+    pub fn whole_run(&self, answer: &Answer) -> Span {
+        let nodes =
+            answer.lengths.positions() * self.manifest(answer.model).graph.nodes_per_position();
+        Span::of_run(NodeIndex(nodes), answer.start_root, answer.root)
+    }
+
     fn open_contest(
         &mut self,
         dispute: &mut Dispute,
         lead: Entrant<Risk>,
     ) -> Result<Effect, Refusal> {
         let answer = &dispute.answer;
-        let nodes =
-            answer.lengths.positions() * self.manifest(answer.model).graph.nodes_per_position();
-        let whole = Span::of_run(NodeIndex(nodes), answer.start_root, answer.root);
+        let whole = self.whole_run(answer);
         let claim = dispute.tree.next_assertion();
         let id = defender_id(answer.server, claim);
         let server = Entrant { id, fees: 0, deposit: Risk::Defence(Defence::default()) };
@@ -365,9 +302,13 @@ impl State {
     /// Has the feed tell a challenger of each assertion at once. After a call it tells everybody.
     pub fn keep_informed(&mut self, dispute: &Dispute, id: PlayerId) {
         if let Some(lead) = dispute.tree.contest().and_then(|contest| contest.lead) {
-            let (answer, challenger) = (dispute.answer.no, self.ledger[account(id)].key);
-            self.events.push_insider(Insider { answer, challenger, is_leader: id == lead });
+            self.inform(dispute.answer.no, account(id), id == lead);
         }
+    }
+
+    pub fn inform(&mut self, answer: AnswerNo, challenger: AccountNo, is_leader: bool) {
+        let challenger = self.ledger[challenger].key;
+        self.events.push_insider(Insider { answer, challenger, is_leader });
     }
 
     fn quote(&self, answer: &Answer, speed: Speed, least_move: Work) -> Quote {
@@ -387,7 +328,7 @@ impl State {
         self.ledger[answer.server].least_move.of(answer.no, self.manifest(answer.model))
     }
 
-    fn new_deposit(&self, answer: &Answer) -> Deposit {
+    pub fn new_deposit(&self, answer: &Answer) -> Deposit {
         let Quote { fee, reserve, bond, .. } =
             self.quote(answer, self.ledger[answer.server].clock.speed, self.least_move(answer));
         let fees = self.bisection(answer.model).defender_move_bound(answer.lengths);

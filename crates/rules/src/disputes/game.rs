@@ -6,6 +6,8 @@ use tollgate_protocol::{AnswerNo, AssertionNo, Effect, Move, Refusal, Side, Step
 use crate::answers::status::pending;
 use crate::budget::Budget;
 use crate::disputes::dispute::Dispute;
+use crate::disputes::duel::CHALLENGE;
+use crate::disputes::duelling::Tab;
 use crate::rows::numbers::AccountNo;
 use crate::state::State;
 use crate::{Observer, Rules, Store};
@@ -29,8 +31,8 @@ impl<S: Store> Rules<S> {
         })
     }
 
-    /// Challenges each of `answers` in a check of its own, and gives each outcome to `tell`. The games of backups
-    /// are booked in sums.
+    /// Challenges each of `answers` in a check of its own, and gives each outcome to `tell`. The games that start in
+    /// duels are booked in sums.
     pub(crate) fn challenge_each(
         &mut self,
         signer: Option<AccountNo>,
@@ -40,23 +42,69 @@ impl<S: Store> Rules<S> {
         mut tell: impl FnMut(Result<Effect, Refusal>),
     ) {
         let who = self.state.challenger(signer);
-        let mut tab = self.state.open_tab(who);
+        let mut tab = self.state.open_tab(who, refunds);
         for (done, &answer) in answers.iter().enumerate() {
             if done > 0 {
                 observer.checked();
             }
             self.prefetch_challenges(answers, done);
-            let state = &mut self.state;
-            let follow = |dispute: &mut _| state.add_backup(dispute, tab.as_mut()?, refunds);
-            if let Some(effect) = self.dispute_cache.add_backup(answer, follow) {
+            if let Some(effect) =
+                tab.as_mut().and_then(|tab| self.enter_duel(answer, tab, observer))
+            {
                 tell(Ok(effect));
                 continue;
             }
-            self.state.book(tab);
+            tab.iter_mut().for_each(|tab| self.state.book(tab));
             tell(self.play(answer, observer, |state, it| state.challenge(it, who, refunds, 0)));
-            tab = self.state.open_tab(who);
+            tab = self.state.open_tab(who, refunds);
         }
-        self.state.book(tab);
+        tab.iter_mut().for_each(|tab| self.state.book(tab));
+    }
+
+    #[inline]
+    fn enter_duel(
+        &mut self,
+        no: AnswerNo,
+        tab: &mut Tab,
+        observer: &mut impl Observer,
+    ) -> Option<Effect> {
+        let followed = self.duel(no, observer, |state, duel| state.follow_in_duel(duel, tab));
+        followed.or_else(|| {
+            self.open_duel(no, observer, |state, answer| state.open_duel(answer, tab))?;
+            Some(Effect::Backed { assertion: CHALLENGE, ahead: 0 })
+        })
+    }
+
+    pub(crate) fn make_move(
+        &mut self,
+        signer: Option<AccountNo>,
+        made: &Move,
+        observer: &mut impl Observer,
+    ) -> Result<Effect, Refusal> {
+        let no = made.answer;
+        let Some(assertion) =
+            self.duel(no, observer, |state, duel| state.move_in_duel(duel, signer?, made))
+        else {
+            return self.play(no, observer, |state, it| state.make_move(it, signer, made));
+        };
+        // A server that has spent its allowance can count as late as soon as it owes a move.
+        if self.dispute_cache.resident_duel(no).is_some_and(|it| it.quiet_until() < self.now()) {
+            observer.checked();
+            _ = self.play(no, observer, |_, _| Ok(()));
+        }
+        Ok(Effect::Backed { assertion, ahead: 0 })
+    }
+
+    pub(crate) fn prove(
+        &mut self,
+        no: AnswerNo,
+        (assertion, proof): (AssertionNo, &StepProof),
+        observer: &mut impl Observer,
+    ) -> Result<(), Refusal> {
+        match self.duel(no, observer, |state, duel| state.prove_in_duel(duel, assertion, proof)) {
+            Some(()) => Ok(()),
+            None => self.play(no, observer, |state, it| state.prove(it, assertion, proof)),
+        }
     }
 }
 
@@ -89,13 +137,11 @@ impl State {
     ) -> Result<(), Refusal> {
         self.ask_tree(dispute, |tree, host| {
             tree.prove(host, assertion, |host, step| {
-                let answer = &host.dispute.answer;
-                let manifest = host.state.manifest(answer.model);
-                let reaches_end = step.span.reaches_end(manifest, answer.start_root, proof);
+                let reaches_end = host.state.reaches_end(&host.dispute.answer, step, proof);
                 Ok(reaches_end.ok_or(Refusal::BadProof)?)
             })
         })?;
-        self.keep_proof(dispute, assertion, proof.bytes.stored());
+        self.keep_proof(dispute.answer.no, assertion, proof.bytes.stored());
         Ok(())
     }
 }

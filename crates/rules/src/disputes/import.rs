@@ -203,7 +203,7 @@ impl State {
             assertion.is_proven = round.proof.is_some();
             dispute.assertions.put(assertion);
             self.keep_roots(dispute, no, round.roots);
-            round.proof.iter().for_each(|proof| self.keep_proof(dispute, no, proof));
+            round.proof.iter().for_each(|proof| self.keep_proof(dispute.answer.no, no, proof));
         }
         dispute.imported = AssertionNo(dispute.assertions.len());
         let has_fallen = matches!(dispute.answer.settled, Status::Overturned(_));

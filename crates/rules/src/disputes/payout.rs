@@ -13,9 +13,10 @@
 use smallvec::SmallVec;
 use tollgate_game_tree::Assertion;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{Credits, Refusal, Side};
+use tollgate_protocol::{By, Credits, Refusal, Side, Status};
 
 use crate::accounts::ledger::Account;
+use crate::answers::answer::Answer;
 use crate::disputes::dispute::{Dispute, Payout};
 use crate::disputes::players::{Deposit, Player, Risk, account};
 use crate::rows::Item;
@@ -26,6 +27,12 @@ use crate::state::State;
 const BACKUPS_A_STEP: u32 = 32;
 
 impl Payout {
+    /// That of a `reward`, where the first game had to set `reserve` aside.
+    pub fn new(reward: Credits, reserve: Credits, auditor: Option<AccountNo>) -> Self {
+        let for_fees = reward - (reward - reserve.times(4).min(reward)).percent(50);
+        Self { reward, for_fees, auditor, ..Self::default() }
+    }
+
     /// The repayment for `fees`, out of the `total` that games in play have advanced. If there is
     /// too little, all get the same fraction: the judge cannot tell an honest game that has not
     /// ended from an accomplice's.
@@ -52,16 +59,29 @@ impl Dispute {
 impl State {
     /// Ends every game on a settled answer at a stroke.
     pub fn close(&mut self, dispute: &mut Dispute, reward: Credits, auditor: Option<AccountNo>) {
-        if dispute.open_games() > 0 {
-            self.ledger[dispute.answer.server].recent.clear(dispute.answer.no);
-        }
-        self.head.counts.open_games -= u64::from(dispute.open_games());
-        let four_games = dispute.deposits.first().map_or(Credits::ZERO, |it| it.reserve.times(4));
-        let for_fees = reward - (reward - four_games.min(reward)).percent(50);
+        self.end_games(&dispute.answer, dispute.open_games());
+        let reserve = dispute.deposits.first().map_or(Credits::ZERO, |it| it.reserve);
         // An audit that a timeout has forced comes after the challenges, and has found nothing new.
         let is_forced = dispute.answer.audit.as_ref().is_some_and(|audit| audit.is_forced());
         let auditor = auditor.filter(|_| !is_forced);
-        dispute.payout = Some(Payout { reward, for_fees, auditor, ..Payout::default() });
+        dispute.payout = Some(Payout::new(reward, reserve, auditor));
+    }
+
+    /// So many `games` on an answer no longer count as open, which are all that it had.
+    pub fn end_games(&mut self, answer: &Answer, games: u32) {
+        if games > 0 {
+            self.ledger[answer.server].recent.clear(answer.no);
+        }
+        self.head.counts.open_games -= u64::from(games);
+    }
+
+    /// Hands out what is left of the reward, once every challenger is released.
+    pub fn reward_finder(&mut self, server: AccountNo, payout: &Payout) {
+        let rest = payout.reward - payout.repaid;
+        match payout.auditor.or(payout.finder.map(|(_, finder)| finder)) {
+            Some(finder) => self.ledger.reward(server, finder, rest),
+            None => self.ledger.burn(server, rest),
+        }
     }
 
     /// Does the next step of a dispute that is closing, and whose tree has no task left. Gives its cost.
@@ -72,7 +92,7 @@ impl State {
             dispute.left().backups_done += count;
             let (like, backups) = dispute.backups.alike(done..done + count);
             let backups = SmallVec::<[_; BACKUPS_A_STEP as usize]>::from_iter(backups);
-            self.release_challengers(dispute, &like, &backups);
+            self.release_alike(dispute, &like, backups.into_iter());
             return Ok(count);
         }
         if !dispute.forfeits.is_empty() {
@@ -87,11 +107,7 @@ impl State {
         let server = dispute.answer.server;
         let left = dispute.left();
         if left.assertions_done == 0 {
-            let rest = left.reward - left.repaid;
-            match left.auditor.or(left.finder.map(|(_, finder)| finder)) {
-                Some(finder) => self.ledger.reward(server, finder, rest),
-                None => self.ledger.burn(server, rest),
-            }
+            self.reward_finder(server, left);
         }
         left.assertions_done += hashes.len() as u32;
         Ok(hashes.len() as u32)
@@ -102,7 +118,7 @@ impl State {
         let party = account(player.id);
         match player.deposit {
             Risk::Challenge(challenge) => {
-                self.release_challengers(dispute, player, &[(challenge.rank, party)]);
+                self.release_alike(dispute, player, std::iter::once((challenge.rank, party)));
             }
             Risk::Defence(_) if party == dispute.answer.server => {}
             Risk::Defence(defence) | Risk::SeatDefence(defence) => {
@@ -117,36 +133,47 @@ impl State {
         }
     }
 
-    /// The same for `challengers`, each after its rank, who have all risked and paid what `like` has.
-    /// The amounts are worked out once, and the server pays their sum.
-    fn release_challengers(
+    fn release_alike(
         &mut self,
         dispute: &mut Dispute,
         like: &Player,
-        challengers: &[(u32, AccountNo)],
+        challengers: impl Iterator<Item = (u32, AccountNo)>,
     ) {
         let Risk::Challenge(challenge) = like.deposit else { unreachable!("it is a challenger") };
-        let Deposit { bond, reserve, .. } = dispute.deposit(challenge, like.fees_left);
-        let (fees, total) = (dispute.fees_of(like), dispute.fees_advanced);
-        let fees = dispute.left().repayment(fees, total);
-        let won = u64::from(!dispute.is_void());
-        let answer = &dispute.answer;
-        let parties = challengers.iter().map(|&(_, party)| party);
+        let stakes = (dispute.listed_deposit(challenge), dispute.fees_advanced);
+        let payout = dispute.payout.as_mut().expect("the answer is settled");
+        self.release_challengers(&dispute.answer, payout, stakes, like, challengers);
+    }
+
+    /// Releases `challengers`, each after its rank, who have all risked and paid what `like` has of a `deposit`. All
+    /// games in play have `advanced` so much in fees. The amounts are worked out once, and the server pays their sum.
+    pub fn release_challengers(
+        &mut self,
+        answer: &Answer,
+        payout: &mut Payout,
+        (deposit, advanced): (Deposit, Credits),
+        like: &Player,
+        challengers: impl Iterator<Item = (u32, AccountNo)>,
+    ) {
+        let Risk::Challenge(challenge) = like.deposit else { unreachable!("it is a challenger") };
+        let Deposit { bond, reserve, .. } = deposit.left(challenge, like.fees_left);
+        let fees = payout.repayment(deposit.paid(challenge, like.fees_left), advanced);
+        let won = u64::from(answer.settled != Status::Overturned(By::Loss));
         let end_game = |account: &mut Account| {
             account.record.challenges_won += won;
             account.obligations.close(Side::Challenger, answer);
         };
-        let repaid = self.ledger.repay_each(
-            answer.server,
-            parties.clone(),
-            (bond + reserve, fees),
-            end_game,
-        );
-        if challenge.is_backed_by_seat {
-            parties.for_each(|party| self.win_seat_game(party, answer.model));
+        let mut first = None;
+        let parties = challengers.map(|challenger| {
+            first = Some(first.map_or(challenger, |first| challenger.min(first)));
+            challenger.1
+        });
+        payout.repaid +=
+            self.ledger.repay_each(answer.server, parties, (bond + reserve, fees), end_game);
+        payout.finder = first.into_iter().chain(payout.finder).min();
+        // Such a game is never a backup's, and so is released alone.
+        if let Some((_, party)) = first.filter(|_| challenge.is_backed_by_seat) {
+            self.win_seat_game(party, answer.model);
         }
-        let left = dispute.left();
-        left.repaid += repaid;
-        left.finder = challengers.iter().copied().chain(left.finder).min();
     }
 }

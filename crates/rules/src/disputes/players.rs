@@ -63,6 +63,23 @@ pub(crate) struct Deposit {
     pub fees: u8,
 }
 
+impl Deposit {
+    /// What is at risk in one game. Its reserve is what is left of the fees that were set aside.
+    pub fn left(self, challenge: Challenge, fees_left: u8) -> Self {
+        if challenge.is_backed_by_seat {
+            let none = Credits::ZERO;
+            return Self { bond: none, fee: none, reserve: none, ..self };
+        }
+        Self { reserve: self.reserve - self.paid(challenge, fees_left), ..self }
+    }
+
+    /// What one game has paid in fees.
+    pub fn paid(self, challenge: Challenge, fees_left: u8) -> Credits {
+        let fees = if challenge.is_backed_by_seat { 0 } else { self.fees - fees_left };
+        self.fee.times(fees.into())
+    }
+}
+
 /// A move that a player must make.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Owed {

@@ -3,18 +3,14 @@
 use std::sync::Arc;
 
 use tollgate_game_tree::{
-    Allowance, Assertion, Ending, Errand, Foul, Host, PlayerId, Reply, Settlement, Standing, Task,
-    Tree,
+    Assertion, Ending, Errand, Foul, Host, PlayerId, Reply, Settlement, Standing, Task, Tree,
 };
 use tollgate_protocol::{
-    AssertionNo, AssertionView, Bisection, By, Credits, DissectionHash, Event, Fingerprint,
-    LogTime, Refusal, Side, Work,
+    AssertionNo, Bisection, By, DissectionHash, Event, Fingerprint, Refusal, Side,
 };
 
-use crate::clock::effort::Effort;
-use crate::clock::{AnswerAllowance, Debt};
 use crate::disputes::dispute::Dispute;
-use crate::disputes::players::{Owed, Player, Risk, Stance, account, stance_key, standby_id};
+use crate::disputes::players::{Owed, Player, Risk, Stance, account, stance_key};
 use crate::state::State;
 
 /// The host for one call to the tree. The dispute's own `tree` is as it was before that call.
@@ -73,79 +69,6 @@ impl TreeHost<'_> {
     fn is_lead(&self, id: PlayerId) -> bool {
         self.dispute.tree.contest().is_some_and(|contest| contest.lead == Some(id))
     }
-
-    /// Whether it is the server's own game, and not its standby's or a volunteer's.
-    fn is_server(&self, player: &Player) -> bool {
-        let PlayerId { side, serial, .. } = player.id;
-        (account(player.id), side, serial)
-            == (self.dispute.answer.server, Side::Server, player.contest.0)
-    }
-
-    pub fn effort(&self, player: &Player, at: &Assertion) -> Effort {
-        let answer = &self.dispute.answer;
-        let manifest = self.state.manifest(answer.model);
-        let PlayerId { side, .. } = player.id;
-        let effort =
-            Effort::of_move(&self.state.genesis.settings, manifest, answer.lengths, side, at);
-        // An answer's first assertions make up one game at most, and its server has counted those moves itself.
-        let is_further = || at.no.0 > self.bisection().move_bound(answer.lengths).into();
-        match self.state.least_move(answer) {
-            least @ Work(1..)
-                if (account(player.id), side) == (answer.server, Side::Server) && is_further() =>
-            {
-                effort.taking_at_least(least)
-            }
-            _ => effort,
-        }
-    }
-
-    /// Starts the clock of a move, and tells its player.
-    pub fn demand(&mut self, player: &Player, at: &Assertion, effort: Effort) -> Owed {
-        let debt = self.start_clock(player, at, effort);
-        let sequence = self.state.next_sequence();
-        let answer = &self.dispute.answer;
-        self.state.events.push(Event::Demanded {
-            answer: answer.no,
-            server: self.state.ledger[answer.server].key,
-            party: self.state.ledger[account(player.id)].key,
-            side: player.id.side,
-            is_standbys: player.id == standby_id(answer.server, player.contest),
-            assertion: at.no,
-            deadline: debt.deadline,
-            sequence,
-        });
-        // A volunteer must replay the answer first. The deadline counts that work again for crashes, so a server
-        // that has its speed is not called late for it.
-        let warning_ms =
-            self.state.genesis.settings.late_warning_ms().saturating_add(effort.computing.ms());
-        let warning_ms = if self.is_server(player) { warning_ms } else { 0 };
-        let alarm = LogTime(debt.deadline.0.saturating_sub(warning_ms));
-        Owed { demand: Some((debt, sequence)), alarm }
-    }
-
-    fn start_clock(&mut self, player: &Player, at: &Assertion, effort: Effort) -> Debt {
-        let is_called = at.depth == Assertion::CHALLENGE_DEPTH && !self.is_server(player);
-        let answer = &self.dispute.answer;
-        let stretch = self.state.stretch(answer.model);
-        let State { genesis, head, ledger, .. } = &mut *self.state;
-        let clock = &mut ledger[account(player.id)].clock;
-        let (settings, now) = (&genesis.settings, head.now);
-        match player.deposit {
-            // A volunteer's allowance would otherwise have grown since it enrolled.
-            Risk::Defence(_) | Risk::SeatDefence(_) if is_called => {
-                let allowance = AnswerAllowance::new(Allowance::half(settings, now));
-                clock.owe_defence(settings, now, effort, stretch, allowance)
-            }
-            Risk::Defence(defence) | Risk::SeatDefence(defence) => {
-                clock.owe_defence(settings, now, effort, stretch, defence.allowance)
-            }
-            // A cheater that challenges its own lie wins that game, and so pays nothing for it.
-            Risk::Challenge(_) if account(player.id) == answer.server => {
-                clock.owe_unscheduled(settings, now, effort, stretch, clock.allowance)
-            }
-            Risk::Challenge(_) => clock.owe(settings, now, effort, stretch, clock.allowance),
-        }
-    }
 }
 
 impl Host for TreeHost<'_> {
@@ -154,8 +77,7 @@ impl Host for TreeHost<'_> {
     type Error = Refused;
 
     fn bisection(&self) -> Bisection<'_> {
-        let answer = &self.dispute.answer;
-        self.state.bisection(answer.model).fitted_to(answer.lengths)
+        self.state.bisection_of(&self.dispute.answer)
     }
 
     /// It takes over a thousand bonded keys on one answer to reach this.
@@ -196,35 +118,13 @@ impl Host for TreeHost<'_> {
     }
 
     fn next_stance(&self, id: PlayerId, from: AssertionNo) -> Result<Option<Stance>, Refused> {
-        let Dispute { stances, assertions, payout, .. } = &*self.dispute;
-        // Assertions beyond the first page have rows of their own, which go when their last backer does.
-        if let Some(page) = stances.lone_page().filter(|_| payout.is_some())
-            && assertions.lone_page().is_some()
-        {
-            let is_next =
-                |it: &&Stance| it.debt.is_some() && it.player == id && it.assertion >= from;
-            return Ok(page.iter().find(is_next).copied());
-        }
-        let next = stances.first_from(stance_key(id, from))?;
+        let next = self.dispute.stances.first_from(stance_key(id, from))?;
         Ok(next.filter(|stance| stance.player == id).copied())
     }
 
     fn add_assertion(&mut self, assertion: Assertion, dissection: Arc<[Fingerprint]>) {
         self.state.add_assertion(self.dispute, assertion, &dissection);
-        let Some(Reply { to: parent, segment, .. }) = assertion.reply else { return };
-        let answer = &self.dispute.answer;
-        self.state.events.push(Event::Asserted {
-            answer: answer.no,
-            server: self.state.ledger[answer.server].key,
-            assertion: AssertionView {
-                no: assertion.no,
-                parent,
-                segment,
-                side: assertion.side(),
-                interval: assertion.span.interval,
-                dissection,
-            },
-        });
+        self.state.announce(&self.dispute.answer, &assertion, dissection);
     }
 
     fn put_assertion(&mut self, assertion: Assertion) {
@@ -268,21 +168,9 @@ impl Host for TreeHost<'_> {
     }
 
     fn owe(&mut self, player: &Player, at: &Assertion) -> Owed {
-        let (settings, now) = (self.state.genesis.settings, self.state.head.now);
-        let effort = self.effort(player, at);
-        // Neither the lead's other debts nor its allowance count, since it could choose those.
-        if self.is_lead(player.id) {
-            let due_at = now.after(settings.response_window_ms).after(effort.total().ms());
-            self.dispute.backups.pace_lead(now, Some(due_at));
-        }
-        let party = &mut self.state.ledger[account(player.id)];
-        let is_volunteers_challenge =
-            player.id.side == Side::Challenger && party.volunteer_bonds > Credits::ZERO;
-        if is_volunteers_challenge && party.clock.is_past_horizon(&settings, now) {
-            let alarm = party.postponed.next_turn(now, effort, party.clock.speed);
-            return Owed { demand: None, alarm };
-        }
-        self.demand(player, at, effort)
+        let effort = self.state.effort(&self.dispute.answer, self.bisection(), player, at);
+        let followers = self.is_lead(player.id).then_some(&mut self.dispute.backups);
+        self.state.owe(&self.dispute.answer, followers, player, at, effort)
     }
 
     fn is_late(&self, owed: Owed) -> bool {
@@ -290,27 +178,8 @@ impl Host for TreeHost<'_> {
     }
 
     fn settle(&mut self, player: &mut Player, owed: Owed, how: Settlement) {
-        let (settings, now) = (self.state.genesis.settings, self.state.head.now);
-        // A volunteer's deadlines hold only half an allowance, and say nothing of its account's.
-        let draws_on_account = player.id.side == Side::Challenger || self.is_server(player);
-        if self.is_lead(player.id) && how == Settlement::Met {
-            self.dispute.backups.pace_lead(now, None);
-        }
-        let Some((debt, _)) = owed.demand else { return };
-        let clock = &mut self.state.ledger[account(player.id)].clock;
-        match how {
-            Settlement::Met if draws_on_account => clock.discharge(&settings, now, debt),
-            Settlement::Missed if draws_on_account => {
-                clock.allowance.spend(&settings, now, debt.deadline);
-                clock.waive(debt);
-            }
-            Settlement::Met | Settlement::Missed | Settlement::Waived => clock.waive(debt),
-        }
-        if let (Settlement::Met, Risk::Defence(defence) | Risk::SeatDefence(defence)) =
-            (how, &mut player.deposit)
-        {
-            clock.spend_on_answer(&settings, now, debt.deadline, &mut defence.allowance);
-        }
+        let followers = self.is_lead(player.id).then_some(&mut self.dispute.backups);
+        self.state.end_debt(&self.dispute.answer, followers, player, owed, how);
     }
 
     fn burn_fee(&mut self, player: &Player) {

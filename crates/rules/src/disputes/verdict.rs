@@ -89,12 +89,16 @@ impl State {
                 self.ledger[party].obligations.close(Side::Challenger, &dispute.answer);
             }
         }
+        self.announce_loss(&dispute.answer, player.id, by);
+    }
+
+    pub fn announce_loss(&mut self, answer: &Answer, loser: PlayerId, by: By) {
         self.events.push(Event::Dismissed {
-            answer: dispute.answer.no,
-            server: self.ledger[server].key,
-            party: self.ledger[party].key,
-            side: player.id.side,
-            serial: player.id.serial,
+            answer: answer.no,
+            server: self.ledger[answer.server].key,
+            party: self.ledger[account(loser)].key,
+            side: loser.side,
+            serial: loser.serial,
             by,
         });
     }
@@ -185,7 +189,7 @@ impl State {
 
     /// Gives the escrow back and burns part of the collateral, neither of which an accomplice can
     /// divert. The rest, which stays locked, is the reward for the caller to hand out.
-    fn overturn(&mut self, answer: &mut Answer, by: By) -> Credits {
+    pub fn overturn(&mut self, answer: &mut Answer, by: By) -> Credits {
         self.note_pending(answer);
         self.repay_pass(answer);
         let burned = answer.collateral.percent(self.head.terms.burn_percent);

@@ -14,7 +14,7 @@ const PLACES: usize = if cfg!(test) { 2 } else { 1 << 13 };
 
 struct Block<T> {
     number: u64,
-    slots: [Option<Box<T>>; WIDTH as usize],
+    slots: [Option<T>; WIDTH as usize],
 }
 
 /// It keeps no block that is empty.
@@ -43,7 +43,7 @@ fn place(number: u64) -> usize {
 }
 
 impl<T> ByAnswer<T> {
-    /// The memory that grows with its values, beside their own.
+    /// The memory that grows with its values, beside what they point to.
     pub fn bytes(&self) -> usize {
         self.numbers.len() * size_of::<Block<T>>()
     }
@@ -51,13 +51,13 @@ impl<T> ByAnswer<T> {
     #[inline]
     pub fn get(&self, no: AnswerNo) -> Option<&T> {
         let (number, slot) = split(no);
-        self.block(number)?.slots[slot].as_deref()
+        self.block(number)?.slots[slot].as_ref()
     }
 
     #[inline]
     pub fn get_mut(&mut self, no: AnswerNo) -> Option<&mut T> {
         let (number, slot) = split(no);
-        self.block_mut(number)?.slots[slot].as_deref_mut()
+        self.block_mut(number)?.slots[slot].as_mut()
     }
 
     pub fn insert(&mut self, no: AnswerNo, value: T) -> &mut T {
@@ -69,10 +69,10 @@ impl<T> ByAnswer<T> {
                 free => *free = Some(block),
             }
         }
-        self.block_mut(number).expect("it has a block").slots[slot].insert(Box::new(value))
+        self.block_mut(number).expect("it has a block").slots[slot].insert(value)
     }
 
-    pub fn remove(&mut self, no: AnswerNo) -> Option<Box<T>> {
+    pub fn remove(&mut self, no: AnswerNo) -> Option<T> {
         let (number, slot) = split(no);
         let slots = &mut self.block_mut(number)?.slots;
         let value = slots[slot].take();
@@ -129,12 +129,12 @@ mod tests {
                 prop_assert_eq!(map.first_from(no), tree.range(no..).next().map(|(&no, _)| no));
                 prop_assert_eq!(map.get(no), tree.get(&no));
                 prop_assert_eq!(map.get_mut(no), tree.get_mut(&no));
-                prop_assert!(map.bytes() >= tree.len() * size_of::<Box<usize>>());
+                prop_assert!(map.bytes() >= tree.len() * size_of::<usize>());
                 if is_insert {
                     map.insert(no, step);
                     tree.insert(no, step);
                 } else {
-                    prop_assert_eq!(map.remove(no).map(|it| *it), tree.remove(&no));
+                    prop_assert_eq!(map.remove(no), tree.remove(&no));
                 }
             }
             tree.into_keys().for_each(|no| _ = map.remove(no));

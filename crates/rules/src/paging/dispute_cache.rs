@@ -11,15 +11,14 @@ use tollgate_meter::prepaid;
 use tollgate_protocol::{AnswerNo, Refusal, Status};
 
 use super::by_answer::ByAnswer;
+use super::held::{Held, HeldDispute};
 use super::records::answer_key;
-use super::{Observer, Paged, Pager};
+use super::{Observer, Pager};
 use crate::answers::answer::Answer;
 use crate::answers::status::pending;
 use crate::disputes::dispute::Dispute;
-use crate::rows::{
-    MISS, Pages, ROW_OVERHEAD_BYTES, Rows, Store, Table, Weight, charge_cached_row, prefetch,
-    prefetch_bytes, prefetch_line,
-};
+use crate::disputes::duel::Duel;
+use crate::rows::{MISS, Rows, Store, Table, Weight, charge_cached_row};
 use crate::state::State;
 
 #[derive(Default)]
@@ -35,96 +34,26 @@ pub(crate) struct DisputeCache {
     weight: Cell<Weight>,
     /// Saving and shedding go round from here, so that the busiest are not dealt with again and again.
     hand: AnswerNo,
-}
-
-/// A dispute that is in memory. What a new backup changes comes first.
-#[repr(C, align(64))]
-struct Held {
-    /// What it counts for in the dispute cache's weight.
-    counted: Cell<Weight>,
-    /// Its dispute's [`row_bytes`](Dispute::row_bytes), as of its last change.
-    row_bytes: usize,
-    is_unsaved: bool,
-    saved_in: Option<Table>,
-    dispute: Dispute,
-}
-
-impl Dispute {
-    fn lists(&self) -> [&dyn Pages; 3] {
-        [&self.assertions, &self.players, &self.stances]
-    }
-
-    fn lists_mut(&mut self) -> [&mut dyn Pages; 3] {
-        [&mut self.assertions, &mut self.players, &mut self.stances]
-    }
-
-    /// Writes all of a dispute that no cache holds, and that has no dissection.
-    pub(super) fn write(mut self, store: &mut impl Store) {
-        self.lists_mut().into_iter().for_each(|list| _ = list.save(store, usize::MAX));
-        store.write(table(self.is_live()), &answer_key(self.answer.no), &self);
-    }
-
-    /// How many rows its lists take. It is the same on every replica, so the rules may go by it.
-    pub fn pages(&self) -> usize {
-        self.lists().iter().map(|list| list.pages()).sum()
-    }
-
-    /// About the size of its own row.
-    fn row_bytes(&self) -> usize {
-        let short_lists =
-            size_of_val(&self.deposits[..]) + self.tasks.bytes() + self.forfeits.bytes();
-        let lists: usize = self.lists().iter().map(|list| list.row_bytes()).sum();
-        size_of::<Self>() + short_lists + lists + self.boxed_bytes()
-    }
-
-    fn boxed_bytes(&self) -> usize {
-        self.backups.bytes() + self.answer.audit.as_deref().map_or(0, size_of_val)
-    }
-}
-
-impl Paged for Dispute {
-    fn load_missed(&self, store: &dyn Store) -> Option<bool> {
-        self.lists().iter().find_map(|list| list.load_missed(store))
-    }
-
-    fn changes(&self) -> u64 {
-        self.lists().iter().map(|list| list.changes()).sum()
-    }
-}
-
-impl Held {
-    fn new(dispute: Dispute, saved_in: Option<Table>) -> Self {
-        Self {
-            row_bytes: dispute.row_bytes(),
-            dispute,
-            is_unsaved: false,
-            saved_in,
-            counted: Cell::default(),
-        }
-    }
-
-    /// Brings its part of `total` up to date.
-    fn weigh(&self, total: &Cell<Weight>) {
-        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dispute.boxed_bytes();
-        let own =
-            Weight { held_bytes, unsaved_bytes: if self.is_unsaved { held_bytes } else { 0 } };
-        let own = own + self.dispute.dissections.weight();
-        let weight = self.dispute.lists().iter().fold(own, |weight, list| weight + list.weight());
-        total.set(total.get() + weight - self.counted.replace(weight));
-    }
+    /// See [`Rules::without_duels`](crate::Rules::without_duels).
+    pub opens_no_duels: bool,
 }
 
 impl DisputeCache {
     pub(super) fn open(store: &impl Store, state: &mut State) -> Self {
         let mut live = BTreeSet::new();
-        store.each(Table::Disputes, |dispute: Dispute| {
+        store.scan(Table::Disputes, |row| {
+            let held = Held::decode(Table::Disputes, row);
             // The state may then lack the model or the account that the dispute names.
             if store.has_failed() {
                 return;
             }
-            state.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
-            state.open_audits.insert(&dispute.answer);
-            live.insert(dispute.answer.no);
+            let (answer, alarm) = match &held {
+                Held::Short(duel) => (&duel.answer, duel.alarm),
+                Held::Long(held) => (&held.dispute.answer, held.dispute.alarm),
+            };
+            state.agenda.extend(alarm.map(|alarm| (alarm, answer.no)));
+            state.open_audits.insert(answer);
+            live.insert(answer.no);
         });
         Self { live, ..Self::default() }
     }
@@ -141,29 +70,10 @@ impl DisputeCache {
         self.live.contains(&no)
     }
 
-    /// The dispute over answer `no`, if it is in memory. To find it touches none of it.
+    /// The dispute over answer `no`, if it is a duel and in memory. To find it touches none of it.
     #[inline]
-    pub(super) fn resident(&self, no: AnswerNo) -> Option<&Dispute> {
-        self.held.get(no).map(|held| &held.dispute)
-    }
-
-    /// Asks the processor for that dispute, but for what it points to.
-    #[inline]
-    pub(super) fn prefetch(&self, no: AnswerNo) {
-        self.held.get(no).into_iter().for_each(|held| prefetch(std::slice::from_ref(held)));
-    }
-
-    /// The same, but it asks only for what a new backup needs.
-    #[inline]
-    pub(super) fn prefetch_head(&self, no: AnswerNo) {
-        let Some(held) = self.held.get(no) else { return };
-        prefetch_bytes(held, std::mem::offset_of!(Held, dispute.answer));
-        let answer = &held.dispute.answer;
-        prefetch_line(&answer.audit);
-        prefetch_line(&answer.window_closes_at);
-        prefetch_line(&answer.worst_moves[1]);
-        prefetch_line(&answer.model);
-        prefetch_line(&answer.refunded_by);
+    pub fn resident_duel(&self, no: AnswerNo) -> Option<&Duel> {
+        if let Held::Short(duel) = self.held.get(no)? { Some(duel) } else { None }
     }
 
     /// Reads the dispute over answer `no`, if that has ever been challenged or drawn.
@@ -173,20 +83,70 @@ impl DisputeCache {
         no: AnswerNo,
         read: impl FnOnce(&Dispute) -> T,
     ) -> Option<T> {
+        self.read_if(store, no, |_| true, read)
+    }
+
+    /// The same, but it does not unfold a duel that is of no interest.
+    pub fn read_if<T>(
+        &self,
+        store: &impl Store,
+        no: AnswerNo,
+        is_of_interest: impl FnOnce(&Duel) -> bool,
+        read: impl FnOnce(&Dispute) -> T,
+    ) -> Option<T> {
+        self.look_at(store, no, |held| match held {
+            Held::Short(duel) => is_of_interest(duel).then(|| read(&duel.unfold())),
+            Held::Long(held) => Some(read(&held.dispute)),
+        })?
+    }
+
+    /// Whether answer `no` has ever been challenged or drawn.
+    pub fn has(&self, store: &impl Store, no: AnswerNo) -> bool {
+        self.look_at(store, no, |_| ()).is_some()
+    }
+
+    fn look_at<T>(
+        &self,
+        store: &impl Store,
+        no: AnswerNo,
+        look: impl FnOnce(&Held) -> T,
+    ) -> Option<T> {
         charge_cached_row(0);
-        let read = |held: &Held| {
-            charge_cached_row(held.row_bytes);
-            read(&held.dispute)
+        let look = |held: &Held| {
+            charge_cached_row(held.row_bytes());
+            look(held)
         };
         let Some(held) = self.held.get(no) else {
-            return prepaid(|| load(store, no, self.is_live(no))).as_ref().map(read);
+            return Held::load(store, no, self.is_live(no)).as_ref().map(look);
         };
-        let found = read(held);
-        held.weigh(&self.weight);
+        let found = look(held);
+        if let Held::Long(held) = held {
+            held.weigh(&self.weight);
+        }
         Some(found)
     }
 
-    /// See [`Rules::change`](crate::Rules::change).
+    /// Brings the dispute over answer `no` into memory, or an empty one.
+    fn hold(
+        &mut self,
+        pager: &mut Pager<impl Store, impl Observer>,
+        state: &State,
+        no: AnswerNo,
+    ) -> Result<&mut Held, Refusal> {
+        if self.held.get(no).is_none() {
+            let held = prepaid(|| load_to_change(pager.store, state, no, self.is_live(no)));
+            pager.observer.loaded();
+            let held = held?;
+            match &held {
+                Held::Short(duel) => self.weight.update(|weight| weight + duel.weight()),
+                Held::Long(held) => held.weigh(&self.weight),
+            }
+            return Ok(self.held.insert(no, held));
+        }
+        Ok(self.held.get_mut(no).expect("it has just been found"))
+    }
+
+    /// See [`Rules::change`](crate::Rules::change). A duel is unfolded for it, and stays so unless it is refused.
     pub(super) fn change<S: Store, O: Observer, T>(
         &mut self,
         pager: &mut Pager<S, O>,
@@ -195,21 +155,28 @@ impl DisputeCache {
         change: impl FnOnce(&mut Pager<S, O>, &mut State, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         charge_cached_row(size_of::<Answer>());
-        let held = match self.held.get_mut(no) {
-            Some(held) => held,
-            None => {
-                let held =
-                    prepaid(|| load_to_change(pager.store, state, no, self.live.contains(&no)));
-                pager.observer.loaded();
-                self.held.insert(no, held?)
+        self.hold(pager, state, no)?;
+        let slot = self.held.get_mut(no).expect("it is held");
+        let (was_live, changed) = match slot {
+            Held::Short(duel) => {
+                charge_cached_row(duel.row_bytes());
+                let mut long = HeldDispute::unfolded(duel);
+                charge_cached_row(long.row_bytes);
+                let changed = change(pager, state, &mut long.dispute)?;
+                self.weight.update(|weight| weight - duel.weight());
+                *slot = Held::Long(long);
+                (true, Ok(changed))
+            }
+            Held::Long(held) => {
+                let was_live = held.dispute.is_live();
+                if was_live || held.dispute.answer.settled == Status::Pending {
+                    charge_cached_row(held.row_bytes);
+                }
+                (was_live, change(pager, state, &mut held.dispute))
             }
         };
-        let dispute = &mut held.dispute;
-        let was_live = dispute.is_live();
-        if was_live || dispute.answer.settled == Status::Pending {
-            charge_cached_row(held.row_bytes);
-        }
-        let changed = change(pager, state, dispute);
+        let Held::Long(held) = slot else { unreachable!("it has been unfolded") };
+        let dispute = &held.dispute;
         let is_live = dispute.is_live();
         held.row_bytes = dispute.row_bytes();
         if changed.is_ok() && !dispute.is_empty() && !std::mem::replace(&mut held.is_unsaved, true)
@@ -229,26 +196,74 @@ impl DisputeCache {
         changed
     }
 
-    /// Lets `add` [add a backup](State::add_backup) to a dispute that is in memory and unsaved, at the same cost on
-    /// the meter as [`change`](Self::change) has. The time of such a check is in waiting for memory, so it touches only
-    /// what [`prefetch_head`](Self::prefetch_head) does.
-    #[inline]
-    pub fn add_backup<T>(
+    /// See [`Rules::duel`](crate::Rules::duel). One that ends goes to the store at once.
+    #[inline(always)]
+    pub(super) fn duel<T>(
         &mut self,
+        pager: &mut Pager<impl Store, impl Observer>,
+        state: &mut State,
         no: AnswerNo,
-        add: impl FnOnce(&mut Dispute) -> Option<T>,
+        play: impl FnOnce(&mut State, &mut Duel) -> Option<T>,
     ) -> Option<T> {
-        let held = self.held.get_mut(no).filter(|held| held.is_unsaved)?;
-        let before = held.dispute.backups.bytes();
-        let outcome = add(&mut held.dispute)?;
-        charge_cached_row(size_of::<Answer>());
-        charge_cached_row(held.row_bytes);
-        let bytes = held.dispute.backups.bytes() - before;
-        held.row_bytes += bytes;
-        for weight in [&held.counted, &self.weight] {
-            weight.update(|weight| weight + Weight { held_bytes: bytes, unsaved_bytes: bytes });
+        let held = match self.held.get_mut(no) {
+            Some(held) => held,
+            None => {
+                self.hold_if_live(pager, state, no)?;
+                self.held.get_mut(no)?
+            }
+        };
+        let Held::Short(duel) = held else { return None };
+        let before = duel.weight();
+        charge_cached_row(before.held_bytes);
+        let outcome = play(state, duel)?;
+        if !std::mem::replace(&mut duel.saving.is_unsaved, true) {
+            self.unsaved.insert(no);
+        }
+        self.weight.update(|weight| weight + duel.weight() - before);
+        if duel.alarm.is_none() {
+            self.end_duel(pager.store, state, no);
         }
         Some(outcome)
+    }
+
+    #[cold]
+    fn hold_if_live(
+        &mut self,
+        pager: &mut Pager<impl Store, impl Observer>,
+        state: &State,
+        no: AnswerNo,
+    ) -> Option<()> {
+        self.is_live(no).then(|| self.hold(pager, state, no).ok())?.map(drop)
+    }
+
+    fn end_duel(&mut self, store: &mut impl Store, state: &mut State, no: AnswerNo) {
+        state.rows.hand_over(store);
+        self.live.remove(&no);
+        self.save_one(store, no, usize::MAX);
+    }
+
+    /// See [`Rules::open_duel`](crate::Rules::open_duel).
+    pub(super) fn open_duel(
+        &mut self,
+        pager: &mut Pager<impl Store, impl Observer>,
+        state: &mut State,
+        no: AnswerNo,
+        open: impl FnOnce(&mut State, &Answer) -> Option<Box<Duel>>,
+    ) -> Option<()> {
+        if self.opens_no_duels || self.is_live(no) || self.held.get(no).is_some() {
+            return None;
+        }
+        let answer = prepaid(|| load_undisputed(pager.store, state, no));
+        pager.observer.loaded();
+        let mut duel = open(state, &answer?)?;
+        charge_cached_row(size_of::<Answer>());
+        charge_cached_row(duel.row_bytes());
+        duel.saving.is_unsaved = true;
+        self.weight.update(|weight| weight + duel.weight());
+        self.held.insert(no, Held::Short(duel));
+        self.unsaved.insert(no);
+        self.live.insert(no);
+        Some(())
     }
 
     /// Saves disputes until no more than `left_bytes` are unsaved.
@@ -283,40 +298,35 @@ impl DisputeCache {
 
     /// Writes about `bytes` of its pages, and its own row if that was all.
     fn save_one(&mut self, store: &mut impl Store, no: AnswerNo, bytes: usize) {
-        let Some(held) = self.held.get_mut(no).filter(|held| held.is_unsaved) else { return };
-        let dispute = &mut held.dispute;
-        if dispute.lists_mut().into_iter().fold(bytes, |bytes, list| list.save(store, bytes)) > 0 {
-            let (table, key) = (table(dispute.is_live()), answer_key(no));
-            if let Some(old) = held.saved_in.replace(table).filter(|&old| old != table) {
-                store.delete(old, &key);
+        let is_live = match self.held.get_mut(no) {
+            Some(Held::Short(duel)) if duel.saving.is_unsaved => {
+                let before = duel.weight();
+                duel.save(store);
+                self.weight.update(|weight| weight + duel.weight() - before);
+                duel.alarm.is_some()
             }
-            dispute.dissections.save(store, no);
-            store.write(table, &key, dispute);
-            held.is_unsaved = false;
-            self.unsaved.remove(&no);
-            self.ended.remove(&no);
-        }
-        held.weigh(&self.weight);
-        if !held.is_unsaved && !held.dispute.is_live() {
+            Some(Held::Long(held)) if held.is_unsaved => {
+                held.save(store, bytes);
+                held.weigh(&self.weight);
+                if held.is_unsaved {
+                    return;
+                }
+                self.ended.remove(&no);
+                held.dispute.is_live()
+            }
+            Some(Held::Short(_) | Held::Long(_)) | None => return,
+        };
+        self.unsaved.remove(&no);
+        if !is_live {
             self.forget(no);
         }
     }
 
     fn forget(&mut self, no: AnswerNo) {
         if let Some(held) = self.held.remove(no) {
-            self.weight.update(|weight| weight - held.counted.get());
+            self.weight.update(|weight| weight - held.counted());
         }
     }
-}
-
-fn table(is_live: bool) -> Table {
-    if is_live { Table::Disputes } else { Table::Stories }
-}
-
-fn load(store: &impl Store, no: AnswerNo, is_live: bool) -> Option<Held> {
-    let (table, key) = (table(is_live), answer_key(no));
-    let dispute = if is_live { store.read_kept(table, &key) } else { store.read(table, &key) }?;
-    Some(Held::new(dispute, Some(table)))
 }
 
 /// Loads an answer's dispute, or makes an empty one. One that is settled and fully paid out is refused unread.
@@ -327,15 +337,25 @@ fn load_to_change(
     is_live: bool,
 ) -> Result<Held, Refusal> {
     if is_live {
-        return load(store, no, true).ok_or(MISS);
+        return Held::load(store, no, true).ok_or(MISS);
     }
-    let answer = store.read(Table::Answers, &answer_key(no)).ok_or(Refusal::UnknownAnswer)?;
-    let answer = state.up_to_date(answer);
-    pending(answer.settled)?;
-    match load(store, no, false) {
+    let answer = load_pending(store, state, no)?;
+    match Held::load(store, no, false) {
         Some(held) => Ok(held),
         // The row that could not be read may say that the purchase has been bought already.
         None if store.has_failed() => Err(MISS),
-        None => Ok(Held::new(Dispute::new(answer), None)),
+        None => Ok(Held::Long(HeldDispute::new(Dispute::new(answer), None))),
     }
+}
+
+/// An answer that is pending, and surely has no dispute that has stopped being live.
+fn load_undisputed(store: &impl Store, state: &State, no: AnswerNo) -> Option<Answer> {
+    let answer = load_pending(store, state, no).ok()?;
+    (store.get(Table::Stories, &answer_key(no)).is_none() && !store.has_failed()).then_some(answer)
+}
+
+fn load_pending(store: &impl Store, state: &State, no: AnswerNo) -> Result<Answer, Refusal> {
+    let answer = store.read(Table::Answers, &answer_key(no)).ok_or(Refusal::UnknownAnswer)?;
+    let answer = state.up_to_date(answer);
+    pending(answer.settled).map(|()| answer)
 }

@@ -10,6 +10,7 @@
 
 mod by_answer;
 mod dispute_cache;
+mod held;
 mod prefetch;
 mod records;
 mod saving;
@@ -20,7 +21,9 @@ use tollgate_protocol::{AnswerNo, Refusal};
 pub(crate) use self::dispute_cache::DisputeCache;
 pub use self::saving::{FORMAT, GENESIS, GRACE, check_genesis};
 use crate::Rules;
+use crate::answers::answer::Answer;
 use crate::disputes::dispute::Dispute;
+use crate::disputes::duel::Duel;
 use crate::rows::{MISS, Store};
 use crate::state::State;
 
@@ -125,9 +128,33 @@ impl<S: Store> Rules<S> {
         self.dispute_cache.change(&mut pager, &mut self.state, no, change)
     }
 
+    /// Lets `play` work on the dispute over answer `no`, if that is a duel. It must read no row, and change nothing
+    /// if it declines.
+    #[inline]
+    pub(crate) fn duel<T>(
+        &mut self,
+        no: AnswerNo,
+        observer: &mut impl Observer,
+        play: impl FnOnce(&mut State, &mut Duel) -> Option<T>,
+    ) -> Option<T> {
+        let mut pager = Pager { store: &mut self.store, observer };
+        self.dispute_cache.duel(&mut pager, &mut self.state, no, play)
+    }
+
+    /// Lets `open` begin a duel over answer `no`, if that has never been challenged or drawn. The same holds for it.
+    pub(crate) fn open_duel(
+        &mut self,
+        no: AnswerNo,
+        observer: &mut impl Observer,
+        open: impl FnOnce(&mut State, &Answer) -> Option<Box<Duel>>,
+    ) -> Option<()> {
+        let mut pager = Pager { store: &mut self.store, observer };
+        self.dispute_cache.open_duel(&mut pager, &mut self.state, no, open)
+    }
+
     /// Whether answer `no` has ever been challenged, or drawn for an audit.
     pub(crate) fn is_disputed(&self, no: AnswerNo, observer: &mut impl Observer) -> bool {
-        let is_disputed = self.dispute_cache.read(&self.store, no, |_| ()).is_some();
+        let is_disputed = self.dispute_cache.has(&self.store, no);
         observer.loaded();
         is_disputed
     }

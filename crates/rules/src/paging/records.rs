@@ -23,8 +23,11 @@ pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
     no.0.to_be_bytes()
 }
 
-fn proof_key(answer: AnswerNo, assertion: AssertionNo) -> Vec<u8> {
-    encode(&(answer_key(answer), assertion.0.to_be_bytes()))
+fn proof_key(answer: AnswerNo, assertion: AssertionNo) -> [u8; 12] {
+    let mut key = [0; 12];
+    key[..8].copy_from_slice(&answer_key(answer));
+    key[8..].copy_from_slice(&assertion.0.to_be_bytes());
+    key
 }
 
 fn ending_key(answer: AnswerNo, contest: AssertionNo) -> Vec<u8> {
@@ -293,8 +296,8 @@ impl State {
         self.rows.write(Table::Pages, &ending_key(dispute.answer.no, contest), &ending);
     }
 
-    pub fn keep_proof(&mut self, dispute: &Dispute, no: AssertionNo, stored: &[u8]) {
+    pub fn keep_proof(&mut self, answer: AnswerNo, no: AssertionNo, stored: &[u8]) {
         let row = Bytes::copy_from_slice(stored);
-        self.rows.put(Table::Proofs, &proof_key(dispute.answer.no, no), row);
+        self.rows.put(Table::Proofs, &proof_key(answer, no), row);
     }
 }

@@ -12,6 +12,7 @@ use tollgate_protocol::{
 
 use super::{account_from, page};
 use crate::disputes::dispute::Dispute;
+use crate::disputes::duel::Duel;
 use crate::disputes::players::{Player, Stance, account, defender_id, player_key, stance_key};
 use crate::rows::Item;
 use crate::rows::numbers::AccountNo;
@@ -106,7 +107,7 @@ impl<S: Store> Rules<S> {
             dispute.is_server_late.then_some(LateServer { answer, server, contest })
         };
         page(self.dispute_cache.live(from..).map(|no| (no.0, no)), |no| {
-            (1, self.dispute_cache.read(&self.store, no, late).flatten())
+            (1, self.dispute_cache.read_if(&self.store, no, |_| false, late).flatten())
         })
     }
 
@@ -115,7 +116,11 @@ impl<S: Store> Rules<S> {
         let read = |no| {
             let party = party.filter(|_| self.dispute_cache.is_live(no));
             let read = |party| {
-                self.dispute_cache.read(&self.store, no, |it| self.pending_moves_in(it, party))
+                let plays = |duel: &Duel| {
+                    duel.has_player(party) || self.state.is_standby(&duel.answer, party)
+                };
+                let moves = |it: &Dispute| self.pending_moves_in(it, party);
+                self.dispute_cache.read_if(&self.store, no, plays, moves)
             };
             let (passed_over, moves) = party.and_then(read).unwrap_or_default();
             let replies = moves.iter().filter(|it| matches!(it.turn, Turn::Reply(_))).count();

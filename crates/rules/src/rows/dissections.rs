@@ -14,10 +14,9 @@ use tollgate_protocol::{
 use super::Resident;
 use super::paged_list::Weight;
 use super::store::{Store, Table, charge_cached_row, charge_row};
-use super::{prefetch, prefetch_bytes, prefetch_line};
 
 /// As many as the longest game has at the usual arity.
-const MOST_HELD: usize = 12;
+pub(crate) const MOST_HELD: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Dissections {
@@ -46,11 +45,6 @@ impl Dissection {
         Weight { held_bytes, unsaved_bytes: if self.is_saved { 0 } else { held_bytes } }
     }
 
-    /// They lie just before its fingerprints.
-    fn prefetch_counts(&self) {
-        prefetch_line(self.fingerprints.as_ptr().wrapping_sub(1));
-    }
-
     fn row(&self) -> Bytes {
         Bytes::from_owner(FingerprintBytes(self.fingerprints.clone()))
     }
@@ -68,6 +62,17 @@ impl Dissections {
     /// An empty set for a new dispute. A dispute that is read from the store may have rows, and uses `default`.
     pub fn unsaved() -> Self {
         Self { has_no_rows: true, ..Self::default() }
+    }
+
+    /// The same, with no more than [`MOST_HELD`] that have been posted.
+    pub fn of(posted: impl Iterator<Item = (DissectionHash, Arc<[Fingerprint]>)>) -> Self {
+        let mut dissections = Self::unsaved();
+        for (hash, fingerprints) in posted {
+            if dissections.place(hash).is_none() {
+                dissections.push(Dissection { hash, is_saved: false, fingerprints });
+            }
+        }
+        dissections
     }
 
     pub(crate) fn weight(&self) -> Weight {
@@ -134,24 +139,6 @@ impl Dissections {
         if let Some(newest) = held.pop() {
             self.push(Dissection { is_saved: true, ..newest });
         }
-    }
-
-    pub(crate) fn prefetch_list(&self) {
-        prefetch(&self.held);
-    }
-
-    /// Asks for the counts of the newest one's `Arc`, and for the fingerprints at the ends of one of its segments.
-    pub(crate) fn prefetch_segment(&self, segment: u8) {
-        if let Some(newest) = self.held.last() {
-            newest.prefetch_counts();
-            let start = newest.fingerprints.as_ptr().wrapping_add(segment.into()).wrapping_sub(1);
-            prefetch_bytes(start, 2 * size_of::<Fingerprint>());
-        }
-    }
-
-    /// Asks for the counts of each one's `Arc`.
-    pub(crate) fn prefetch_counts(&self) {
-        self.held.iter().for_each(Dissection::prefetch_counts);
     }
 
     fn place(&self, hash: DissectionHash) -> Option<usize> {

@@ -13,8 +13,8 @@ mod store;
 
 use tollgate_protocol::Refusal;
 
-pub(crate) use self::dissections::Dissections;
-pub(crate) use self::paged_list::{Item, Key, PagedList, Pages, Weight};
+pub(crate) use self::dissections::{Dissections, MOST_HELD};
+pub(crate) use self::paged_list::{Item, Key, NEVER, PagedList, Pages, Weight};
 pub(crate) use self::resident::Resident;
 pub(crate) use self::stack::Stack;
 pub use self::store::{

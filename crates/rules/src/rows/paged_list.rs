@@ -17,14 +17,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Stamp, Unit, charge, prepaid};
 use tollgate_protocol::{AnswerNo, LogTime, Refusal};
 
+use super::MISS;
 use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
-use super::{MISS, prefetch_bytes};
 
 /// Wide enough for a player and an assertion together.
 pub(crate) type Key = u128;
 
 /// The deadline of whatever has none.
-const NEVER: LogTime = LogTime(u64::MAX);
+pub(crate) const NEVER: LogTime = LogTime(u64::MAX);
 
 /// What a list says of one page or chapter: its first key, and a bound on its deadlines.
 const LISTED_BYTES: usize = size_of::<Key>() + size_of::<LogTime>();
@@ -148,6 +148,19 @@ impl<T: Item> PagedList<T> {
         }
     }
 
+    /// A list of one page. Its `items` are in order, and none has a deadline before `earliest`.
+    pub fn of(answer: AnswerNo, items: Vec<T>, earliest: LogTime) -> Self {
+        assert!(items.len() <= T::PER_PAGE, "the items fit a page");
+        Self {
+            len: items.len() as u32,
+            earliest,
+            held_bytes: Cell::new(items.capacity() * size_of::<T>()),
+            unsaved_bytes: unsaved_bytes(&items),
+            lone: items,
+            ..Self::new(answer)
+        }
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -233,18 +246,6 @@ impl<T: Item> PagedList<T> {
             .iter()
             .chain(items)
             .filter(move |item| keys.contains(&item.key()) && item.deadline().is_some())
-    }
-
-    /// The items of its last page, or none if that is not in memory.
-    pub(crate) fn last_resident(&self) -> &[T] {
-        let pages = self.chapters.last().and_then(|chapter| chapter.pages.get());
-        pages.and_then(|pages| pages.last()?.items.get()).unwrap_or(&self.lone)
-    }
-
-    /// Asks the processor for the memory into which a lone page grows next.
-    pub(crate) fn prefetch_room(&self) {
-        let items = (self.lone.capacity() - self.lone.len()).min(2);
-        prefetch_bytes(self.lone.as_ptr_range().end, items * size_of::<T>());
     }
 
     /// Adds or replaces an item whose key has been looked for. Only this may bring a deadline.

@@ -41,8 +41,8 @@ impl Store for Damaged<'_> {
 }
 
 /// Does all that reads an answer's row or a dissection's, in the middle of a game.
-fn play_without(table: Table, admits_it: bool) {
-    let (mut room, honest, lie) = (Harness::new(), Run::honest(), Run::lying(6, 20));
+fn play_without(mut room: Harness, table: Table, admits_it: bool) {
+    let (honest, lie) = (Run::honest(), Run::lying(6, 20));
     let answer = room.sell(&lie);
     room.challenge(WATCHER, answer);
     let dissection = room.next_move(SERVER, answer, &lie).unwrap();
@@ -68,7 +68,8 @@ fn play_without(table: Table, admits_it: bool) {
 #[test]
 fn a_row_that_a_failed_disk_hides_causes_no_panic() {
     for table in Table::ALL {
-        play_without(table, true);
+        play_without(Harness::new(), table, true);
+        play_without(Harness::new().without_duels(), table, true);
     }
 }
 
@@ -101,7 +102,13 @@ fn a_dispute_that_a_failed_disk_may_hide_is_not_begun_again() {
 #[test]
 #[should_panic = "a row of Dissections has gone missing"]
 fn a_row_missing_from_a_sound_disk_is_a_broken_invariant() {
-    play_without(Table::Dissections, false);
+    play_without(Harness::new().without_duels(), Table::Dissections, false);
+}
+
+#[test]
+#[should_panic = "a row of Disputes has gone missing"]
+fn a_duel_missing_from_a_sound_disk_is_a_broken_invariant() {
+    play_without(Harness::new(), Table::Disputes, false);
 }
 
 #[test]

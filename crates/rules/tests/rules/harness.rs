@@ -155,6 +155,11 @@ impl<S: Store> Harness<S> {
             .unwrap_or_else(|refusal| panic!("{refusal}: {transaction:?}"))
     }
 
+    /// Every dispute takes the long form from its start, until the judge is restarted.
+    pub fn without_duels(self) -> Self {
+        Self { rules: self.rules.without_duels(), ..self }
+    }
+
     pub fn amend(&mut self, change: impl FnOnce(&mut Economics)) {
         let Overview { mut terms, terms_version, .. } = self.overview();
         change(&mut terms);

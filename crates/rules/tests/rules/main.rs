@@ -15,6 +15,7 @@ mod counting;
 mod crowds;
 mod damage;
 mod deadlines;
+mod duels;
 mod early_ends;
 mod extremes;
 mod finality;

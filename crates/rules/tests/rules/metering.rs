@@ -44,7 +44,7 @@ fn a_claim_costs_the_rules_the_same_however_long_it_is() {
 
 #[test]
 fn even_a_refused_move_pays_for_its_disputes_row_with_every_game_and_follower_in_it() {
-    let mut room = Harness::with(SETTINGS, 104);
+    let mut room = Harness::with(SETTINGS, 104).without_duels();
     let answer = room.sell(&Run::honest());
     let refused = |room: &mut Harness| cost_ns(room, STRANGER, &Transaction::challenge(answer));
     let empty = refused(&mut room);
@@ -54,4 +54,20 @@ fn even_a_refused_move_pays_for_its_disputes_row_with_every_game_and_follower_in
     assert_eq!(refused(&mut room) - one_game, 800 * BYTE_NS + 800 / 2);
     // Two assertions, two players, three stances and a deposit are under a kilobyte.
     assert!((700 * BYTE_NS..1000 * BYTE_NS).contains(&(one_game - empty)), "{empty}, {one_game}");
+}
+
+#[test]
+fn a_refused_move_in_a_duel_pays_for_both_forms_whether_or_not_the_duel_is_in_memory() {
+    let mut room = Harness::with(SETTINGS, 104);
+    let lie = Run::lying(9, 20);
+    let answer = room.sell(&lie);
+    let refused = |room: &mut Harness| cost_ns(room, STRANGER, &Transaction::challenge(answer));
+    room.challenge(WATCHER, answer);
+    assert!(room.make_move(SERVER, answer, &lie));
+    let one_game = refused(&mut room);
+    assert_eq!(refused(&mut room), one_game);
+    room.rules.shed(0);
+    assert_eq!(refused(&mut room), one_game);
+    (RIVAL.0..104).for_each(|party| room.challenge(Party(party), answer));
+    assert_eq!(refused(&mut room) - one_game, 2 * (800 * BYTE_NS + 800 / 2));
 }

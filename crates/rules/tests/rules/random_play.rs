@@ -82,6 +82,8 @@ struct RandomPlay {
     genesis: Genesis,
     steady: Rules<MemoryStore>,
     forgetful: Rules<Counting>,
+    /// Whether that judge keeps disputes in the short form too. The steady one always does.
+    has_duels: bool,
     audiences: Audiences,
     models: [Manifest; 2],
     parties: u32,
@@ -164,6 +166,11 @@ fn name(value: &impl std::fmt::Debug) -> String {
     word.0
 }
 
+fn forgetful(store: Counting, genesis: &Genesis, has_duels: bool) -> Rules<Counting> {
+    let rules = Rules::open(store, genesis).unwrap();
+    if has_duels { rules } else { rules.without_duels() }
+}
+
 impl RandomPlay {
     fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -200,12 +207,14 @@ impl RandomPlay {
         let nodes = vec![StepBound { base: rng.random_range(2..99), per_position: 7 }];
         other.graph.stages = vec![Stage { repeat: rng.random_range(2..40), nodes }];
 
+        let has_duels = seed.is_multiple_of(2);
         let mut it = Self {
             parties: ROGUES + *[3, 6, 12, 200, 600].choose(&mut rng).unwrap(),
             is_standby_honest: rng.random(),
             rng,
             steady: Rules::open(MemoryStore::default(), &genesis).unwrap(),
-            forgetful: Rules::open(Counting::default(), &genesis).unwrap(),
+            forgetful: forgetful(Counting::default(), &genesis, has_duels),
+            has_duels,
             audiences: Audiences::new(&settings),
             genesis,
             models: [TOY.manifest.clone(), other],
@@ -329,7 +338,7 @@ impl RandomPlay {
         for no in 0..ask!(self, Overview).pruned_before.0 {
             store.delete(Table::Stories, &no.to_be_bytes());
         }
-        self.forgetful = Rules::open(store, &self.genesis).unwrap();
+        self.forgetful = forgetful(store, &self.genesis, self.has_duels);
     }
 
     fn hear(&mut self) -> usize {

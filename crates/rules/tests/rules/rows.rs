@@ -52,32 +52,39 @@ fn take_written(room: &mut Harness<Recording>) -> Vec<Table> {
 
 #[test]
 fn a_game_that_is_over_before_the_next_save_writes_only_its_outcome_and_leaves_memory_at_once() {
-    let (mut room, honest, lie) = (room(), Run::honest(), Run::lying(9, 20));
-    let answer = room.sell(&lie);
-    take_written(&mut room);
-    room.challenge(WATCHER, answer);
-    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
-    assert_eq!(room.status(answer), Status::Overturned(By::Step));
-    room.rules.shed(usize::MAX);
-    assert_eq!(room.rules.held_bytes(), 0);
-    room.rules.save();
-    assert_eq!(take_written(&mut room), [Table::Answers, Table::Stories, Table::Proofs]);
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    for mut room in [room(), room().without_duels()] {
+        let answer = room.sell(&lie);
+        take_written(&mut room);
+        room.challenge(WATCHER, answer);
+        room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
+        assert_eq!(room.status(answer), Status::Overturned(By::Step));
+        room.rules.shed(usize::MAX);
+        assert_eq!(room.rules.held_bytes(), 0);
+        room.rules.save();
+        assert_eq!(take_written(&mut room), [Table::Answers, Table::Stories, Table::Proofs]);
+    }
 }
 
 #[test]
 fn a_game_that_stalls_is_written_once_and_its_next_pick_reads_nothing() {
-    let (mut room, honest, lie) = (room(), Run::honest(), Run::lying(9, 20));
-    let answer = room.sell(&lie);
-    take_written(&mut room);
-    room.challenge(WATCHER, answer);
-    assert!(room.make_move(SERVER, answer, &lie));
-    room.rules.save();
-    assert_eq!(take_written(&mut room), [Table::Disputes, Table::Dissections]);
-    room.wait(1000);
-    room.rules.save();
-    assert_eq!(take_written(&mut room), []);
-    room.rules.store_mut().is_readable = false;
-    assert!(room.make_move(WATCHER, answer, &honest));
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    for (mut room, written) in [
+        (room(), &[Table::Disputes][..]),
+        (room().without_duels(), &[Table::Disputes, Table::Dissections]),
+    ] {
+        let answer = room.sell(&lie);
+        take_written(&mut room);
+        room.challenge(WATCHER, answer);
+        assert!(room.make_move(SERVER, answer, &lie));
+        room.rules.save();
+        assert_eq!(take_written(&mut room), written);
+        room.wait(1000);
+        room.rules.save();
+        assert_eq!(take_written(&mut room), []);
+        room.rules.store_mut().is_readable = false;
+        assert!(room.make_move(WATCHER, answer, &honest));
+    }
 }
 
 /// A store prunes these tables by key, so a row under any other key could vanish in mid-game.

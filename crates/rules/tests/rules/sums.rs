@@ -49,11 +49,8 @@ fn a_transactions_backups_come_to_what_each_would_alone_as_stake_cap_and_balance
         });
         let answers = Answers::pack([0, 1, 1, 2, 3, 4, 5, 6, 7, 8].map(AnswerNo)).remove(0);
         let transaction = Transaction::ChallengeMany { answers, refunds: true };
-        let outcomes = Vec::from_iter(transaction.parts().unwrap().map(|part| {
-            // A dispute that is not in memory is never challenged the short way.
-            alone.rules.shed(0);
-            alone.transact(POOR, &part)
-        }));
+        let parts = transaction.parts().unwrap();
+        let outcomes = Vec::from_iter(parts.map(|part| alone.transact(POOR, &part)));
         let follows = |it: &&Result<_, _>| matches!(it, Ok(Effect::Following { .. }));
         assert_eq!(outcomes.iter().filter(follows).count() as u64, in_stake);
         assert_eq!(summed.must(POOR, transaction), Effect::Each(outcomes));
