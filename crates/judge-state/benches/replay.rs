@@ -5,21 +5,20 @@
 //! cargo bench -p tollgate-judge-state --bench replay -- run/cluster.toml run/judge-0/log
 //! ```
 //!
-//! The storm is the log from its first challenge to its last proof. A thread named `storm` applies that, so a
-//! profiler can tell it from the rest. The hashes that are printed last show whether two builds have done the same.
+//! The storm is the log from its first challenge to its last proof. The thread is named `storm` while it applies
+//! that, so a profiler can tell it from the rest. The hashes that are printed last show whether two builds have done the same.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::executor::block_on;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use tollgate_allocator as _;
 use tollgate_judge_state::LocalHost;
 use tollgate_judge_state::halt::Halt;
 use tollgate_judge_state::host::{Cpu, Job, LogDisk, LogEntry, Pool};
-use tollgate_judge_state::state::{Checkpoint, Command, Machine};
+use tollgate_judge_state::state::{Command, LOG_RETENTION_BYTES, Machine};
 use tollgate_judge_state::store::{FileLog, FileState};
 use tollgate_protocol::{Transaction, encode};
 use tollgate_rules::Entry;
@@ -80,16 +79,11 @@ async fn main() -> io::Result<()> {
         state: Arc::new(FileState::open(&data.path().join("state"))?),
         cpu: Arc::new(Inline),
     };
-    let machine = Machine::open_apart(&genesis, host, Halt::default()).map_err(io::Error::other)?;
-    let machine = Arc::new(machine);
-    for (name, entries) in [("before", before), ("storm", storm), ("after", after)] {
-        let thread = std::thread::Builder::new().name(name.to_owned());
-        let applying = machine.clone();
-        let applying = thread.spawn(move || apply(&applying, name, &entries))?;
-        let checkpoints = applying.join().expect("the entries apply")?;
-        for checkpoint in checkpoints {
-            machine.clone().write(checkpoint).await?;
-        }
+    let machine = Machine::open(&genesis, 0, LOG_RETENTION_BYTES, host, Halt::default());
+    let machine = Arc::new(machine.map_err(io::Error::other)?);
+    for (name, entries) in [(c"before", before), (c"storm", storm), (c"after", after)] {
+        rustix::thread::set_name(name)?;
+        apply(&machine, &name.to_string_lossy(), &entries).await?;
     }
     let heads = machine.heads();
     let head = heads.borrow().from(0).last().map(|kept| kept.head).expect("a second has passed");
@@ -99,17 +93,25 @@ async fn main() -> io::Result<()> {
     Ok(())
 }
 
-/// Also prints what the calling thread has used.
-fn apply(machine: &Arc<Machine>, name: &str, entries: &[LogEntry]) -> io::Result<Vec<Checkpoint>> {
-    let mut checkpoints = vec![];
+/// Also prints what that has taken. A replica writes its checkpoints on another thread, so they are left out.
+async fn apply(machine: &Arc<Machine>, name: &str, entries: &[LogEntry]) -> io::Result<()> {
+    let used = || {
+        let used = getrusage(UsageWho::RUSAGE_THREAD)?;
+        let ms = (used.user_time() + used.system_time()).num_milliseconds();
+        io::Result::Ok((ms, used.minor_page_faults()))
+    };
+    let (before, mut checkpoints) = (used()?, vec![]);
     for entry in entries {
-        checkpoints.extend(block_on(machine.apply(vec![entry.clone()]))?.1);
+        checkpoints.extend(machine.apply(vec![entry.clone()]).await?.1);
     }
-    let used = getrusage(UsageWho::RUSAGE_THREAD)?;
-    let ms = (used.user_time() + used.system_time()).num_milliseconds();
-    let faults = used.minor_page_faults();
+    let after = used()?;
+    let (ms, faults) = (after.0 - before.0, after.1 - before.1);
     println!("{name}: {ms} ms, {faults} page faults, {} checkpoints", checkpoints.len());
-    Ok(checkpoints)
+    rustix::thread::set_name(c"checkpoints")?;
+    for checkpoint in checkpoints {
+        machine.clone().write(checkpoint).await?;
+    }
+    Ok(())
 }
 
 fn transactions(entry: &LogEntry) -> impl Iterator<Item = Transaction> {

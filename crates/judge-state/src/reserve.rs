@@ -82,7 +82,8 @@ impl Reserve {
     }
 }
 
-fn touched(size: usize) -> Vec<u8> {
+/// An allocation of `size` bytes, every page of which has been written to.
+pub fn touched(size: usize) -> Vec<u8> {
     let mut piece = Vec::with_capacity(size);
     let bytes = piece.spare_capacity_mut();
     // A piece may start anywhere in a page.

@@ -1,7 +1,7 @@
 //! The move that both sides of a game make: a pick and a dissection.
 
-use std::io;
 use std::sync::Arc;
+use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::Domain;
@@ -60,13 +60,14 @@ fn write_all(fingerprints: &Arc<[Fingerprint]>, writer: &mut impl io::Write) -> 
 /// Reads them in one piece, unless they are more than any move has. The count may be a lie.
 fn read_all(reader: &mut impl io::Read) -> io::Result<Arc<[Fingerprint]>> {
     let count = u32::deserialize_reader(reader)? as usize;
-    let mut buffer = [Fingerprint([0; 16]); u8::MAX as usize];
-    let Some(fingerprints) = buffer.get_mut(..count) else {
+    if count > u8::MAX.into() {
         let each = (0..count).map(|_| Fingerprint::deserialize_reader(reader));
         return each.collect::<io::Result<Vec<_>>>().map(Arc::from);
-    };
-    reader.read_exact(bytemuck::cast_slice_mut(fingerprints))?;
-    Ok(Arc::from(&*fingerprints))
+    }
+    let mut fingerprints: Arc<[_]> = iter::repeat_n(Fingerprint([0; 16]), count).collect();
+    let unshared = Arc::get_mut(&mut fingerprints).expect("it has just been made");
+    reader.read_exact(bytemuck::cast_slice_mut(unshared))?;
+    Ok(fingerprints)
 }
 
 /// Names the fingerprints of a dissection. A cheater chooses both of the dissections that it would

@@ -50,6 +50,9 @@ impl Machine {
         };
         let applied = Applied { bytes: entry.commands.len(), time, now: rules.now() };
         let left_bytes = schedule.handle_entry(applied, memory);
+        if let Some(headroom) = &self.headroom {
+            headroom.lock().adjust(rules.pending_answers(), rules.held_bytes(), schedule.is_calm());
+        }
         left_bytes.inspect(|&left_bytes| rules.save_ahead(left_bytes));
         if !is_common && left_bytes != Some(0) {
             return None;

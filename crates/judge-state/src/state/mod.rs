@@ -11,6 +11,7 @@ mod chain;
 mod checkpoint;
 mod command;
 mod hashing;
+mod headroom;
 mod hints;
 mod leases;
 mod lineage;
@@ -47,6 +48,7 @@ pub use self::chain::{HEAD_PERIOD_MS, Milestones, head_in};
 pub use self::checkpoint::Checkpoint;
 pub use self::command::Command;
 use self::hashing::Hashes;
+use self::headroom::Headroom;
 use self::hints::Hints;
 pub use self::leases::Lease;
 pub use self::lineage::{Fate, Lineage};
@@ -124,6 +126,8 @@ pub struct Machine {
     /// Held while the rows on the disk change, and by whoever needs them not to.
     rewriting: tokio::sync::Mutex<()>,
     schedule: Mutex<Schedule>,
+    /// Only a replica keeps any.
+    headroom: Option<Mutex<Headroom>>,
     /// It changes only with the rules locked.
     chain: Mutex<Chain>,
     heads: watch::Sender<Heads>,
@@ -158,7 +162,8 @@ impl Machine {
         halt: Halt,
     ) -> Result<Self, Stopped> {
         let schedule = Schedule::new(id, log_retention_bytes);
-        Self::open_with(genesis, schedule, host, halt)
+        let machine = Self::open_with(genesis, schedule, host, halt)?;
+        Ok(Self { headroom: Some(Mutex::default()), ..machine })
     }
 
     /// The same, for a process that is no replica.
@@ -197,6 +202,7 @@ impl Machine {
             durable: watch::Sender::new(position),
             rewriting: <_>::default(),
             schedule: Mutex::new(schedule),
+            headroom: None,
             hints,
             verifier: Verifier::remembering(REMEMBERED_SIGNATURES, REMEMBERED_KEYS),
             chain: Mutex::new(chain),

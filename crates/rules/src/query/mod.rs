@@ -176,6 +176,12 @@ impl<S: Store> Rules<S> {
         AnswerNo(self.state.head.counts.claimed)
     }
 
+    /// How many answers have been neither paid for nor overturned.
+    pub fn pending_answers(&self) -> u64 {
+        let counts = &self.state.head.counts;
+        counts.claimed - counts.paid - counts.overturned
+    }
+
     /// Whose tokens are still needed. It follows from the saved rows alone.
     pub fn live_answers(&self) -> LiveAnswers {
         self.state.live_answers()
