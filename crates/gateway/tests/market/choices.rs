@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
-use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Equivocation, Transaction};
+use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Equivocation};
 use tower::ServiceExt;
 
 use crate::hostile::post;
@@ -194,7 +194,7 @@ async fn assert_a_retry_replaces_a_fallen_choice(idempotency_key: &str) {
     };
     assert_eq!(send(0, idempotency_key).await.status(), 200);
     let evidence = lies.recv().await.unwrap().unwrap();
-    square.client.party(user).transact(Transaction::Contradict(evidence.into())).await.unwrap();
+    square.contradict(&user, evidence).await;
     square.plain_server("other").await;
 
     // With a key, the replacement is found again too.
@@ -237,8 +237,7 @@ async fn assert_a_retry_replaces_a_fallen_choice_beside_an_order(has_other_books
     let answer = deal.claim(&deal.truth).await.unwrap().body.answer;
     let (lie, salt) = (deal.excerpt(0, &deal.falsehood()), deal.order.body.task.salt);
     let evidence = Equivocation::find(answer, &lie, &deal.truth, salt).unwrap();
-    let party = square.client.party(user.clone());
-    party.transact(Transaction::Contradict(evidence.into())).await.unwrap();
+    square.contradict(&user, evidence).await;
 
     square.plain_server("other").await;
     let api = if has_other_books { start_apart(&square, &user).await.router() } else { api };
@@ -279,8 +278,7 @@ async fn a_key_that_is_reused_with_an_audit_buys_no_fallen_choice_again() {
     let api = start(&square, &user).await.router();
     assert_eq!(post(api, "free", Some("key"), json!({"n": 2})).await.0, 200);
     let evidence = lies.recv().await.unwrap().unwrap();
-    let party = square.client.party(user.clone());
-    party.transact(Transaction::Contradict(evidence.into())).await.unwrap();
+    square.contradict(&user, evidence).await;
 
     square.plain_server("other").await;
     let _auditor = square.auditor().await;

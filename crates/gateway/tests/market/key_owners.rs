@@ -158,13 +158,25 @@ async fn a_retry_whose_first_try_never_arrived_gets_an_answer_of_its_own() {
 async fn a_repeated_request_gets_past_a_purchase_that_its_only_server_cannot_claim() {
     let stop_rule = tollgate_protocol::BadPayload::StopRule.into();
     let refusals = [Refusal::WrongRoot, Refusal::Oversized, stop_rule];
-    futures::future::join_all(refusals.map(gets_past_a_claim_that_is_refused)).await;
+    let square = Square::open().await;
+    let names = ["a", "b", "c"];
+    for (name, refusal) in names.into_iter().zip(refusals) {
+        list_with_first_claim_refused(&square, name, refusal).await;
+    }
+    let api = start(&square, &square.party(PLENTY).await).await.router();
+    let get_past = async |name| {
+        let ask = || post(api.clone(), "free", None, json!({"provider": {"only": [name]}}));
+        for _ in 0..3 {
+            assert_eq!(ask().await.1["error"]["code"], "rejected", "its order still stands");
+        }
+        eventually("it is a new purchase", async || ask().await.0 == 200).await;
+    };
+    futures::future::join_all(names.map(get_past)).await;
 }
 
-async fn gets_past_a_claim_that_is_refused(refusal: Refusal) {
-    let square = Square::open().await;
+async fn list_with_first_claim_refused(square: &Square, name: &str, refusal: Refusal) {
     let stuck = std::sync::OnceLock::new();
-    let server = square.rogue("server", move |deal| {
+    let server = square.rogue(name, move |deal| {
         let is_stuck = *stuck.get_or_init(|| deal.order.body.nonce) == deal.order.body.nonce;
         let refusal = refusal.clone();
         async move {
@@ -175,12 +187,6 @@ async fn gets_past_a_claim_that_is_refused(refusal: Refusal) {
         }
     });
     server.await;
-    let api = start(&square, &square.party(PLENTY).await).await.router();
-    let ask = || post(api.clone(), "free", None, json!({"provider": {"only": ["server"]}}));
-    for _ in 0..3 {
-        assert_eq!(ask().await.1["error"]["code"], "rejected", "its order still stands");
-    }
-    eventually("it is a new purchase", async || ask().await.0 == 200).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -181,10 +181,8 @@ async fn a_keyed_choice_that_falls_during_its_request_is_replaced_even_in_an_aud
                     let lie = deal.excerpt(0, &deal.falsehood());
                     let salt = deal.order.body.task.salt;
                     let evidence = Equivocation::find(receipt.body.answer, &lie, &deal.truth, salt);
-                    buyer
-                        .transact(Transaction::Contradict(evidence.unwrap().into()))
-                        .await
-                        .unwrap();
+                    // The outcome may be that of a repeat, if the judge is slow.
+                    _ = buyer.transact(Transaction::Contradict(evidence.unwrap().into())).await;
                     vec![]
                 }
             });

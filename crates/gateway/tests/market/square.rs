@@ -1,8 +1,9 @@
 //! A judge with `tiny` registered, and the means to put parties in front of it.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -17,9 +18,9 @@ use tollgate_model_import::Tokenizer;
 use tollgate_player::Honest;
 use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Credits, Economics, Funds, GameParams, Identity, Manifest,
-    Order, PartyKey, PlacedOrder, Refusal, Root, Salt, Sampling, Status, Tariff, Task, Token,
-    Transaction,
+    AnswerId, AnswerNo, AnswerRef, Credits, Economics, Equivocation, Funds, GameParams, Identity,
+    Manifest, Order, PartyKey, PlacedOrder, Refusal, Root, Salt, Sampling, Status, Tariff, Task,
+    Token, Transaction,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -35,6 +36,11 @@ pub const OUTPUT_LEN: u32 = 12;
 pub const PRICE: Credits = Credits(28);
 pub const PLENTY: Credits = Credits(1 << 40);
 
+thread_local! {
+    /// Clients of the judges that this thread's test has started.
+    static CLOCKS: RefCell<Vec<Weak<Client>>> = RefCell::default();
+}
+
 pub struct Square {
     pub judge: LocalJudge,
     pub client: Client,
@@ -44,6 +50,7 @@ pub struct Square {
     pub dir: TempDir,
     pub endpoints: Arc<Endpoints>,
     reader: OnceCell<Client>,
+    _clock: Arc<Client>,
 }
 
 #[derive(Default)]
@@ -86,7 +93,10 @@ impl Square {
         client.party(judge.operator().clone()).register(manifest.clone()).await.unwrap();
         let endpoints = Arc::<Endpoints>::default();
         let buyer = Buyer::new(client.clone(), endpoints.clone(), manifest.clone());
-        Self { judge, client, model, manifest, buyer, dir, endpoints, reader: OnceCell::new() }
+        let _clock = Arc::new(client.clone());
+        CLOCKS.with_borrow_mut(|clocks| clocks.push(Arc::downgrade(&_clock)));
+        let reader = OnceCell::new();
+        Self { judge, client, model, manifest, buyer, dir, endpoints, reader, _clock }
     }
 
     /// A buyer that shares no memory with any other, as after a restart.
@@ -274,6 +284,15 @@ impl Square {
         root_with(Salt::NONE)
     }
 
+    /// Overturns an answer. A client sends again when the judge is slow, and the outcome may be that of the repeat.
+    pub async fn contradict(&self, user: &Identity, evidence: Equivocation) {
+        let answer = AnswerRef::No(evidence.answer);
+        let party = self.client.party(user.clone());
+        let outcome = party.transact(Transaction::Contradict(evidence.into())).await;
+        let status = self.client.answer(answer).await.map(|view| view.status);
+        assert!(matches!(status, Some(Status::Overturned(_))), "{outcome:?}");
+    }
+
     pub async fn status(&self, id: AnswerId) -> Option<Status> {
         self.client.answer(AnswerRef::Id(id)).await.map(|view| view.status)
     }
@@ -317,11 +336,23 @@ pub fn run(model: &Arc<Model>, task: &Task, prompt: &[Token]) -> (Engine, Run) {
 }
 
 /// Waits for a condition, failing only after far longer than it can rightly take.
+///
+/// Orders expire and windows close in log time, which runs slow on a slow machine. So the wait is two minutes of the
+/// test's log time, or of real time if that stands still.
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let wait = async {
+    const PATIENCE_MS: u64 = 120_000;
+    let mut wait = std::pin::pin!(async {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-    };
-    tokio::time::timeout(Duration::from_secs(120), wait).await.expect(what);
+    });
+    let clocks = CLOCKS.with_borrow(|it| Vec::from_iter(it.iter().filter_map(Weak::upgrade)));
+    let began = Vec::from_iter(clocks.iter().map(|clock| clock.now()));
+    let mut left_ms = PATIENCE_MS;
+    while tokio::time::timeout(Duration::from_millis(left_ms), &mut wait).await.is_err() {
+        let passed_ms = clocks.iter().zip(&began).map(|(clock, &at)| clock.now().since(at)).max();
+        let still_left_ms = PATIENCE_MS.saturating_sub(passed_ms.unwrap_or(0));
+        assert!((1..left_ms).contains(&still_left_ms), "{what}: it has not come to pass");
+        left_ms = still_left_ms;
+    }
 }
