@@ -76,6 +76,7 @@ class Record:
         self.named = {party["key"]: name for name, party in self.parties.items()}
         self.purchases = {p["n"]: p for p in of["purchase"]}
         self.attempts = grouped(of["attempt"], "n")
+        self.hops = grouped(of["hop"], "tag")
         self.claims = {c["id"]: c for c in of["claim"]}
         self.references = {(r["n"], r["seed"], r["salt"], r["limit"]): r for r in of["reference"]}
         self.reads = grouped(of["read"] + of["census"], "id")
@@ -129,11 +130,13 @@ class Record:
             return False
         is_streamed = self.purchases[attempt["n"]]["body"].get("stream")
         has_arrived = attempt.get("arrived") in ("part", "all", "unread")
-        if attempt["gateway"] == "balancer" and not has_arrived:  # The gateway sees only what reaches that.
-            return self.may_have_crossed(attempt, answer)
         if is_streamed and has_arrived:
             return True
-        was_killed = any(f["what"] in ("kill", "wipe", "old") and attempt["gateway"] in f["on"] for f in self.faults(attempt["back"], attempt["back"] + 0.5))
+        # A balancer is the gateway's client, and its log says where it has sent the attempt and what came back.
+        hops = self.hops.get(attempt.get("tag"), [])
+        has_arrived |= any(hop["bytes"] for hop in hops)
+        gateways = {attempt["gateway"], *(hop["gateway"] for hop in hops)}
+        was_killed = any(f["what"] in ("kill", "wipe", "old") and gateways & set(f["on"]) for f in self.faults(attempt["back"], attempt["back"] + 0.5))
         return (has_arrived or was_killed) and self.may_have_crossed(attempt, answer)
 
     def whole_run(self, claim):

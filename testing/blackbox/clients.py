@@ -298,6 +298,8 @@ class Clients:
         # Only a retry that is marked, as an SDK's is, can get a fixed text again. For a sample the mark must change nothing.
         if not purchase["key"] and (purchase["n"] % 2 or not is_sampled(body)):
             headers["x-stainless-retry-count"] = str(retry_count)
+        if self.balancer:
+            headers["x-attempt"] = f"{purchase['n']}@{sent}"
         response, outcome = None, "broken"
         try:
             path, said = dialects.request(route := purchase.get("route"), body)
@@ -329,7 +331,7 @@ class Clients:
             response and response.close()
             connection.close()
         got = {"n": purchase["n"], "gateway": gateway.name, "sent": sent, "back": now(), "outcome": outcome, "status": status, "arrived": arrived,
-               **read_completion(parts)}
+               "tag": headers.get("x-attempt"), **read_completion(parts)}
         return self.record(purchase, got) if is_recorded else got
 
     def record(self, purchase, got):

@@ -54,12 +54,24 @@ def add_balancer(s: Any) -> None:
         site = site.replace(f"gateway-{number}", gateway.host)
     paths = "".join(f"{it}_temp_path {HOME}/{it};" for it in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     top = f"daemon off; master_process off; pid {HOME}/nginx.pid; events {{ worker_connections 4096; }}"
-    (HOME / "nginx.conf").write_text(f"{top} http {{ access_log off; {paths}\n{site} }}")
+    log = f"log_format hops '$http_x_attempt|$upstream_addr|$upstream_bytes_received'; access_log {HOME}/hops hops;"
+    (HOME / "nginx.conf").write_text(f"{top} http {{ {log} {paths}\n{site} }}")
     node.program = [*AS_NOBODY, program("nginx", Path("/usr/sbin"))]
     node.argv = ["-e", "stderr", "-c", HOME / "nginx.conf"]
     s.m.start([node])
     until("nginx", lambda: get((node.host, 8400), "/health")[0])
     s.c.balancer = node
+    s.c.last_reads.append(lambda: read_hops(s))
+
+
+def read_hops(s: Any) -> None:
+    """Notes each gateway that nginx has sent an attempt to, and how many bytes it got back."""
+    names = {f"{it.host}:8400": it.name for it in s.gateways}
+    for line in (HOME / "hops").read_text().splitlines():
+        tag, addresses, counts = line.split("|")
+        for address, count in zip(addresses.split(", "), counts.split(", "), strict=False):
+            if address in names:
+                s.c.note("hop", tag=tag, gateway=names[address], bytes=int(count) if count.isdigit() else 0)
 
 
 def equip(s: Any) -> None:

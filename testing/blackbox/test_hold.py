@@ -32,6 +32,8 @@ class Hold(unittest.TestCase):
 
 SAMPLED, SEEDED, GREEDY = {"temperature": 1}, {"temperature": 1, "seed": 7}, {"temperature": 0}
 KILL = {"kind": "fault", "what": "kill", "on": ["gateway"], "begun": 1, "lifted": 2}
+RELAYED = {"gateway": "balancer", "tag": "1@0"}
+HOP = {"kind": "hop", "tag": "1@0", "gateway": "gateway", "bytes": 0}
 
 
 def attempt(outcome, *ids, **more):
@@ -55,6 +57,8 @@ LOSSES = {
     "cut in mid-stream": [attempt("broken", "a")],
     "left unread": [attempt("hung-up", arrived="unread")],
     "killed with its answer": [attempt("broken"), KILL],
+    "read by a balancer": [attempt("hung-up", arrived="nothing", **RELAYED), {**HOP, "bytes": 9}],
+    "killed behind a balancer": [attempt("broken", **RELAYED), HOP, KILL],
 }
 
 
@@ -79,6 +83,8 @@ class PaysOnce(unittest.TestCase):
             "closed during a pause": [attempt("hung-up", arrived="nothing"), {**KILL, "what": "pause"}],
             "stopped cleanly": [attempt("broken"), {**KILL, "what": "term"}],
             "another gateway was killed": [attempt("broken"), {**KILL, "on": ["other"]}],
+            "closed before a balancer got a byte": [attempt("hung-up", arrived="nothing", **RELAYED), HOP],
+            "another gateway behind a balancer was killed": [attempt("broken", **RELAYED), HOP, {**KILL, "on": ["other"]}],
             "another answer went out": [attempt("broken", "c")],
         }.items():
             with self.subTest(name):
