@@ -46,26 +46,32 @@ impl Domain {
 
     /// [`Domain::hash_each`], onto the end of `roots`.
     pub(crate) fn append_hashes<const N: usize>(&self, inputs: &[[u8; N]], roots: &mut Vec<Root>) {
+        let start = roots.len();
+        roots.resize(start + inputs.len(), Root::zeroed());
+        self.hash_into(inputs, &mut roots[start..]);
+    }
+
+    /// [`Domain::hash_each`], into as many `roots`.
+    pub(crate) fn hash_into<const N: usize>(&self, inputs: &[[u8; N]], roots: &mut [Root]) {
         const { assert!(N.is_multiple_of(blake3::BLOCK_LEN) && N <= blake3::CHUNK_LEN) };
         charge_hashes(inputs.len(), N);
         let (platform, key) = (Platform::detect(), words_from_le_bytes_32(&self.0));
-        let mut hashes = [Root::zeroed(); BATCH];
-        for inputs in inputs.chunks(BATCH) {
+        let hash = |lanes: &[&[u8; N]], roots: &mut [Root]| {
+            let (last, roots) = (CHUNK_END | ROOT, bytemuck::cast_slice_mut(roots));
+            let counter = IncrementCounter::No;
+            platform.hash_many(lanes, &key, 0, counter, KEYED_HASH, CHUNK_START, last, roots);
+        };
+        let (batches, rest) = inputs.as_chunks::<BATCH>();
+        let (outputs, last_roots) = roots.as_chunks_mut::<BATCH>();
+        batches.iter().zip(outputs).for_each(|(batch, roots)| hash(&batch.each_ref(), roots));
+        if let Some(first) = rest.first() {
             // Seven inputs would go as four and three ones, each of which takes as long as eight.
-            let width = platform.simd_degree().min(inputs.len().next_power_of_two());
-            let mut lanes = [&inputs[0]; BATCH];
-            lanes.iter_mut().zip(inputs).for_each(|(lane, input)| *lane = input);
-            platform.hash_many(
-                &lanes[..inputs.len().next_multiple_of(width)],
-                &key,
-                0,
-                IncrementCounter::No,
-                KEYED_HASH,
-                CHUNK_START,
-                CHUNK_END | ROOT,
-                bytemuck::cast_slice_mut(&mut hashes),
-            );
-            roots.extend_from_slice(&hashes[..inputs.len()]);
+            let width = platform.simd_degree().min(rest.len().next_power_of_two());
+            let mut lanes = [first; BATCH];
+            lanes.iter_mut().zip(rest).for_each(|(lane, input)| *lane = input);
+            let mut hashes = [Root::zeroed(); BATCH];
+            hash(&lanes[..rest.len().next_multiple_of(width)], &mut hashes);
+            last_roots.copy_from_slice(&hashes[..rest.len()]);
         }
     }
 }

@@ -3,29 +3,39 @@
 //! A dissection asks for some thirty roots of a memory that differs little from one to the next.
 //! Each alone is a chain of hashes that wait for each other. Taken a level at a time, all thirty
 //! chains advance in one SIMD call.
+//!
+//! A history keeps its nodes as its last version left them. So more versions can follow, and cost
+//! only their changes.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 
-use crate::{LEAF, LEAF_BYTES, Leaf, Root, Tree, append_parents, empty, leaf_at};
+use crate::{LEAF, LEAF_BYTES, Leaf, MAX_DEPTH, Root, Tree, empties, hash_parents, leaf_at};
 
-/// Most of a version is as it was, so leaves are first compared this many at a time.
-const COMPARED_LEAVES: usize = 8;
+/// Changed leaves are hashed once there are so many, while they are still in the processor's cache.
+const STAGED_LEAVES: usize = 32;
+
+/// Room is made at once for so many changes after the first version. Most segments never change again.
+const USUAL_CHANGES: usize = 128;
 
 /// Versions of a tree that consists of a fixed prefix, a changing tail, and zeros.
 #[derive(Debug)]
-pub struct History<'a> {
-    /// A tree that starts with the prefix, whose length in leaves is `start`.
-    prefix: Option<&'a Tree>,
+pub struct History {
+    /// The length of the prefix, in leaves.
     start: usize,
     depth: u8,
     /// The tail as last recorded.
     tail: Vec<Leaf>,
-    versions: usize,
-    /// In order of version, then of index.
+    /// The nodes over the tail, as the last version that was hashed left them.
+    nodes: Nodes,
+    /// How many versions have been recorded since roots were last taken.
+    versions: u32,
+    /// What those versions changed, in order of version and then of index.
     changes: Vec<Change>,
-    /// What each change wrote.
-    written: Vec<Leaf>,
+    /// The leaf that each change replaced, but for those of the first version, which is never undone.
+    replaced: Vec<Leaf>,
+    /// The hashes of what the first changes wrote, and then what the others wrote.
+    hashes: Vec<Root>,
+    staged: Vec<Leaf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,35 +44,53 @@ struct Change {
     index: u32,
 }
 
+/// For each level below the root, the nodes over a stretch of leaves, in whole pairs.
+#[derive(Debug)]
+struct Nodes {
+    leaves: Range<usize>,
+    /// Where each level begins among the pairs.
+    starts: [u32; MAX_DEPTH as usize + 1],
+    pairs: Vec<[Root; 2]>,
+    root: Root,
+}
+
 /// One history on its way up, from the leaves to the roots.
 struct Ascent<'h> {
-    history: &'h History<'h>,
+    history: &'h mut History,
     /// The nodes of this level that change.
     changes: Vec<Change>,
-    /// Where, among the level's hashes, it says what they change to.
-    hashes: Range<usize>,
-    /// The level below, as the last version leaves it: the nodes over the tail, from index `first`.
-    nodes: Vec<Root>,
-    first: usize,
+    /// Where, among the level's hashes, it begins to say what they change to.
+    first_hash: usize,
 }
 
-/// One level of several histories, which are hashed together.
-struct Level {
-    hashes: Vec<Root>,
-    /// The children of the changes one level up.
-    pairs: Vec<[Root; 2]>,
-}
-
-impl<'a> History<'a> {
+impl History {
     /// A history of no versions, in which the tail starts at the first leaf.
     pub fn new(depth: u8) -> Self {
-        let (tail, changes, written) = Default::default();
-        Self { prefix: None, start: 0, depth, tail, versions: 0, changes, written }
+        Self::starting_at(0, depth)
     }
 
     /// A history of no versions, in which the tail follows the first `count` nodes of `tree`'s floor.
-    pub fn after(tree: &'a Tree, count: usize) -> Self {
-        Self { prefix: Some(tree), start: count << tree.floor(), ..Self::new(tree.depth()) }
+    pub fn after(tree: &Tree, count: usize) -> Self {
+        let mut history = Self::starting_at(count << tree.floor(), tree.depth());
+        if count > 0 {
+            history.make_room(1);
+            for height in tree.floor()..tree.depth() {
+                let index = history.start >> height;
+                if !index.is_multiple_of(2) {
+                    history.nodes.level_mut(height)[0][0] = tree.node(&[], height, index - 1);
+                }
+            }
+            // Every node that lies over both prefix and tail is then computed here.
+            history.write(0, &[0; LEAF_BYTES]);
+        }
+        history
+    }
+
+    fn starting_at(start: usize, depth: u8) -> Self {
+        let root = empties()[usize::from(depth)];
+        let nodes = Nodes { leaves: start..start, starts: [0; _], pairs: Vec::new(), root };
+        let (tail, changes, replaced, hashes, staged) = Default::default();
+        Self { start, depth, tail, nodes, versions: 0, changes, replaced, hashes, staged }
     }
 
     /// Adds a version. Only the leaves that differ from the last one will be hashed.
@@ -70,166 +98,227 @@ impl<'a> History<'a> {
     /// # Panics
     /// If the tail does not fit the tree, or the prefix leaves no room for one.
     pub fn record(&mut self, tail: &[u8]) {
-        let len = self.make_room(tail.len().div_ceil(LEAF_BYTES));
-        if self.versions == 0 {
-            self.changes.reserve(2 * len);
-            self.written.reserve(2 * len);
-        }
+        self.begin_version(tail.len().div_ceil(LEAF_BYTES));
         let (whole, _) = tail.as_chunks::<LEAF_BYTES>();
-        for (first, leaves) in (0..).step_by(COMPARED_LEAVES).zip(whole.chunks(COMPARED_LEAVES)) {
-            if self.changes.is_empty() || self.tail[first..][..leaves.len()] != *leaves {
-                (first..).zip(leaves).for_each(|(at, leaf)| self.write(at, leaf));
-            }
-        }
-        for at in whole.len()..len {
-            self.write(at, &leaf_at(tail, at));
-        }
+        whole.iter().enumerate().for_each(|(at, leaf)| self.update(at, leaf));
+        (whole.len()..self.tail.len()).for_each(|at| self.update(at, &leaf_at(tail, at)));
         self.versions += 1;
     }
 
-    /// [`History::record`], for a tail that differs from the last only at some of `suspects`, which
-    /// ascend. A first version is taken whole.
+    /// [`History::record`], for a tail that differs from the last only at some of `suspects`, which ascend.
     pub fn record_among(&mut self, tail: &[Leaf], suspects: impl Iterator<Item = usize>) {
-        if self.versions == 0 {
-            return self.record(tail.as_flattened());
-        }
-        self.make_room(tail.len());
-        suspects.for_each(|at| self.write(at, &tail[at]));
+        self.begin_version(tail.len());
+        suspects.for_each(|at| self.update(at, &tail[at]));
         self.versions += 1;
     }
 
-    /// The root of each version of each history. Most change little, and would leave lanes idle by
-    /// themselves.
-    pub fn roots_of_each<const N: usize>(histories: [&Self; N]) -> [Vec<Root>; N] {
-        let mut level = Level::with_capacity(histories.iter().map(|it| it.changes.len()).sum());
-        let mut ascents = histories.map(|history| Ascent::new(history, &mut level));
+    /// The root of each version of each history, since roots were last taken. Most change little, and would
+    /// leave lanes idle by themselves.
+    pub fn take_roots<const N: usize>(histories: [&mut Self; N]) -> [Vec<Root>; N] {
+        let mut hashes = Vec::with_capacity(histories.iter().map(|it| it.pending().len()).sum());
+        let mut ascents = histories.map(|history| Ascent::new(history, &mut hashes));
+        let mut pairs = bytemuck::zeroed_vec(hashes.len());
         let mut roots = [const { Vec::new() }; N];
-        for height in 0..=histories.iter().map(|history| history.depth).max().unwrap_or(0) {
+        for height in 0.. {
+            let mut caused = 0;
             for (ascent, roots) in ascents.iter_mut().zip(&mut roots) {
-                match height.cmp(&ascent.history.depth) {
-                    Ordering::Less => ascent.replay(height, &mut level),
-                    Ordering::Equal => *roots = ascent.roots(&level),
-                    Ordering::Greater => {}
+                if ascent.history.versions == 0 {
+                    continue;
+                }
+                let hashes = &hashes[ascent.first_hash..][..ascent.changes.len()];
+                if height == ascent.history.depth || hashes.is_empty() {
+                    *roots = ascent.finish(hashes);
+                } else {
+                    ascent.replay(height, hashes, &mut pairs[caused..]);
+                    ascent.first_hash = caused;
+                    caused += ascent.changes.len();
                 }
             }
-            level.rise();
+            if caused == 0 {
+                break;
+            }
+            hash_parents(&pairs[..caused], &mut hashes[..caused]);
         }
         roots
     }
 
-    /// The tail as it was in `version`, with zeros up to its present length.
+    /// The tail as it was in `version` of those whose roots were last taken, with zeros up to its present
+    /// length. No version must have been added since.
     pub fn tail_in(&self, version: usize) -> Vec<Leaf> {
-        let mut tail = bytemuck::zeroed_vec(self.tail.len());
-        let changes = self.changes.iter().take_while(|change| change.version as usize <= version);
-        for (change, leaf) in changes.zip(&self.written) {
+        let mut tail = self.tail.clone();
+        let changes = self.changes.iter().rev().zip(self.replaced.iter().rev());
+        for (change, leaf) in changes.take_while(|(change, _)| change.version as usize > version) {
             tail[change.index as usize - self.start] = *leaf;
         }
         tail
     }
 
-    /// The siblings of leaf `index` in the last version, as [`crate::climb`] takes them. A leaf
-    /// within the prefix needs its `subtree`: the bytes under the node of the floor that is above it.
-    pub fn path(&self, subtree: &[u8], index: usize) -> Vec<Root> {
-        let mut level = Level::with_capacity(self.changes.len());
-        let mut ascent = Ascent::new(self, &mut level);
-        let sibling = |height| {
-            ascent.replay(height, &mut level);
-            level.rise();
+    /// The siblings of leaf `index` in the last version whose root was taken, as [`crate::climb`] takes them.
+    /// `prefix_node` gives a node of the prefix's tree, by its level and index.
+    pub fn path(&self, index: usize, prefix_node: impl Fn(u8, usize) -> Root) -> Vec<Root> {
+        let sibling = |height: u8| {
             let sibling = (index >> height) ^ 1;
-            match sibling.checked_sub(ascent.first) {
-                Some(at) => ascent.nodes.get(at).copied().unwrap_or_else(|| empty(height)),
-                None => self.prefix_node(subtree, height, sibling),
+            match sibling.checked_sub((self.start >> height) & !1) {
+                Some(at) => {
+                    let node = self.nodes.level(height).as_flattened().get(at);
+                    *node.unwrap_or(&empties()[usize::from(height)])
+                }
+                None => prefix_node(height, sibling),
             }
         };
         (0..self.depth).map(sibling).collect()
     }
 
-    /// Makes the tail at least so many `leaves` long, and returns its length.
-    fn make_room(&mut self, leaves: usize) -> usize {
-        let len = leaves.max(self.tail.len()).max(1);
-        assert!(self.start + len <= 1 << self.depth, "the tail overflows the tree");
-        self.tail.resize(len, [0; LEAF_BYTES]);
-        len
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let leaves = self.tail.capacity() + self.replaced.capacity() + self.staged.capacity();
+        let roots = 2 * self.nodes.pairs.capacity() + self.hashes.capacity();
+        leaves * LEAF_BYTES
+            + roots * size_of::<Root>()
+            + self.changes.capacity() * size_of::<Change>()
     }
 
-    /// The tail's first leaf is always hashed once, so that every node which lies over both
-    /// prefix and tail is computed here, and the prefix's tree is asked only for its own.
-    fn write(&mut self, at: usize, leaf: &Leaf) {
-        if self.tail[at] != *leaf || self.changes.is_empty() && at == 0 {
-            self.tail[at] = *leaf;
-            // No tree is deeper than 32 levels.
-            let index = (self.start + at) as u32;
-            self.changes.push(Change { version: self.versions as u32, index });
-            self.written.push(*leaf);
+    /// The changes that have yet to be taken up the tree.
+    fn pending(&self) -> &[Change] {
+        if self.versions == 0 { &[] } else { &self.changes }
+    }
+
+    fn begin_version(&mut self, leaves: usize) {
+        // The changes of the versions that were last hashed are kept only for `tail_in`.
+        if self.versions == 0 && self.hashes.is_empty() && self.staged.is_empty() {
+            self.changes.clear();
+            self.replaced.clear();
+        }
+        if leaves > self.tail.len() {
+            self.make_room(leaves);
         }
     }
 
-    fn prefix_node(&self, subtree: &[u8], height: u8, index: usize) -> Root {
-        self.prefix.expect("only a prefix lies left of the tail").node(subtree, height, index)
+    /// Makes the tail so many `leaves` long.
+    fn make_room(&mut self, leaves: usize) {
+        let end = self.start + leaves;
+        assert!(end <= 1 << self.depth, "the tail overflows the tree");
+        // Routines work in a few leaves beyond those that they are given.
+        let room = (leaves + leaves / 4).min((1 << self.depth) - self.start);
+        if end > self.nodes.leaves.end {
+            self.tail.reserve_exact(room - self.tail.len());
+            self.nodes.widen(self.start + room, self.depth);
+            self.changes.reserve(room + room.min(USUAL_CHANGES));
+            self.hashes.reserve(room + room.min(USUAL_CHANGES));
+        }
+        self.tail.resize(leaves, [0; LEAF_BYTES]);
+    }
+
+    #[inline]
+    fn update(&mut self, at: usize, leaf: &Leaf) {
+        // A call to the library would take longer than this whole comparison.
+        let words = self.tail[at].as_chunks().0.iter().zip(leaf.as_chunks().0);
+        let differences =
+            words.map(|(&old, &new)| u64::from_ne_bytes(old) ^ u64::from_ne_bytes(new));
+        if differences.fold(0, |all, word| all | word) != 0 {
+            self.write(at, leaf);
+        }
+    }
+
+    fn write(&mut self, at: usize, leaf: &Leaf) {
+        // No tree is deeper than 32 levels.
+        self.changes.push(Change { version: self.versions, index: (self.start + at) as u32 });
+        if self.versions > 0 {
+            if self.replaced.capacity() == 0 {
+                self.replaced.reserve_exact((2 * self.tail.len()).min(USUAL_CHANGES));
+            }
+            self.replaced.push(self.tail[at]);
+        }
+        self.tail[at] = *leaf;
+        if self.staged.capacity() == 0 {
+            self.staged.reserve_exact(STAGED_LEAVES);
+        }
+        self.staged.push(*leaf);
+        if self.staged.len() == STAGED_LEAVES {
+            self.hash_staged();
+        }
+    }
+
+    fn hash_staged(&mut self) {
+        LEAF.append_hashes(&self.staged, &mut self.hashes);
+        self.staged.clear();
     }
 }
 
-impl Level {
-    fn with_capacity(changes: usize) -> Self {
-        Self { hashes: Vec::with_capacity(changes), pairs: Vec::with_capacity(changes) }
+impl Nodes {
+    fn level(&self, height: u8) -> &[[Root; 2]] {
+        &self.pairs[self.range(height)]
     }
 
-    /// Becomes the level above.
-    fn rise(&mut self) {
-        self.hashes.clear();
-        append_parents(&self.pairs, &mut self.hashes);
-        self.pairs.clear();
+    fn level_mut(&mut self, height: u8) -> &mut [[Root; 2]] {
+        let range = self.range(height);
+        &mut self.pairs[range]
+    }
+
+    fn range(&self, height: u8) -> Range<usize> {
+        let height = usize::from(height);
+        self.starts[height] as usize..self.starts[height + 1] as usize
+    }
+
+    /// Takes in the leaves up to `end`, which are zeros.
+    fn widen(&mut self, end: usize, depth: u8) {
+        let leaves = self.leaves.start..end;
+        let pairs = Vec::with_capacity(leaves.len() + 2 * usize::from(depth));
+        let mut wider = Self { leaves, starts: [0; _], pairs, root: self.root };
+        for (height, &zeros) in (0..depth).zip(empties()) {
+            let count = ((end - 1) >> height >> 1) - (self.leaves.start >> height >> 1) + 1;
+            let level_end = wider.pairs.len() + count;
+            wider.pairs.extend(self.level(height));
+            wider.pairs.resize(level_end, [zeros; 2]);
+            wider.starts[usize::from(height) + 1] = level_end as u32;
+        }
+        *self = wider;
     }
 }
 
 impl<'h> Ascent<'h> {
-    /// Adds the history's leaves to the lowest `level`.
-    fn new(history: &'h History<'h>, level: &mut Level) -> Self {
-        let start = level.hashes.len();
-        LEAF.append_hashes(&history.written, &mut level.hashes);
-        let (changes, hashes) = (history.changes.clone(), start..level.hashes.len());
-        Self { history, changes, hashes, nodes: Vec::new(), first: 0 }
-    }
-
-    /// Applies the changes at `height` in order, and replaces them with those that they cause one
-    /// level up. `level` receives the children of each of those, as they were in its version.
-    fn replay(&mut self, height: u8, level: &mut Level) {
-        self.reset(height);
-        let above = |change: &Change| Change { index: change.index / 2, ..*change };
-        let start = level.pairs.len();
-        for (change, hash) in level.hashes[self.hashes.clone()].iter().enumerate() {
-            let at = self.changes[change].index as usize - self.first;
-            let caused = above(&self.changes[change]);
-            self.nodes[at] = *hash;
-            // Its sibling may change in the same version, and then comes next.
-            if self.changes.get(change + 1).map(above) != Some(caused) {
-                self.changes[level.pairs.len() - start] = caused;
-                level.pairs.push(self.nodes.as_chunks().0[at / 2]);
-            }
+    /// Adds the hashes of the history's changed leaves to those of the lowest level.
+    fn new(history: &'h mut History, hashes: &mut Vec<Root>) -> Self {
+        let (changes, first_hash) = (history.pending().to_vec(), hashes.len());
+        if !changes.is_empty() {
+            hashes.append(&mut history.hashes);
+            LEAF.append_hashes(&history.staged, hashes);
+            history.staged.clear();
         }
-        self.hashes = start..level.pairs.len();
-        self.changes.truncate(self.hashes.len());
+        Self { history, changes, first_hash }
     }
 
-    /// Makes the nodes those at `height` before the first version, from an even index on.
-    fn reset(&mut self, height: u8) {
-        let History { start, ref tail, .. } = *self.history;
-        let (start, end) = (start >> height, (start + tail.len()) >> height);
-        self.first = start & !1;
-        self.nodes.clear();
-        self.nodes.resize((end | 1) + 1 - self.first, empty(height));
-        if start != self.first {
-            self.nodes[0] = self.history.prefix_node(&[], height, self.first);
+    /// Applies the changes at `height` in order, and replaces them with those that they cause one level up.
+    /// `pairs` receives the children of each of those, as they were in its version.
+    fn replay(&mut self, height: u8, hashes: &[Root], pairs: &mut [[Root; 2]]) {
+        let first_pair = self.history.start >> height >> 1;
+        let level = self.history.nodes.level_mut(height);
+        let mut last = Change { version: u32::MAX, index: 0 };
+        let mut caused = 0;
+        for (place, hash) in hashes.iter().enumerate() {
+            let Change { version, index } = self.changes[place];
+            let above = Change { version, index: index / 2 };
+            let pair = &mut level[above.index as usize - first_pair];
+            pair[index as usize % 2] = *hash;
+            // Its sibling may have changed in the same version, just before. No branch could predict that.
+            caused += usize::from(above != last);
+            last = above;
+            self.changes[caused - 1] = above;
+            pairs[caused - 1] = *pair;
         }
+        self.changes.truncate(caused);
     }
 
-    /// At the top. A version that changed nothing has the root of the one before it.
-    fn roots(&self, level: &Level) -> Vec<Root> {
-        let mut roots = Vec::with_capacity(self.history.versions);
-        let later = self.changes.iter().skip(1).map(|change| change.version as usize);
-        let ends = later.chain([self.history.versions]);
-        let hashes = &level.hashes[self.hashes.clone()];
-        hashes.iter().zip(ends).for_each(|(root, end)| roots.resize(end, *root));
+    /// The root of each version. One that changed nothing has the root of the one before it.
+    fn finish(&mut self, hashes: &[Root]) -> Vec<Root> {
+        let History { versions, nodes, .. } = &mut *self.history;
+        let versions = std::mem::take(versions) as usize;
+        let mut roots = Vec::with_capacity(versions);
+        for (change, hash) in self.changes.iter().zip(hashes) {
+            roots.resize(change.version as usize, nodes.root);
+            nodes.root = *hash;
+        }
+        roots.resize(versions, nodes.root);
         roots
     }
 }

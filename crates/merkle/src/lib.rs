@@ -41,13 +41,13 @@ pub fn parent(left: &Root, right: &Root) -> Root {
 
 /// [`parent`] of each pair, side by side.
 pub fn parent_of_each(pairs: &[[Root; 2]]) -> Vec<Root> {
-    let mut parents = Vec::with_capacity(pairs.len());
-    append_parents(pairs, &mut parents);
+    let mut parents = bytemuck::zeroed_vec(pairs.len());
+    hash_parents(pairs, &mut parents);
     parents
 }
 
-fn append_parents(pairs: &[[Root; 2]], parents: &mut Vec<Root>) {
-    PARENT.append_hashes::<{ size_of::<[Root; 2]>() }>(bytemuck::cast_slice(pairs), parents);
+fn hash_parents(pairs: &[[Root; 2]], parents: &mut [Root]) {
+    PARENT.hash_into::<{ size_of::<[Root; 2]>() }>(bytemuck::cast_slice(pairs), parents);
 }
 
 /// The root of a tree of zeros.
@@ -55,11 +55,16 @@ fn append_parents(pairs: &[[Root; 2]], parents: &mut Vec<Root>) {
 /// # Panics
 /// If `depth` exceeds [`MAX_DEPTH`].
 pub fn empty(depth: u8) -> Root {
+    empties()[usize::from(depth)]
+}
+
+/// [`empty`] of each depth.
+fn empties() -> &'static [Root] {
     static ROOTS: LazyLock<Vec<Root>> = LazyLock::new(|| {
         let roots = std::iter::successors(Some(leaf(&[0; LEAF_BYTES])), |r| Some(parent(r, r)));
         roots.take(usize::from(MAX_DEPTH) + 1).collect()
     });
-    ROOTS[usize::from(depth)]
+    &ROOTS
 }
 
 /// The depth of the shallowest tree that holds `len` bytes.

@@ -1,7 +1,8 @@
 //! A tree that remembers its upper levels and rehashes the lower ones on demand.
 
 use crate::{
-    LEAF, LEAF_BYTES, Root, depth_for, empty, leaf, leaf_at, parent, parent_of_each, subtree_bytes,
+    LEAF, LEAF_BYTES, Root, depth_for, empties, empty, hash_parents, leaf, leaf_at, parent,
+    parent_of_each, subtree_bytes,
 };
 
 /// Bytes are hashed in subtrees of this depth (128 KiB), whose levels stay in the processor's cache.
@@ -80,7 +81,7 @@ impl Tree {
 
     /// Node `index` of `level`. One below the floor is hashed from `subtree`, the bytes under the
     /// floor's node above it.
-    pub(crate) fn node(&self, subtree: &[u8], level: u8, index: usize) -> Root {
+    pub fn node(&self, subtree: &[u8], level: u8, index: usize) -> Root {
         let stored = match level.checked_sub(self.floor) {
             Some(above) => self.levels[usize::from(above)].get(index).copied(),
             None => {
@@ -105,16 +106,17 @@ impl Tree {
             self.levels[0][..count].last().copied().unwrap_or_else(|| empty(self.floor))
         };
         let mut nodes: Vec<_> = counts.iter().map(last_node).collect();
-        for (level, stored) in (self.floor..self.depth()).zip(&self.levels) {
-            let zeros = empty(level);
-            let pair = |(node, count): (_, &usize)| match count.saturating_sub(1)
-                >> (level - self.floor)
-            {
-                index if index.is_multiple_of(2) => [node, zeros],
-                index => [stored[index - 1], node],
-            };
-            let pairs: Vec<_> = nodes.into_iter().zip(counts).map(pair).collect();
-            nodes = parent_of_each(&pairs);
+        let mut pairs: Vec<[Root; 2]> = bytemuck::zeroed_vec(counts.len());
+        for (above, stored) in self.levels[..self.levels.len() - 1].iter().enumerate() {
+            let zeros = &empties()[usize::from(self.floor) + above];
+            for ((pair, node), count) in pairs.iter_mut().zip(&nodes).zip(counts) {
+                // No branch could predict which side a node is on.
+                let index = count.saturating_sub(1) >> above;
+                let left = stored.get(index & !1).unwrap_or(zeros);
+                pair[1 - index % 2] = *[zeros, left][index % 2];
+                pair[index % 2] = *node;
+            }
+            hash_parents(&pairs, &mut nodes);
         }
         nodes
     }

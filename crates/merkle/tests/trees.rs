@@ -49,22 +49,26 @@ proptest! {
         whole in bytes(LEAVES),
         (floor, start) in (0..=DEPTH, 0..=LEAVES - 9),
         tails in vec(bytes(9), 1..12),
+        together in 1..12usize,
     ) {
         let tree = Tree::new(&whole, DEPTH, floor);
         let count = (start * LEAF_BYTES).min(whole.len()) / (LEAF_BYTES << floor);
         let (mut history, prefix) = (History::after(&tree, count), &whole[..(count * LEAF_BYTES) << floor]);
-        tails.iter().for_each(|tail| history.record(tail));
 
         let versions: Vec<_> = tails.iter().map(|t| [prefix, t].concat()).collect();
         let roots: Vec<_> = versions.iter().map(|bytes| plain_root(bytes, DEPTH)).collect();
-        prop_assert_eq!(&History::roots_of_each([&history])[0], &roots);
-        for (version, root) in roots.iter().enumerate() {
-            prop_assert_eq!(&root_of(&[prefix, history.tail_in(version).as_flattened()].concat(), DEPTH), root);
+        for (tails, roots) in tails.chunks(together).zip(roots.chunks(together)) {
+            tails.iter().for_each(|tail| history.record(tail));
+            prop_assert_eq!(&History::take_roots([&mut history])[0], roots);
+            for (version, root) in roots.iter().enumerate() {
+                prop_assert_eq!(&root_of(&[prefix, history.tail_in(version).as_flattened()].concat(), DEPTH), root);
+            }
         }
         let (last, root) = (&versions[tails.len() - 1], roots[tails.len() - 1]);
         for index in 0..LEAVES {
             let subtree = prefix.chunks(LEAF_BYTES << floor).nth(index >> floor).unwrap_or_default();
-            prop_assert_eq!(climb(&leaf_at(last, index), index, &history.path(subtree, index)), root);
+            let path = history.path(index, |level, index| tree.node(subtree, level, index));
+            prop_assert_eq!(climb(&leaf_at(last, index), index, &path), root);
         }
     }
 

@@ -40,6 +40,7 @@ pub fn respond(
     };
     let is_step = picked.lone_step().is_some();
     let fingerprints = if is_step { vec![] } else { trace.fingerprints(picked, &cuts(picked)) };
+    trace.end_move();
     let dissection = Dissection::Stated(fingerprints.into());
     Some(Transaction::Move(Move { answer, reply_to: assertion, segment, dissection }))
 }

@@ -79,6 +79,9 @@ pub trait Trace: Send {
     /// The proof of what `step` of `node` does.
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8>;
 
+    /// Frees what a pick has kept for the dissection that follows it.
+    fn end_move(&mut self) {}
+
     /// Whether its game has come so far that the rest will seldom miss what it can [shed](Self::shed).
     fn is_narrowed(&self) -> bool {
         false
@@ -151,6 +154,10 @@ impl Trace for Replay {
 
     fn refutes_claim(&self) -> bool {
         self.run().has_left_expectation()
+    }
+
+    fn end_move(&mut self) {
+        Replay::end_move(self);
     }
 
     fn is_narrowed(&self) -> bool {

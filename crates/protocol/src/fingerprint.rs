@@ -96,7 +96,11 @@ fn preimage(start_root: Root, cut: Cut, root: Root) -> [u8; 128] {
         Cut::Step(node, step) => (1, node, step),
     };
     let mut bytes = [0; _];
-    (start_root, phase, node, step, root).serialize(&mut &mut bytes[..]).expect("73 bytes fit");
+    bytes[..32].copy_from_slice(start_root.as_bytes());
+    bytes[32] = phase;
+    bytes[33..37].copy_from_slice(&node.0.to_le_bytes());
+    bytes[37..41].copy_from_slice(&step.0.to_le_bytes());
+    bytes[41..73].copy_from_slice(root.as_bytes());
     bytes
 }
 

@@ -23,7 +23,11 @@ pub(crate) struct Sizes([usize; Segment::ALL.len()]);
 
 impl Sizes {
     pub fn new(depths: Depths) -> Self {
-        Self(Segment::ALL.map(|segment| LEAF_BYTES << depths.of(segment)))
+        let mut sizes = [0; _];
+        for segment in Segment::ALL {
+            sizes[segment.index()] = LEAF_BYTES << depths.of(segment);
+        }
+        Self(sizes)
     }
 }
 

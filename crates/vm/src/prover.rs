@@ -5,8 +5,8 @@ use tollgate_merkle::{LEAF_BYTES, Leaf, Root, Tree};
 use crate::memory::{Leaves, Place, Sizes};
 use crate::{Image, Instruction, Machine, Program, Ram, Segment, Timeline};
 
-/// So many roots fill the lanes of a hash.
-const COMPARED_TOGETHER: usize = 16;
+/// Fewer roots would leave the lanes of a hash idle, and more would run far past the first false one.
+const COMPARED_TOGETHER: usize = 8;
 
 /// The cache of the earlier positions, a row for each. It may be gigabytes, and need not lie as the
 /// machine sees it, so a prover asks for one leaf at a time.
@@ -40,8 +40,9 @@ pub struct Rom<'a> {
     pub past: &'a dyn Past,
 }
 
-impl<'a> Rom<'a> {
-    fn timeline(self) -> Timeline<'a> {
+impl Rom<'_> {
+    /// A timeline of no moments, for the position that follows its rows.
+    pub fn timeline(self) -> Timeline {
         Timeline::new(self.image, self.cache_tree, self.rows)
     }
 
@@ -75,64 +76,64 @@ impl Prover {
 
     /// The root of the machine and its memory.
     pub fn root(&self, rom: Rom<'_>) -> Root {
-        self.machine.root(self.timeline(rom).roots()[0])
+        self.machine.root(self.timeline(rom).take_roots()[0])
     }
 
-    /// The root after each of `legs`, which moves the prover on from the last.
+    /// The root after each of `legs`, which moves the prover on from the last. `timeline` is any of this position.
     pub fn roots_after<Leg: FnOnce(&mut Self)>(
         &mut self,
-        rom: Rom<'_>,
+        timeline: &mut Timeline,
         legs: impl IntoIterator<Item = Leg>,
     ) -> Vec<Root> {
-        let (machines, timeline) = self.states_after(rom, legs);
-        Machine::root_of_each(&machines, &timeline.roots())
+        self.ram.mark_all();
+        Machine::root_of_each(&self.states_after(timeline, legs), &timeline.take_roots())
     }
 
     /// Goes through `legs` for as long as the opponent agrees with the root after each, and says how many
     /// that is. `agreeing` counts that for some of the roots, and is given the place of the first.
     pub fn run_while_agreed<Leg: FnOnce(&mut Self)>(
         &mut self,
-        rom: Rom<'_>,
+        timeline: &mut Timeline,
         legs: impl IntoIterator<Item = Leg>,
         agreeing: impl Fn(usize, &[Root]) -> usize,
     ) -> usize {
         let mut legs = legs.into_iter().peekable();
         let mut agreed = 0;
+        self.ram.mark_all();
         while legs.peek().is_some() {
-            let mut ahead = self.clone();
-            let (machines, timeline) =
-                ahead.states_after(rom, legs.by_ref().take(COMPARED_TOGETHER));
-            let count = agreeing(agreed, &Machine::root_of_each(&machines, &timeline.roots()));
+            // The state before the legs is a moment too, so that the prover can go back to it.
+            timeline.follow(&mut self.ram);
+            let before = self.machine;
+            let machines = self.states_after(timeline, legs.by_ref().take(COMPARED_TOGETHER));
+            let count =
+                agreeing(agreed, &Machine::root_of_each(&machines, &timeline.take_roots()[1..]));
             agreed += count;
             if count < machines.len() {
-                if let Some(last) = count.checked_sub(1) {
-                    *self = Self { machine: machines[last], ram: timeline.ram_at(last) };
-                }
+                let machine = count.checked_sub(1).map_or(before, |last| machines[last]);
+                *self = Self { machine, ram: timeline.ram_at(count) };
                 break;
             }
-            *self = ahead;
         }
         agreed
     }
 
-    fn states_after<'a, Leg: FnOnce(&mut Self)>(
+    fn states_after<Leg: FnOnce(&mut Self)>(
         &mut self,
-        rom: Rom<'a>,
+        timeline: &mut Timeline,
         legs: impl IntoIterator<Item = Leg>,
-    ) -> (Vec<Machine>, Timeline<'a>) {
-        let mut timeline = rom.timeline();
+    ) -> Vec<Machine> {
         let machines = legs.into_iter().map(|leg| {
             leg(self);
             timeline.follow(&mut self.ram);
             self.machine
         });
-        (machines.collect(), timeline)
+        machines.collect()
     }
 
     /// Takes one step, and returns its proof for [`Image::check_step`].
     pub fn prove(&mut self, rom: Rom<'_>, weights_tree: &Tree) -> Vec<u8> {
-        let timeline = self.timeline(rom);
-        let memory = timeline.memories()[0];
+        let mut timeline = self.timeline(rom);
+        let memory = timeline.take_memories()[0];
         let model = [rom.program.root(), weights_tree.root()];
         let own = [memory.prompt, memory.header, memory.output, memory.cache, memory.scratch];
         let mut proof = Vec::with_capacity(rom.image.max_proof_bytes());
@@ -146,10 +147,11 @@ impl Prover {
             let path = match segment {
                 Segment::Program => rom.program.tree.path(rom.program.leaves.as_flattened(), leaf),
                 Segment::Weights => weights_tree.path(rom.weights.as_flattened(), leaf),
-                Segment::Cache => {
-                    timeline.history(segment).path(rom.row_around(leaf).as_flattened(), leaf)
+                _ => {
+                    let row = if segment == Segment::Cache { rom.row_around(leaf) } else { vec![] };
+                    let earlier = |level, at| rom.cache_tree.node(row.as_flattened(), level, at);
+                    timeline.history(segment).path(leaf, earlier)
                 }
-                _ => timeline.history(segment).path(&[], leaf),
             };
             proof.extend(bytes);
             proof.extend_from_slice(bytemuck::cast_slice(&path));
@@ -157,7 +159,7 @@ impl Prover {
         proof
     }
 
-    fn timeline<'a>(&self, rom: Rom<'a>) -> Timeline<'a> {
+    fn timeline(&self, rom: Rom<'_>) -> Timeline {
         let mut timeline = rom.timeline();
         timeline.record(&self.ram);
         timeline
@@ -184,12 +186,14 @@ impl<'a> Arrays<'a> {
         Rom { image, program, weights, cache_tree, rows, past }: Rom<'a>,
         ram: &'a mut Ram,
     ) -> Self {
-        let rom = Segment::ALL.map(|segment| match segment {
-            Segment::Program => &program.leaves,
-            Segment::Weights => weights,
-            _ => &[],
-        });
-        let mut starts = rom.map(<[_]>::len);
+        let mut rom = [&[][..]; _];
+        let mut starts = [0; _];
+        for (segment, leaves) in
+            [(Segment::Program, &program.leaves[..]), (Segment::Weights, weights)]
+        {
+            rom[segment.index()] = leaves;
+            starts[segment.index()] = leaves.len();
+        }
         starts[Segment::Cache.index()] = rows << cache_tree.floor();
         let (sizes, instructions) = (Sizes::new(image.depths), &program.instructions);
         let (row_depth, gathered) = (cache_tree.floor(), [0; LEAF_BYTES]);

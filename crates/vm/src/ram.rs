@@ -50,6 +50,11 @@ impl Ram {
         &mut self.get_mut(segment)[..bytes]
     }
 
+    /// Has the next timeline that [follows](Timeline::follow) it compare all of it.
+    pub(crate) fn mark_all(&mut self) {
+        self.marks = [Marks::ALL; _];
+    }
+
     /// The leaves to write into `other` to make it like this one, as far as it reaches.
     pub fn differences(&self, other: &Self) -> Vec<(Segment, usize, Leaf)> {
         let within = |segment: Segment| {
@@ -91,16 +96,17 @@ impl Marks {
     }
 }
 
-/// A run's memory at a series of moments within one position, whose roots are hashed together.
+/// A run's memory at a series of moments within one position, whose roots are hashed together. Each moment
+/// costs only what has changed since the last, so it pays to keep a timeline for the rest of a move.
 #[derive(Debug)]
-pub struct Timeline<'a> {
+pub struct Timeline {
     model: Root,
-    histories: [History<'a>; OWN.len()],
+    histories: [History; OWN.len()],
 }
 
-impl<'a> Timeline<'a> {
+impl Timeline {
     /// A timeline of no moments. The cache starts with the first `rows` nodes of `cache`'s floor.
-    pub fn new(image: &Image, cache: &'a Tree, rows: usize) -> Self {
+    pub fn new(image: &Image, cache: &Tree, rows: usize) -> Self {
         let histories = OWN.map(|segment| match segment {
             Segment::Cache => History::after(cache, rows),
             _ => History::new(image.depths.of(segment)),
@@ -113,7 +119,8 @@ impl<'a> Timeline<'a> {
         self.histories.iter_mut().zip(OWN).for_each(|(history, of)| history.record(ram.get(of)));
     }
 
-    /// [`Self::record`] for a RAM that is followed from moment to moment, and by nothing else.
+    /// [`Self::record`] for a RAM whose every change since the last moment has left a mark, and that nothing
+    /// else follows.
     pub fn follow(&mut self, ram: &mut Ram) {
         for (history, of) in self.histories.iter_mut().zip(OWN) {
             let marks = std::mem::take(&mut ram.marks[of.index()]);
@@ -125,12 +132,12 @@ impl<'a> Timeline<'a> {
         }
     }
 
-    /// The root of the memory at each moment.
-    pub fn roots(&self) -> Vec<Root> {
-        MemoryRoots::root_of_each(&self.memories())
+    /// The root of the memory at each moment since roots were last taken.
+    pub fn take_roots(&mut self) -> Vec<Root> {
+        MemoryRoots::root_of_each(&self.take_memories())
     }
 
-    /// The RAM as it was at one `moment`.
+    /// The RAM as it was at one `moment` of those whose roots have just been taken.
     pub fn ram_at(&self, moment: usize) -> Ram {
         let mut ram = Ram::default();
         for (history, of) in self.histories.iter().zip(OWN) {
@@ -139,9 +146,14 @@ impl<'a> Timeline<'a> {
         ram
     }
 
-    pub(crate) fn memories(&self) -> Vec<MemoryRoots> {
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.histories.iter().map(History::bytes).sum()
+    }
+
+    pub(crate) fn take_memories(&mut self) -> Vec<MemoryRoots> {
         let [prompt, header, output, cache, scratch] =
-            History::roots_of_each(self.histories.each_ref());
+            History::take_roots(self.histories.each_mut());
         let memory = |at: usize| MemoryRoots {
             model: self.model,
             prompt: prompt[at],
@@ -153,7 +165,7 @@ impl<'a> Timeline<'a> {
         (0..header.len()).map(memory).collect()
     }
 
-    pub(crate) fn history(&self, segment: Segment) -> &History<'a> {
+    pub(crate) fn history(&self, segment: Segment) -> &History {
         &self.histories[segment.index() - OWN[0].index()]
     }
 }

@@ -7,7 +7,7 @@ use tollgate_merkle::Leaf;
 use tollgate_model::{Boundary, Engine, Replay};
 use tollgate_player::{Agreeing, Trace};
 use tollgate_protocol::{Image, Interval, NodeIndex, Root, StepIndex, Token};
-use tollgate_vm::{Machine, Prover, Ram, Segment, Timeline};
+use tollgate_vm::{Machine, Prover, Ram, Segment};
 
 use crate::Edit;
 use crate::edit::Patch;
@@ -21,7 +21,7 @@ pub struct EditedReplay {
     patch: Option<Patch>,
     /// Once the edit has been made, the leaves that it leaves otherwise than its node would.
     effect: Option<Vec<(Segment, usize, Leaf)>>,
-    /// Once a game has come inside the edit's position, the root before each of its nodes.
+    /// Once a game has come inside the edit's position, the root before each of its first nodes.
     roots: Vec<Root>,
     /// A node of that position, a step of it, and the machine before that step.
     checkpoint: Option<(NodeIndex, u32, Prover)>,
@@ -115,22 +115,25 @@ impl EditedReplay {
         at.read(self.replay.model(), &after);
     }
 
-    /// The root before each node of the edit's position. An honest challenger is going to the edit's
-    /// node, so the machine there is kept too.
-    fn look_inside(&mut self, patch: Patch) {
-        let (node, image) = (patch.edit.node, *self.replay.model().image());
-        let position = self.position_of(node);
-        let tree = self.replay.cache_tree(position).clone();
-        let mut timeline = Timeline::new(&image, &tree, position);
+    /// The root before each node of the edit's position, up to `last`, which is after the edit. An honest
+    /// challenger is going to the edit's node, so the machine there is kept too.
+    fn look_inside(&mut self, patch: Patch, last: NodeIndex) {
+        let node = patch.edit.node;
+        let mut timeline = self.replay.take_timeline(node);
         let mut ram = Ram::default();
         let mut entry = Prover { machine: Machine::entering(node), ram: Ram::default() };
-        self.walk(patch, NodeIndex(u32::MAX), |replay, at| {
+        let mut record = |replay: &Replay, at: &Boundary| {
             at.record(replay.model(), replay.run(), &mut ram, &mut timeline);
             if at.next == node {
                 entry.ram = ram.clone();
             }
-        });
-        self.roots = timeline.roots();
+        };
+        let at = self.walk(patch, last, &mut record).expect("the edit has been made");
+        if self.position_of(at.next) == at.position {
+            record(&self.replay, &at);
+        }
+        self.roots = timeline.take_roots();
+        self.replay.leave_timeline(node, timeline);
         self.checkpoint = Some((node, 0, entry));
     }
 
@@ -142,8 +145,13 @@ impl EditedReplay {
             let first = self.replay.model().shape().first_node(self.position_of(nodes[0]));
             match group[0].1.filter(|_| nodes.iter().any(|&node| node != first)) {
                 Some(patch) => {
-                    if self.roots.is_empty() {
-                        self.look_inside(patch);
+                    let last = nodes[nodes.len() - 1];
+                    if self.roots.len() <= (last.0 - first.0) as usize {
+                        let lie = NodeIndex(patch.edit.node.0 + 1);
+                        self.look_inside(
+                            patch,
+                            if last <= lie { lie } else { NodeIndex(u32::MAX) },
+                        );
                     }
                     roots.extend(nodes.iter().map(|node| self.roots[(node.0 - first.0) as usize]));
                 }
@@ -151,6 +159,17 @@ impl EditedReplay {
             }
         }
         roots
+    }
+
+    /// An honest opponent's first false root is the first after the edit, so later ones wait until they are needed.
+    fn agreed_nodes(&mut self, interval: Interval, cuts: &[u32], agreeing: Agreeing) -> usize {
+        let edited = self.patch.map_or(u32::MAX, |patch| patch.edit.node.0);
+        let (likely, rest) =
+            cuts.split_at(cuts.len().min(cuts.partition_point(|&it| it <= edited) + 1));
+        match agreeing(0, &self.roots(interval, likely)) {
+            agreed if agreed < likely.len() => agreed,
+            agreed => agreed + agreeing(agreed, &self.roots(interval, rest)),
+        }
     }
 
     /// The machine before `step` of a `node` in the edit's position. It uses the checkpoint up.
@@ -200,21 +219,23 @@ impl Trace for EditedReplay {
         let start = cuts.iter().copied().fold(start.0, u32::min);
         let mut prover = self.machine_before(patch, node, start);
         self.checkpoint = Some((node, start, prover.clone()));
-        let rom = self.replay.rom(node);
-        prover.roots_after(rom, patch.legs(rom, node, start, cuts))
+        let mut timeline = self.replay.take_timeline(node);
+        prover.roots_after(&mut timeline, patch.legs(self.replay.rom(node), node, start, cuts))
     }
 
     fn agreed_roots(&mut self, interval: Interval, cuts: &[u32], agreeing: Agreeing) -> usize {
         self.make_edit();
         let Interval::Steps { node, start: StepIndex(start), .. } = interval else {
-            return agreeing(0, &self.roots(interval, cuts));
+            return self.agreed_nodes(interval, cuts, agreeing);
         };
         let Some(patch) = self.patch_around(node) else {
             return self.replay.agreed_roots(interval, cuts, agreeing);
         };
         let mut prover = self.machine_before(patch, node, start);
-        let rom = self.replay.rom(node);
-        let agreed = prover.run_while_agreed(rom, patch.legs(rom, node, start, cuts), agreeing);
+        let mut timeline = self.replay.take_timeline(node);
+        let legs = patch.legs(self.replay.rom(node), node, start, cuts);
+        let agreed = prover.run_while_agreed(&mut timeline, legs, agreeing);
+        self.replay.leave_timeline(node, timeline);
         self.checkpoint = Some((node, cuts[..agreed].last().copied().unwrap_or(start), prover));
         agreed
     }
@@ -238,6 +259,10 @@ impl Trace for EditedReplay {
         let prover = self.machine_before(patch, node, step.0);
         let (.., prover) = self.checkpoint.insert((node, step.0, prover));
         self.replay.prove_next(node, prover)
+    }
+
+    fn end_move(&mut self) {
+        self.replay.end_move();
     }
 
     fn is_narrowed(&self) -> bool {

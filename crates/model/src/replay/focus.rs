@@ -4,6 +4,8 @@
 //! only two nodes of a layer touch it. So the first walk notes what those nodes wrote, which is about as
 //! much as three rows of the cache, and later walks copy that in their place.
 
+use std::ops::ControlFlow;
+
 use tollgate_vm::NodeIndex;
 
 use super::Replay;
@@ -29,12 +31,13 @@ impl Focus {
 }
 
 impl Replay {
-    /// Shows `visit` each of `nodes`, which are ascending boundaries of a `position` that has been reached.
+    /// Shows `visit` each of `nodes`, which are ascending boundaries of a `position` that has been reached,
+    /// until it has seen enough.
     pub(super) fn walk(
         &mut self,
         position: usize,
         nodes: &[NodeIndex],
-        mut visit: impl FnMut(&Record, &Boundary),
+        mut visit: impl FnMut(&Record, &Boundary) -> ControlFlow<()>,
     ) {
         let model = self.record.engine.model().clone();
         let known = self.focus.as_ref().filter(|focus| focus.position == position);
@@ -45,12 +48,14 @@ impl Replay {
         let noted_by = at.next.0 + last_use.map_or(0, |last| last as u32 + 1);
         let is_noting = known.is_none() && nodes.last().is_some_and(|&last| last > at.next);
         let (mut changes, mut uses) = (Vec::new(), 0);
-        let mut nodes = nodes.iter().peekable();
+        let mut nodes = nodes;
         loop {
-            while nodes.next_if_eq(&&at.next).is_some() {
-                visit(&self.record, &at);
+            while let [node, later @ ..] = nodes
+                && *node == at.next
+            {
+                nodes = if visit(&self.record, &at).is_continue() { later } else { &[] };
             }
-            if nodes.peek().is_none() && !(is_noting && at.next.0 < noted_by) {
+            if nodes.is_empty() && !(is_noting && at.next.0 < noted_by) {
                 break;
             }
             let Record { engine, run, .. } = &mut self.record;

@@ -17,7 +17,7 @@ mod steps;
 use std::ops::Range;
 
 use tollgate_merkle::Root;
-use tollgate_vm::{NodeIndex, Task, Token};
+use tollgate_vm::{NodeIndex, Task, Timeline, Token};
 
 use self::focus::Focus;
 use self::record::Record;
@@ -33,6 +33,8 @@ pub struct Replay {
     earlier: Earlier,
     /// Where the last question about steps began. A game's next one lies within its last.
     checkpoint: Option<Checkpoint>,
+    /// What this move has hashed of a position.
+    timeline: Option<(usize, Box<Timeline>)>,
 }
 
 impl Replay {
@@ -64,7 +66,7 @@ impl Replay {
     }
 
     fn of(record: Record) -> Self {
-        Self { record, focus: None, earlier: Earlier::default(), checkpoint: None }
+        Self { record, focus: None, earlier: Earlier::default(), checkpoint: None, timeline: None }
     }
 
     /// Has `engine` do whatever is asked from now on. It must have the same model.
@@ -109,6 +111,7 @@ impl Replay {
     /// than the last then takes a prefill of those before it.
     pub fn shed(&mut self) {
         self.record.shed();
+        self.timeline = None;
     }
 
     /// Whether it has looked inside a position, and is not stepping through a node that reads the cache.
@@ -149,7 +152,38 @@ impl Replay {
     pub fn bytes(&self) -> usize {
         let checkpoint = self.checkpoint.as_ref().map_or(0, |at| at.prover.ram.bytes());
         let focus = self.focus.as_ref().map_or(0, Focus::bytes);
-        size_of::<Self>() + self.record.bytes() + focus + self.earlier.bytes() + checkpoint
+        let timeline =
+            self.timeline.as_ref().map_or(0, |(_, it)| size_of::<Timeline>() + it.bytes());
+        size_of::<Self>()
+            + self.record.bytes()
+            + focus
+            + self.earlier.bytes()
+            + checkpoint
+            + timeline
+    }
+
+    /// A timeline of the position of `node`. It is the one that was last [left](Self::leave_timeline), if it can be.
+    pub fn take_timeline(&mut self, node: NodeIndex) -> Box<Timeline> {
+        let position = self.position_reached(node);
+        let left = self.timeline.take().filter(|(of, _)| *of == position);
+        let new = || Box::new(Timeline::new(self.model().image(), self.record.tree(), position));
+        left.map_or_else(new, |(_, timeline)| timeline)
+    }
+
+    /// Keeps a timeline of the position of `node` for the rest of a move.
+    pub fn leave_timeline(&mut self, node: NodeIndex, timeline: Box<Timeline>) {
+        self.timeline = Some((self.position_reached(node), timeline));
+    }
+
+    /// Frees what only the move that it has just answered for could use.
+    pub fn end_move(&mut self) {
+        self.timeline = None;
+    }
+
+    /// Reaches the position of `node`, or the end of the run if that comes first.
+    fn position_reached(&mut self, node: NodeIndex) -> usize {
+        let boundary = self.record.reach_node(node);
+        self.model().shape().node(boundary).position
     }
 
     fn has_focus(&self, position: usize) -> bool {

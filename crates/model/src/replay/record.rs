@@ -138,7 +138,7 @@ impl Record {
             scratch,
         };
         let caches = self.tree().prefix_roots(positions);
-        let [headers, outputs] = History::roots_of_each([&headers, &outputs]);
+        let [headers, outputs] = History::take_roots([&mut headers, &mut outputs]);
         let parts = headers.into_iter().zip(outputs).zip(caches);
         MemoryRoots::root_of_each(&parts.map(memory).collect::<Vec<_>>())
     }

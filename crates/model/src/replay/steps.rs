@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use bytemuck::cast_slice;
 use tollgate_merkle::{LEAF_BYTES, Leaf, Root, leaf_at};
@@ -102,9 +103,9 @@ impl Replay {
         let checkpoint = self.machine_before(node, start);
         let mut prover = self.checkpoint.insert(checkpoint).prover.clone();
         let rows = self.gather(node);
+        let mut timeline = self.take_timeline(node);
         let _core = self.record.engine.occupy_core();
-        let rom = self.gathered(rows);
-        prover.roots_after(rom, legs(rom, start, steps))
+        prover.roots_after(&mut timeline, legs(self.gathered(rows), start, steps))
     }
 
     /// [`Self::agreed_nodes`], for its roots at `steps` of `node`. It runs from `start` to a little beyond
@@ -121,10 +122,12 @@ impl Replay {
     ) -> usize {
         let mut prover = self.machine_before(node, start).prover;
         let rows = self.gather(node);
+        let mut timeline = self.take_timeline(node);
         let core = self.record.engine.occupy_core();
-        let rom = self.gathered(rows);
-        let agreed = prover.run_while_agreed(rom, legs(rom, start, steps), agreeing);
+        let legs = legs(self.gathered(rows), start, steps);
+        let agreed = prover.run_while_agreed(&mut timeline, legs, agreeing);
         drop(core);
+        self.leave_timeline(node, timeline);
         let step = steps[..agreed].last().map_or(start, |step| step.0);
         self.checkpoint = Some(Checkpoint { node, step, prover });
         agreed
@@ -163,8 +166,7 @@ impl Replay {
 
     /// Gathers what `node` reads of the earlier rows, and says how many those are.
     fn gather(&mut self, node: NodeIndex) -> usize {
-        let boundary = self.record.reach_node(node);
-        let rows = self.model().shape().node(boundary).position;
+        let rows = self.position_reached(node);
         if self.earlier.node != Some(node) {
             let leaves = self.model().cache_layout().layer_bytes / LEAF_BYTES;
             self.earlier = self.layer_read_by(node).map_or_else(Earlier::default, |layer| {
@@ -205,6 +207,7 @@ impl Replay {
             let (boundary, mut ram) = (self.record.reach_node(node), Ram::default());
             self.walk(self.model().shape().node(boundary).position, &[boundary], |record, at| {
                 at.write(record.engine.model(), &record.run, &mut ram);
+                ControlFlow::Continue(())
             });
             Checkpoint::entering(node, ram)
         });

@@ -41,7 +41,7 @@ fn task() -> Task {
 fn memory_root(rig: &Rig, prover: &Prover) -> Root {
     let mut timeline = Timeline::new(&rig.image, rig.rom().cache_tree, 0);
     timeline.record(&prover.ram);
-    timeline.roots()[0]
+    timeline.take_roots()[0]
 }
 
 #[test]
