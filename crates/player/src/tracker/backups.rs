@@ -82,7 +82,7 @@ impl GameTracker {
         }
         // While there are backups only the server defends, so the challenge has one reply.
         let Some(top) = self.heard.replies_to(answer, challenge).next().map(|it| it.no) else {
-            return;
+            return self.ask_for_first_dissection(answer);
         };
         let backups = dispute.games.iter().filter(|game| game.is_backup);
         let (mut awake, asleep): (Vec<&Game>, Vec<&Game>) =
@@ -93,6 +93,17 @@ impl GameTracker {
             self.wake_backups_at(answer, wakes_at(least_ahead));
         }
         self.steer(answer, &awake);
+    }
+
+    /// Asks once, if the feed may have told it before we listened. If the server has yet to make it, the
+    /// feed will bring it.
+    fn ask_for_first_dissection(&mut self, answer: AnswerNo) {
+        let Some(dispute) = self.disputes.get_mut(&answer) else { return };
+        let backup = dispute.games.iter().find(|game| game.is_backup).map(|game| game.party);
+        if let Some(party) = backup.filter(|_| !dispute.is_followed_whole) {
+            dispute.is_followed_whole = true;
+            self.doubt(party, answer);
+        }
     }
 
     /// Sets an alarm, unless an earlier one is to come.

@@ -19,6 +19,8 @@ impl GameTracker {
         if !self.has_stopped_challenging && !parties.is_empty() {
             let waiting = self.shuffle.place(transcript, self.now);
             let dispute = self.disputes.entry(transcript.answer).or_default();
+            dispute.is_followed_whole |=
+                transcript.window_closes_at >= self.gap_at.after(self.params.challenge_window_ms);
             dispute.games.reserve(parties.len());
             for &party in parties {
                 let line = self.strategy.line(self.keys[party.index()], transcript.answer);

@@ -15,6 +15,9 @@ pub(super) struct Dispute {
     pub unanswered_challenges: u32,
     /// None if none of the games has been a backup since the backups were last called.
     pub backups: Option<Backups>,
+    /// Whether the feed will bring the server's first dissection, or has. If not, it may have told that to
+    /// everybody before we listened.
+    pub is_followed_whole: bool,
     /// The moves that are owed, or that a backup has chosen to make. Those that are made stay, so that
     /// late news of them is ignored.
     pub tasks: BTreeMap<(AssertionNo, PartyNo), Task>,

@@ -48,6 +48,7 @@ impl GameTracker {
     /// The feed has started, or has skipped events. It runs unbroken from `now` on.
     pub fn handle_gap(&mut self, now: LogTime) {
         self.gaps += 1;
+        self.gap_at = now;
         self.knows_late_servers = false;
         self.doubt_all_games();
         self.audits.values_mut().for_each(|audit| audit.is_in_doubt = true);

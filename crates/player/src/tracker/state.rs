@@ -49,6 +49,8 @@ pub struct GameTracker {
     pub(super) heard_until: LogTime,
     /// How often the feed has started, or has skipped events.
     pub(super) gaps: u64,
+    /// The time of the last of those.
+    pub(super) gap_at: LogTime,
     /// Whether the judge has listed the late servers since the last of those.
     pub(super) knows_late_servers: bool,
     /// When to ask the judge for all the parties' games again.
@@ -142,6 +144,7 @@ impl GameTracker {
             now: LogTime(0),
             heard_until: LogTime(0),
             gaps: 0,
+            gap_at: LogTime(0),
             knows_late_servers: false,
             look_at: None,
             looked_at: LogTime(0),

@@ -79,6 +79,28 @@ fn a_watcher_behind_accomplices_wins_in_foul_weather() {
 }
 
 #[test]
+fn a_watcher_that_starts_after_a_stalled_dispute_was_told_to_all_does_not_wait_to_be_called() {
+    let mut world = World::new(0, 1, 0);
+    let mut server = world.defence();
+    let mut mob = mob(&mut world, 8, Play::Silent);
+    while world.now().0 < WINDOW_MS * 2 / 10 {
+        step(&mut world, &mut server, &mut [&mut mob]);
+    }
+    // It has looked for its games twice before it has replayed the answer.
+    let mut watcher =
+        world.challenger("watcher", 1, Arc::new(Honest::single_threaded(TINY.clone())));
+    while watcher.rereads < 2 {
+        step(&mut world, &mut server, &mut [&mut mob, &mut watcher]);
+    }
+    watcher.challenge(&world.transcripts);
+    let mut sides = [mob, watcher];
+    play_until_told(&mut world, &mut server, &mut sides);
+    assert_overturned_with_no_forfeit(&world, 1, &sides[1]);
+    assert!(!sides[1].heard.iter().any(|it| matches!(it, Event::Called { .. })));
+    assert!(world.now().0 < WINDOW_MS * 8 / 10, "it took until {}", world.now());
+}
+
+#[test]
 fn a_follower_that_is_never_told_what_it_missed_asks_for_it() {
     let mut world = World::new(0, 1, 0);
     let mut server = world.defence();
