@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use tollgate_client::{Listener, Party};
 use tollgate_merkle::LEAF_BYTES;
 use tollgate_model::{Engine, Model};
-use tollgate_player::{Honest, Strategy};
+use tollgate_player::{Honest, Strategy, Trace};
 use tollgate_protocol::{
     AnswerNo, By, Manifest, PartyKey, Refusal, Side, Status, Transaction, Transcript,
 };
@@ -20,6 +20,9 @@ const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
 
 /// A model with fewer weights reads a typical prompt in milliseconds, so by default it keeps no prefixes.
 const SMALL_MODEL_BYTES: usize = 4 << 20;
+
+/// To free fewer traces takes less time than to wake a thread for it.
+const FREED_APART: usize = 4;
 
 /// The machine's, or the container's or the service's if that has less.
 static MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
@@ -207,6 +210,11 @@ pub trait Workers: Send + Sync {
 
     /// Runs `job`, now or later.
     fn spawn(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Frees `traces` soon, without waiting for a job to end.
+    fn free(&self, traces: Vec<Box<dyn Trace>>) {
+        drop(traces);
+    }
 }
 
 /// The runtime's threads for blocking work.
@@ -229,6 +237,13 @@ impl Workers for Threads {
 
     fn spawn(&self, job: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(job);
+    }
+
+    /// Freeing would take a quarter of the one task that all of a server's moves pass through.
+    fn free(&self, traces: Vec<Box<dyn Trace>>) {
+        if traces.len() >= FREED_APART {
+            self.runtime.spawn_blocking(move || drop(traces));
+        }
     }
 }
 

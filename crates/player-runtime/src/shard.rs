@@ -150,7 +150,7 @@ impl Shard {
             for _ in 0..messages.len().min(MESSAGES_AT_ONCE) {
                 messages.try_recv().into_iter().for_each(|message| self.handle_message(message));
             }
-            self.flush();
+            let has_sent = self.flush();
             let now = self.shared.client.now();
             if !self.tracker.is_idle() {
                 clock.get_or_insert_with(|| self.shared.client.clock());
@@ -161,6 +161,10 @@ impl Shard {
             let open_answers = self.shared.open_answers.load(Ordering::Relaxed);
             played_at = if open_answers > 0 { now } else { played_at };
             self.review_urgency(open_answers, now.since(played_at) <= window_ms);
+            // The task that sends a batch starts on this thread, and no other thread can take it over.
+            if has_sent && !messages.is_empty() {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -244,11 +248,14 @@ impl Shard {
         }
     }
 
-    fn flush(&mut self) {
+    /// Says whether it has sent any transaction.
+    fn flush(&mut self) -> bool {
         let requests = std::iter::from_fn(|| self.tracker.poll_request()).collect();
         let arrivals = std::iter::from_fn(|| self.tracker.poll_arrival()).collect();
         self.serve(requests, arrivals);
+        let mut has_sent = false;
         while let Some((party, transactions)) = self.tracker.poll_transactions() {
+            has_sent = true;
             let Shared { setup, parties, .. } = &*self.shared;
             setup.courier.send(
                 &parties[party.index()],
@@ -260,6 +267,7 @@ impl Shard {
         let before = mem::replace(&mut self.open_answers, self.tracker.open_answers());
         let change = self.open_answers.wrapping_sub(before);
         self.shared.open_answers.fetch_add(change, Ordering::Relaxed);
+        has_sent
     }
 
     /// Takes the scheduler's lock once for all the requests, and does the rest of them without it.
@@ -310,6 +318,7 @@ impl Shard {
             to_fetch.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
             rest
         });
+        self.shared.setup.workers.free(discarded);
         for answers in to_fetch.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
             let (client, solver) = (self.shared.client.clone(), self.shared.solver.clone());
             let inbox = self.shared.inboxes.of_shard(self.number).clone();
