@@ -33,6 +33,14 @@ impl Isa {
             Self::Avx512(isa) if count > 1 => {
                 isa.multiply_codes(super::Checked::new(panels, vectors, sums), codes);
             }
+            #[cfg(target_arch = "aarch64")]
+            Self::NeonDot(isa) if count > 1 => {
+                isa.multiply_codes(super::Checked::new(panels, vectors, sums), codes);
+            }
+            #[cfg(target_arch = "aarch64")]
+            Self::NeonI8mm(isa) if count > 1 => {
+                isa.multiply_codes(super::Checked::new(panels, vectors, sums), codes);
+            }
             // AVX2 has no exact product of bytes that is quicker than that of pairs.
             _ => self.multiply(panels, vectors, sums),
         }

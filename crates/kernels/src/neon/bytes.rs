@@ -4,16 +4,18 @@
 //! `256 * high + low + 128`, with both parts signed, and the 128 is left out. That takes the same
 //! amount from a row's sum with every vector, which its sum with a vector of zeros then shows.
 //! All sums wrap, so the identity holds in all 32 bits, whatever the numbers.
+//!
+//! [`Codes`] are signed bytes already. Two vectors of them take the places of one vector's two parts.
 #![allow(unsafe_code)]
 
 use std::arch::aarch64::*;
 use std::arch::{asm, is_aarch64_feature_detected};
 use std::cell::Cell;
 
-use bytemuck::{Zeroable, cast, cast_slice};
+use bytemuck::{Zeroable, cast, cast_slice, cast_slice_mut};
 
 use super::Neon;
-use crate::{COLUMN_STEP, Checked, ColumnPair, Element, PANEL_ROWS, Vectors};
+use crate::{COLUMN_STEP, Checked, Codes, ColumnPair, Element, PANEL_ROWS, Vectors};
 
 /// With fewer vectors, the regrouping and the vector of zeros cost more than the instructions save.
 const MIN_VECTORS: usize = 3;
@@ -24,7 +26,7 @@ const STRIP_ROWS: usize = 8;
 /// The vectors whose sums with a strip stay in registers together, four each.
 const GROUP: usize = 6;
 
-/// One step of a vector: eight low bytes, and then the eight high ones.
+/// One step of a vector: eight low bytes, and then the eight high ones. Or one step of two vectors' codes.
 type Planes = int8x16_t;
 
 /// One step of a panel.
@@ -32,6 +34,8 @@ type Step = [ColumnPair<i8>; COLUMN_STEP / 2];
 
 /// The sums of a strip and a vector, in an order that is the instruction's own.
 type Sums = [int32x4_t; 4];
+
+thread_local!(static PLANES: Cell<Vec<[Planes; GROUP]>> = Cell::default());
 
 /// An instruction that multiplies bytes. A value is proof that the processor has it.
 trait Instruction: Copy {
@@ -66,6 +70,15 @@ impl Dot {
         // SAFETY: `self` proves the feature.
         unsafe { enabled(self, product) }
     }
+
+    pub(crate) fn multiply_codes(self, product: Checked<i8>, codes: Codes) {
+        #[target_feature(enable = "dotprod")]
+        fn enabled(dot: Dot, product: Checked<i8>, codes: Codes) {
+            multiply_codes(dot, product, codes);
+        }
+        // SAFETY: `self` proves the feature.
+        unsafe { enabled(self, product, codes) }
+    }
 }
 
 impl I8mm {
@@ -80,6 +93,15 @@ impl I8mm {
         }
         // SAFETY: `self` proves the feature.
         unsafe { enabled(self, product) }
+    }
+
+    pub(crate) fn multiply_codes(self, product: Checked<i8>, codes: Codes) {
+        #[target_feature(enable = "i8mm")]
+        fn enabled(i8mm: I8mm, product: Checked<i8>, codes: Codes) {
+            multiply_codes(i8mm, product, codes);
+        }
+        // SAFETY: `self` proves the feature.
+        unsafe { enabled(self, product, codes) }
     }
 }
 
@@ -161,7 +183,6 @@ impl Instruction for I8mm {
 
 #[inline(always)]
 fn multiply<W: Element>(instruction: impl Instruction, neon: Neon, product: Checked<W>) {
-    thread_local!(static PLANES: Cell<Vec<[Planes; GROUP]>> = Cell::default());
     if size_of::<W>() > 1 || product.vectors.count < MIN_VECTORS {
         return neon.multiply(product);
     }
@@ -177,7 +198,8 @@ fn multiply<W: Element>(instruction: impl Instruction, neon: Neon, product: Chec
             let mut with_zeros = [0; STRIP_ROWS];
             for (group, planes) in planes.chunks_exact(steps).enumerate() {
                 let sums = strip_times(instruction, panel, strip, planes);
-                for (place, sums) in (group * GROUP..=vectors.count).zip(sums) {
+                for (place, [low, high]) in (group * GROUP..=vectors.count).zip(sums) {
+                    let sums = std::array::from_fn(|row| low[row].wrapping_add(high[row] << 8));
                     match place.checked_sub(1) {
                         None => with_zeros = sums,
                         Some(vector) => {
@@ -209,14 +231,46 @@ fn split(vectors: Vectors, planes: &mut Vec<[Planes; GROUP]>) {
     }
 }
 
-/// The sums of one `strip` of a panel with each vector of a group, without the 128.
+#[inline(always)]
+fn multiply_codes(instruction: impl Instruction, product: Checked<i8>, codes: Codes) {
+    let Checked { panels, vectors: Vectors { count, columns, .. }, sums } = product;
+    let (panels, steps): (&[Step], _) = (cast_slice(panels), columns / COLUMN_STEP);
+    let (results, strips) = (sums.as_chunks_mut::<STRIP_ROWS>().0, PANEL_ROWS / STRIP_ROWS);
+    let stride = results.len() / count;
+    let mut planes = PLANES.take();
+    planes.clear();
+    planes.resize(count.div_ceil(2 * GROUP) * steps, Zeroable::zeroed());
+    for vector in 0..count {
+        let group: &mut [[[i8; COLUMN_STEP]; 2 * GROUP]] =
+            cast_slice_mut(&mut planes[vector / (2 * GROUP) * steps..]);
+        let own = &codes.codes[vector * codes.stride..][..columns];
+        for (places, &step) in group.iter_mut().zip(own.as_chunks().0) {
+            places[vector % (2 * GROUP)] = step;
+        }
+    }
+
+    for (index, panel) in panels.chunks_exact(steps).enumerate() {
+        for strip in 0..strips {
+            for (group, planes) in planes.chunks_exact(steps).enumerate() {
+                let sums = strip_times(instruction, panel, strip, planes);
+                for (vector, sums) in (2 * group * GROUP..count).zip(sums.as_flattened()) {
+                    results[vector * stride + index * strips + strip] =
+                        sums.map(|sum| sum.wrapping_mul(codes.multipliers[vector]));
+                }
+            }
+        }
+    }
+    PLANES.set(planes);
+}
+
+/// The sums of one `strip` of a panel with each of a group's two planes.
 #[inline(always)]
 fn strip_times(
     instruction: impl Instruction,
     panel: &[Step],
     strip: usize,
     planes: &[[Planes; GROUP]],
-) -> [[i32; STRIP_ROWS]; GROUP] {
+) -> [[[i32; STRIP_ROWS]; 2]; GROUP] {
     let mut sums = [Sums::zeroed(); GROUP];
     for (step, planes) in panel.iter().zip(planes) {
         let pair = |index: usize| cast::<[i8; 2 * STRIP_ROWS], _>(step[index].as_chunks().0[strip]);
@@ -229,8 +283,5 @@ fn strip_times(
             instruction.add_products(sums, &weights, planes);
         }
     }
-    sums.map(|sums| {
-        let [low, high]: [[i32; STRIP_ROWS]; 2] = cast(instruction.by_plane(sums));
-        std::array::from_fn(|row| low[row].wrapping_add(high[row] << 8))
-    })
+    sums.map(|sums| cast(instruction.by_plane(sums)))
 }
