@@ -41,7 +41,10 @@ impl Isa {
             Self::NeonI8mm(isa) if count > 1 => {
                 isa.multiply_codes(super::Checked::new(panels, vectors, sums), codes);
             }
-            // AVX2 has no exact product of bytes that is quicker than that of pairs.
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(isa) if count > 1 => {
+                isa.multiply_codes(super::Checked::new(panels, vectors, sums), codes);
+            }
             _ => self.multiply(panels, vectors, sums),
         }
     }

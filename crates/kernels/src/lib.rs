@@ -9,6 +9,8 @@ mod amx;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
+mod avx2_codes;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 #[cfg(target_arch = "x86_64")]
 mod avx512_codes;
@@ -203,6 +205,8 @@ impl Isa {
             Self::Amx(_) => amx::BLOCKING,
             #[cfg(target_arch = "aarch64")]
             Self::NeonDot(_) | Self::NeonI8mm(_) => neon::BLOCKING,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(_) => Blocking { vectors: 96, panels: 16 },
             #[cfg(target_arch = "x86_64")]
             Self::Avx512(_) => Blocking { vectors: 96, panels: 8 },
             _ => Blocking { vectors: 96, panels: 1 },

@@ -61,10 +61,15 @@ proptest! {
         seed: u64, panels in 1_usize..6, gap in 0_usize..3,
         steps in prop_oneof![4 => 1_usize..20, 1 => 60_usize..200, 1 => Just(1 << 10)],
         count in prop_oneof![1 => Just(1), 4 => 2_usize..70],
+        whole_one_in in prop_oneof![Just(1), 8_usize..40],
     ) {
         let (columns, stride) = (steps * COLUMN_STEP, steps * COLUMN_STEP + gap);
         let bytes = |seed, len| Vec::from_iter(hostile(seed, len).map(|it| (it >> 8) as i8));
-        let (codes, weights) = (bytes(seed, count * stride - gap), bytes(!seed, panels * PANEL_ROWS * columns));
+        let (mut codes, weights) = (bytes(seed, count * stride - gap), bytes(!seed, panels * PANEL_ROWS * columns));
+        // Real codes are seldom large, and AVX2 counts on that. Two halves add up to the most that it takes as bytes.
+        for (at, code) in codes.iter_mut().enumerate().filter(|(at, _)| at % whole_one_in > 0) {
+            *code = if at % 61 == 0 { 65 * code.signum() } else { (*code >> 1) + (*code & 1) };
+        }
         let multipliers = Vec::from_iter(bytes(seed ^ 1, count).into_iter().map(i32::from));
         let value = |at: usize| i16::from(codes[at]) * multipliers[at / stride] as i16;
         let values = Vec::from_iter((0..codes.len()).map(value));
