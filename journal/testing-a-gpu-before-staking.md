@@ -1,6 +1,6 @@
 # Testing a GPU before staking
 
-Current. G1 is open.
+Current. G1 is fixed.
 
 **The problem.** One wrong bit on a GPU is a wrong answer, and costs an honest seller its collateral. The test before staking ran prompts of 70 and 19 tokens.
 The host chooses a projection's groups and parts by the size of the batch, and attention's threads by the number of runs, so most of those choices were never tried. A review of the code found that; no wrong bit has been seen.
@@ -23,8 +23,8 @@ The crowd has up to 256 runs. A GPU gives each at least a page of 64 rows, which
 
 **A wrong guess.** The crowd's prompts first had seven different lengths. The test with a device that fails only when 200 runs sample together then passed that device: short runs had ended before long ones began to decode. The prompts now have one length.
 
-**The guard** lists every file with its digest, as passed on a GPU or as only emulated, and fails for any file that changes or is added.
+**The guard** lists every file with the digest that it had when it passed on a GPU, and fails for any file that changes or is added.
 
-**G1.** The two files for blocks have still run only on the emulator, which runs neither their PTX nor races between kernels. No GPU could be had for this change, so the new test has not run on one either. `every_file_of_kernels_has_passed_on_a_real_gpu` is expected to fail until `testing/bench/gpu.sh` has passed on one.
+**G1** was that the two files for blocks had run only on the emulator, which runs neither their PTX nor races between kernels. On 10 January 2027 they ran on an H200, at `0efbbdc5`, and needed no change. The 18 `cuda` tests that need no checkout passed with `TOLLGATE_TEST_GPU=1`. So did 7,496 runs of 60 random models, against the processor's tokens and roots: half were mixtures, all were `+a8`, `+q8` or `+q4`, each ran on the builds for Hopper and for Ampere, and prompts had up to 40,000 tokens. That binary's host code also had switches for timing, which were off.
 
 **Test.** `a_device_that_is_wrong_only_on_a_long_prompt_or_a_full_batch_is_refused`.
