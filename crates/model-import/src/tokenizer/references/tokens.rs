@@ -5,17 +5,17 @@ use std::path::Path;
 use base64::prelude::*;
 use serde::Deserialize;
 use tollgate_vm::Token;
-use unicode_normalization::is_nfc;
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::packages::{DEEPSEEK, LLAMA_4, TEKKEN, downloaded, llama_cpp_models, or_skip};
 use super::pip::{GEMMA3, SMOLLM2};
 use super::{cases, digest, recorded};
 use crate::gguf::Gguf;
 use crate::refusal::Refusal;
-use crate::tokenizer::Tokenizer;
 use crate::tokenizer::scheme::{Algorithm, PRE_TOKENIZERS, PreTokenizer};
 use crate::tokenizer::trained::TrainedEncoder;
 use crate::tokenizer::vocabulary::{Kind, Vocabulary, byte_characters};
+use crate::tokenizer::{Tokenizer, from_gguf};
 use crate::{Catalog, ModelName};
 
 const SEPARATOR: &str = "\n__ggml_vocab_test__\n";
@@ -25,10 +25,19 @@ fn open(path: &Path) -> Result<Tokenizer, Refusal> {
     Ok(Tokenizer { start: None, ..Tokenizer::from_gguf(&Gguf::open(path)?, 0)? })
 }
 
+fn without_joining_accents(path: &Path) -> TrainedEncoder {
+    let description = from_gguf::describe(&Gguf::open(path).unwrap()).unwrap();
+    let Algorithm::BytePairs(pre) = description.scheme.algorithm else {
+        panic!("it has no such step")
+    };
+    let pre = Box::leak(Box::new(PreTokenizer { composes: false, ..*pre }));
+    TrainedEncoder::new(&description.vocabulary, Algorithm::BytePairs(pre)).unwrap()
+}
+
 #[test]
 fn every_tokenizer_is_refused_or_matches_llama_cpps_vectors() {
     let Some(folder) = llama_cpp_models() else { return };
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let paths = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
     let mut matched = BTreeSet::new();
     for inputs in paths.filter(|path| path.extension().is_some_and(|end| end == "inp")) {
         let file = inputs.with_extension("");
@@ -41,20 +50,33 @@ fn every_tokenizer_is_refused_or_matches_llama_cpps_vectors() {
         let texts = fs::read_to_string(&inputs).unwrap();
         let (texts, outputs) = (texts.split_terminator(SEPARATOR), outputs.lines());
         assert_eq!(texts.clone().count(), outputs.clone().count(), "{name}");
-        // llama.cpp's vectors for Qwen 3.5 leave accents apart, where its owners' tokenizer joins them.
-        let is_as_owners = |(text, _): &(&str, _)| name != "qwen35" || is_nfc(text);
-        for (text, line) in texts.zip(outputs).filter(is_as_owners) {
+        // llama.cpp never joins accents to their letters, and Qwen 3.5's own tokenizer does. So a text with
+        // loose accents is held to its vector with only that step left out.
+        let unjoined = (name == "qwen35").then(|| without_joining_accents(&file));
+        for (text, line) in texts.zip(outputs) {
             let expected: Vec<Token> =
                 line.split_whitespace().map(|token| token.parse().unwrap()).collect();
-            assert_eq!(tokenizer.encode(text).unwrap(), expected, "{name}: {text:?}");
+            let tokens = match unjoined.as_ref().filter(|_| !is_nfc(text)) {
+                Some(unjoined) => {
+                    let joined = unjoined.encode(&String::from_iter(text.nfc()), None).unwrap();
+                    assert_eq!(tokenizer.encode(text).unwrap(), joined, "{name}: {text:?}");
+                    unjoined.encode(text, None)
+                }
+                None => tokenizer.encode(text),
+            };
+            assert_eq!(tokens.unwrap(), expected, "{name}: {text:?}");
         }
         matched.insert(name);
     }
     assert!(matched.contains("llama-spm"));
     // llama.cpp has no vectors for these, which the tests below hold against other programs.
     let recorded_only = ["tekken", "gpt-4o", "deepseek-v3"];
-    for pre in PRE_TOKENIZERS.iter().filter(|pre| !recorded_only.contains(&pre.names[0])) {
-        assert!(pre.names.iter().any(|&name| matched.contains(name)), "{:?}", pre.names);
+    for pre in &PRE_TOKENIZERS {
+        let has_vectors = |name| folder.join(format!("ggml-vocab-{name}.gguf.inp")).exists();
+        match recorded_only.contains(&pre.names[0]) {
+            true => assert!(!pre.names.iter().any(has_vectors), "{:?} has vectors now", pre.names),
+            false => assert!(pre.names.iter().any(|&it| matched.contains(it)), "{:?}", pre.names),
+        }
     }
 }
 
