@@ -182,6 +182,7 @@ impl Catalog {
             ModelName::Tiny => Ok(Origin::Seeded(Shape::TINY)),
             ModelName::Micro => Ok(Origin::Seeded(Shape::MICRO)),
             ModelName::SevenBShape => Ok(Origin::Seeded(Shape::LLAMA_2_7B)),
+            ModelName::EightBShape => Ok(Origin::Seeded(Shape::LLAMA_3_8B)),
             ModelName::Smollm2 if !is_supplied => hub(SMOLLM2),
             ModelName::Gemma3 if !is_supplied => hub(GEMMA3),
             ModelName::Smollm2 | ModelName::LegacySmollm2 => legacy(legacy::SMOLLM2),

@@ -37,6 +37,8 @@ pub enum ModelName {
     LegacyGemma3,
     /// `7b-shape`: seeded weights in the shapes of Llama-2-7B.
     SevenBShape,
+    /// `8b-shape`: seeded weights in the shapes of Llama-3.1-8B, with inputs of 8 bits.
+    EightBShape,
     /// `hf:ORG/NAME` or `hf:ORG/NAME@REVISION`, of which this holds what follows the colon.
     Hub(String),
     /// Anything else: the path of a folder of safetensors, of a GGUF file, or of the first of several.
@@ -99,6 +101,7 @@ impl ModelName {
             Self::Requantised(_, precision) => *precision,
             Self::Smollm2 | Self::Gemma3 | Self::Hub(_) | Self::Gguf(_) => Precision::ByteInputs,
             Self::Tiny | Self::Micro | Self::SevenBShape => Precision::Rows,
+            Self::EightBShape => Shape::LLAMA_3_8B.precision,
             Self::LegacySmollm2 | Self::LegacyGemma3 | Self::LegacyGguf(_) => Precision::Rows,
         }
     }
@@ -145,6 +148,7 @@ impl ModelName {
             Self::Tiny => Shape::TINY.revision,
             Self::Micro => Shape::MICRO.revision,
             Self::SevenBShape => Shape::LLAMA_2_7B.revision,
+            Self::EightBShape => Shape::LLAMA_3_8B.revision,
             Self::LegacySmollm2 | Self::LegacyGemma3 | Self::LegacyGguf(_) => Revision::First,
             Self::Smollm2 | Self::Gemma3 | Self::Hub(_) | Self::Gguf(_) => Revision::LATEST,
         }
@@ -219,6 +223,7 @@ impl ModelName {
             "smollm2" => Self::Smollm2,
             "gemma3" => Self::Gemma3,
             "7b-shape" => Self::SevenBShape,
+            "8b-shape" => Self::EightBShape,
             "smollm2@gguf" => Self::LegacySmollm2,
             "gemma3@gguf" => Self::LegacyGemma3,
             other => match other.strip_prefix("hf:") {
@@ -254,6 +259,7 @@ impl fmt::Display for ModelName {
             Self::Smollm2 => formatter.write_str("smollm2"),
             Self::Gemma3 => formatter.write_str("gemma3"),
             Self::SevenBShape => formatter.write_str("7b-shape"),
+            Self::EightBShape => formatter.write_str("8b-shape"),
             Self::LegacySmollm2 => formatter.write_str("smollm2@gguf"),
             Self::LegacyGemma3 => formatter.write_str("gemma3@gguf"),
             Self::Hub(repository) => write!(formatter, "hf:{repository}"),
@@ -274,6 +280,8 @@ mod tests {
         let cut = format!("{}+q4", "m".repeat(61));
         for (written, title, precision) in [
             ("smollm2", "smollm2", Precision::ByteInputs),
+            ("8b-shape", "8b-shape", Precision::ByteInputs),
+            ("8b-shape+q8", "8b-shape+q8", Precision::Blocks),
             ("smollm2+q8", "smollm2+q8", Precision::Blocks),
             ("smollm2+rows", "smollm2+rows", Precision::Rows),
             ("smollm2+a8", "smollm2+a8", Precision::ByteInputs),

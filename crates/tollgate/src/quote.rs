@@ -143,6 +143,7 @@ fn manifest(model: &ModelName) -> anyhow::Result<Manifest> {
     Ok(match model {
         // Its weights take minutes to make, and no amount depends on them.
         ModelName::SevenBShape => tollgate_player::outline(&Shape::LLAMA_2_7B, &model.title())?,
+        ModelName::EightBShape => tollgate_player::outline(&Shape::LLAMA_3_8B, &model.title())?,
         _ => tollgate_player::manifest(&Catalog::from_env().model(model)?, &model.title()),
     })
 }

@@ -46,7 +46,8 @@ proptest! {
 
 #[test]
 fn every_word_of_a_seeded_model_reads_differently() {
-    for tokenizer in [ModelName::Tiny, ModelName::SevenBShape].map(built_in) {
+    for tokenizer in [ModelName::Tiny, ModelName::SevenBShape, ModelName::EightBShape].map(built_in)
+    {
         let words = 257..tokenizer.vocabulary();
         let texts: HashSet<_> = words.clone().map(|t| tokenizer.decode(&[t]).unwrap()).collect();
         assert_eq!(texts.len(), words.len());

@@ -152,6 +152,17 @@ impl Shape {
         extras: Extras::NONE,
     };
 
+    /// Llama-3.1-8B, whose query heads share key heads in fours, as a new import would have it.
+    pub const LLAMA_3_8B: Self = Self {
+        hidden: 14_336,
+        kv_heads: 8,
+        vocabulary: 128_256,
+        context: 131_072,
+        revision: Revision::Second,
+        precision: Precision::ByteInputs,
+        ..Self::LLAMA_2_7B
+    };
+
     /// The residual stream's stored length.
     pub const fn padded_width(&self) -> usize {
         self.width.next_multiple_of(PANEL_ROWS)
