@@ -40,8 +40,8 @@ use crate::legacy::Legacy;
 pub use crate::name::ModelName;
 pub use crate::refusal::Refusal;
 pub use crate::tokenizer::{
-    CallFormat, ChatPrompt, Conversation, Date, Decoder, Json, Message, TextError, Tokenizer,
-    ToolCall, isolate_templates,
+    CallFormat, ChatPrompt, Conversation, Date, Decoder, Dialect, Json, Message, RECIPIENT,
+    TextError, Tokenizer, ToolCall, isolate_templates,
 };
 
 const SMOLLM2: &str =

@@ -187,7 +187,8 @@ fn chat_tokens(
 ) -> Result<Vec<Token>, TextError> {
     let ChatPrompt { tokens, format, unchecked } =
         encode_chat(chat, request.endpoint, request.needs_automaton(), tokenizer)?;
-    request.starts_in_reasoning = opens_reasoning(&tokens, tokenizer)?;
+    request.has_channels = tokenizer.opens_analysis(&tokens)?;
+    request.starts_in_reasoning = request.has_channels || opens_reasoning(&tokens, tokenizer)?;
     request.earlier_prompts = Vec::from_iter(unchecked.map(Arc::from));
     if let Some(format) = format {
         request.use_format(format);

@@ -20,6 +20,9 @@ use crate::buyer::{StopScanner, StopStrings};
 /// Mistral's names for [`REASONING_TAGS`].
 pub const OTHER_REASONING_TAGS: [&str; 2] = ["[THINK]", "[/THINK]"];
 
+/// What ends a message's header in gpt-oss's format. The first in an output ends the reasoning.
+pub const END_OF_HEADER: &str = "<|message|>";
+
 /// Each has at most 512 KiB, and most have a twentieth of that.
 const CACHED_RULES: usize = 128;
 
@@ -104,6 +107,7 @@ pub fn spelling(tokenizer: &Tokenizer, token: Token) -> (TokenKind, &[u8]) {
     {
         [true, _] => TokenKind::Opening,
         [_, true] => TokenKind::Closing,
+        _ if name == END_OF_HEADER => TokenKind::Closing,
         _ => TokenKind::Control,
     };
     (kind, name.as_bytes())

@@ -5,8 +5,8 @@
 
 use serde_json::json;
 
-use super::TextError;
 use super::conversation::{Conversation, Message, ToolCall};
+use super::{RECIPIENT, TextError};
 
 const NAMES: [&str; 2] = ["probe_first", "probe_second"];
 /// Mistral's templates want nine letters or digits.
@@ -30,9 +30,19 @@ pub struct CallFormat {
     pub between: Option<String>,
     /// What comes after the last arguments.
     pub close: String,
-    /// Whether the model writes `<function=NAME>` and `<parameter=KEY>` instead, as Qwen3-Coder does. A reader
-    /// respells each such call in this format. No automaton can hold a model to it.
-    pub is_xml: bool,
+    /// What the model itself writes.
+    pub dialect: Dialect,
+}
+
+/// How a model spells its calls. A reader respells all but the first as JSON, and no automaton can hold a model to them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialect {
+    /// As its [`CallFormat`] says.
+    Json,
+    /// As `<function=NAME>` and `<parameter=KEY>`, as Qwen3-Coder does.
+    Xml,
+    /// With the name in a message's header, as gpt-oss does.
+    Harmony,
 }
 
 /// Renders a conversation with a model's template.
@@ -47,7 +57,7 @@ impl CallFormat {
             middle: "\", \"arguments\": ".to_owned(),
             between: Some(format!("{close}\n{open}")),
             close: close.to_owned(),
-            is_xml: false,
+            dialect: Dialect::Json,
         }
     }
 
@@ -64,7 +74,7 @@ impl CallFormat {
         format!("{}{calls}{}", self.open, self.close)
     }
 
-    /// The template's own format, unless it ignores tools or writes arguments other than as JSON or XML.
+    /// The template's own format, unless it ignores tools or writes arguments in no known [`Dialect`].
     pub(super) fn learn(render: Render) -> Result<Option<Self>, TextError> {
         let [Some(plain), Some(single), double] =
             [probe(render, 0)?, probe(render, 1)?, probe(render, 2)?]
@@ -72,15 +82,18 @@ impl CallFormat {
             return Ok(None);
         };
         let as_xml = format!("<function={}><parameter={KEY}>1</parameter></function>", NAMES[0]);
-        if single.contains(DESCRIPTION) && single.replace('\n', "").contains(&as_xml) {
-            return Ok(Some(Self { is_xml: true, ..Self::fallback() }));
+        let in_header = format!("<|start|>assistant {RECIPIENT}{}<|channel|>", NAMES[0]);
+        for (dialect, call) in [(Dialect::Xml, as_xml), (Dialect::Harmony, in_header)] {
+            if single.contains(DESCRIPTION) && single.replace('\n', "").contains(&call) {
+                return Ok(Some(Self { dialect, ..Self::fallback() }));
+            }
         }
         Ok(Self::read(&plain, &single, double.as_deref()))
     }
 
     /// The format as a reader knows it, to whom `show` gives each of its pieces, unless no call can be found so.
     pub(super) fn shown_by(&self, show: &dyn Fn(&str) -> String) -> Option<Self> {
-        if self.is_xml {
+        if self.dialect != Dialect::Json {
             return Some(self.clone());
         }
         let format = Self {
@@ -88,7 +101,7 @@ impl CallFormat {
             middle: show(&self.middle),
             between: self.between.as_deref().map(show),
             close: show(&self.close).trim_end().to_owned(),
-            is_xml: false,
+            dialect: Dialect::Json,
         };
         // An ordinary word would be taken for the start of a call.
         format.open.starts_with(|first: char| !first.is_alphanumeric()).then_some(format)
@@ -118,7 +131,7 @@ impl CallFormat {
             middle: middle.to_owned(),
             between: between.filter(|it| is_fixed(it)).map(str::to_owned),
             close: close.to_owned(),
-            is_xml: false,
+            dialect: Dialect::Json,
         })
     }
 }

@@ -66,6 +66,19 @@ impl Tokenizer {
     /// The prompt that has every message, call and tool of `chat`. An output that `is_constrained` can have no
     /// control token. If the template opens reasoning which that output could not close, the prompt closes it.
     pub fn fit(&self, chat: &Conversation, is_constrained: bool) -> Result<ChatPrompt, TextError> {
+        let mut prompt = self.first_whole(chat, is_constrained)?;
+        if !is_constrained {
+            self.open_analysis(chat, &mut prompt.tokens)?;
+        }
+        Ok(prompt)
+    }
+
+    /// The prompt of the first arrangement of which the template leaves nothing out.
+    fn first_whole(
+        &self,
+        chat: &Conversation,
+        is_constrained: bool,
+    ) -> Result<ChatPrompt, TextError> {
         let unchecked = self.first_taken(chat, is_constrained);
         let meant = as_meant(chat);
         let traced = Traced::of(&meant);

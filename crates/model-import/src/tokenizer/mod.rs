@@ -13,6 +13,7 @@ mod foreign;
 mod forgery;
 mod from_folder;
 mod from_gguf;
+mod harmony;
 mod json;
 mod merge;
 mod prefill;
@@ -33,7 +34,7 @@ use std::sync::OnceLock;
 use tollgate_merkle::Root;
 use tollgate_vm::Token;
 
-pub use self::call_format::CallFormat;
+pub use self::call_format::{CallFormat, Dialect};
 use self::chat::ChatTemplate;
 pub use self::conversation::{Conversation, Date, Message, ToolCall};
 pub use self::decoder::Decoder;
@@ -42,6 +43,7 @@ pub use self::fitting::ChatPrompt;
 use self::foreign::ForeignTemplate;
 pub use self::foreign::isolate_templates;
 pub(crate) use self::from_folder::check_declared_tokens;
+pub use self::harmony::RECIPIENT;
 pub use self::json::Json;
 use self::prefill::Layout;
 use self::tools::ToolSupport;
@@ -51,10 +53,6 @@ use crate::folder::config::Config;
 use crate::folder::files::Files;
 use crate::gguf::Gguf;
 use crate::refusal::Refusal;
-
-/// How a prompt ends in gpt-oss's chat format, and what then opens the answer itself, with no reasoning first.
-const HARMONY_TURN: &str = "<|end|><|start|>assistant";
-const HARMONY_ANSWER: &str = "<|channel|>final<|message|>";
 
 /// Why a tokenizer cannot take some text or tokens.
 #[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
@@ -286,9 +284,7 @@ impl Tokenizer {
             return Err(TextError::TemplateNotRun("nobody waits for it".into()));
         }
         let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
-        let prompt = for_tools.unwrap_or(&self.template).render(chat)?;
-        // gpt-oss would choose a channel, and the names of channels would be read as its answer.
-        Ok(if prompt.ends_with(HARMONY_TURN) { prompt + HARMONY_ANSWER } else { prompt })
+        for_tools.unwrap_or(&self.template).render(chat).map(harmony::with_header)
     }
 
     /// A conversation that has tools, calls or results, in a form that this model's template takes, and

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::TextError;
-use super::call_format::{CallFormat, Render, unless_refused};
+use super::call_format::{CallFormat, Dialect, Render, unless_refused};
 use super::conversation::{Conversation, Message};
+use super::{TextError, harmony};
 
 /// How a model's prompts tell it of tools.
 #[derive(Clone, Debug)]
@@ -37,9 +37,18 @@ impl ToolSupport {
     }
 
     /// `chat` as the template should be given it, and the format in which the model will call.
-    pub fn adapt(&self, chat: Conversation, is_constrained: bool) -> (Conversation, CallFormat) {
+    pub fn adapt(
+        &self,
+        mut chat: Conversation,
+        is_constrained: bool,
+    ) -> (Conversation, CallFormat) {
         match &self.own {
-            Some(format) if !(is_constrained && (self.is_marked || format.is_xml)) => {
+            Some(format)
+                if !is_constrained || !self.is_marked && format.dialect == Dialect::Json =>
+            {
+                if format.dialect == Dialect::Harmony {
+                    harmony::keep_reasoning_before_calls(&mut chat.messages);
+                }
                 (chat, format.clone())
             }
             _ => self.as_text(chat),

@@ -1,6 +1,7 @@
 //! An answer as a list of blocks, each reasoning, text or a call, and the changes by which that list grows.
 
 use serde_json::value::RawValue;
+use tollgate_model_import::Dialect;
 
 use super::calls::{CallParser, Piece};
 use super::reasoning::{ReasoningParser, Section};
@@ -70,7 +71,9 @@ impl Blocks {
             all: Vec::new(),
             reasoning: ReasoningParser::new(first),
             parser,
-            xml: calls.filter(|it| it.1.is_xml).map(|(tools, format)| XmlCalls::new(format, tools)),
+            xml: calls
+                .filter(|it| it.1.dialect == Dialect::Xml)
+                .map(|(tools, format)| XmlCalls::new(format, tools)),
             is_free: first != Section::Answer,
             is_constrained: request.is_constrained,
             blank: String::new(),

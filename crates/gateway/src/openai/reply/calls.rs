@@ -404,7 +404,7 @@ mod tests {
     fn a_call_may_have_other_keys_than_its_format_and_other_objects_stay_text() {
         let [open, middle, close] =
             [r#"{"name": ""#, r#"", "parameters": "#, "}"].map(str::to_owned);
-        let bare = CallFormat { open, middle, between: None, close, is_xml: false };
+        let bare = CallFormat { open, middle, between: None, close, ..CallFormat::fallback() };
         for (object, is_call) in [
             (r#"{"type": "function", "name": "f", "parameters": {"a": 1}}"#, true),
             (r#"{"name": "f", "args": {"a": 1}}"#, true),
@@ -431,7 +431,8 @@ mod tests {
     fn a_call_that_is_quoted_after_a_stray_separator_stays_text() {
         let [open, middle, between, close] =
             [r#"[{"name": ""#, r#"", "arguments": "#, r#"}, {"name": ""#, "}]"].map(str::to_owned);
-        let list = CallFormat { open, middle, between: Some(between), close, is_xml: false };
+        let list =
+            CallFormat { open, middle, between: Some(between), close, ..CallFormat::fallback() };
         let call = r#"[{"name": "f", "arguments": {"a": 1}}]"#;
         let stray = format!(r#"So }}, {{"name": "g", "arguments": {{"quote": {call}}}"#);
         assert_eq!(parse(&list, true, &[&stray]), stray);
@@ -446,7 +447,8 @@ mod tests {
     #[test]
     fn calls_may_be_a_list_that_closes_unlike_it_goes_on() {
         let [open, middle, between, close] = ["[<", ">", ", <", "] end"].map(str::to_owned);
-        let format = CallFormat { open, middle, between: Some(between), close, is_xml: false };
+        let format =
+            CallFormat { open, middle, between: Some(between), close, ..CallFormat::fallback() };
         assert_eq!(parse(&format, true, &["[<f>{}, <ff>{}] end!"]), "«f»{}«ff»{}!");
     }
 

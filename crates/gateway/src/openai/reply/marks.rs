@@ -9,12 +9,15 @@ use tollgate_constraints::REASONING_TAGS;
 use tollgate_model_import::{CallFormat, Decoder, Tokenizer};
 use tollgate_protocol::Token;
 
+use super::channels::Channels;
 use crate::openai::request::{Endpoint, Request};
 use crate::openai::stop::OTHER_REASONING_TAGS;
 
 pub struct Marks {
     /// All the text that the parsers look for.
     sought: String,
+    /// Only if the output has headers, which are then respelt.
+    channels: Option<Channels>,
     decoder: Decoder,
     /// How many bytes of text the tokens have had, and how many of those have been passed on.
     decoded: usize,
@@ -34,6 +37,7 @@ impl Marks {
         }
         Self {
             sought,
+            channels: request.has_channels.then(|| Channels::new(request.call_format.clone())),
             decoder: Decoder::default(),
             decoded: 0,
             passed: 0,
@@ -49,7 +53,7 @@ impl Marks {
         };
         let other = OTHER_REASONING_TAGS.iter().position(|&other| other == name);
         let name = other.map_or(name, |index| REASONING_TAGS[index]);
-        if self.sought.contains(name) {
+        if self.channels.is_some() || self.sought.contains(name) {
             self.waiting.push_back((self.decoded, name.to_owned()));
         }
     }
@@ -61,10 +65,15 @@ impl Marks {
         while let Some((place, name)) = self.waiting.pop_front_if(|(place, _)| *place <= end) {
             let before;
             (before, text) = text.split_at(text.floor_char_boundary(place - self.passed));
-            shown.extend([before, &name]);
+            match &mut self.channels {
+                Some(channels) => {
+                    shown += &(channels.text(before).to_owned() + &channels.mark(&name))
+                }
+                None => shown.extend([before, &name]),
+            }
             self.passed = place;
         }
         self.passed = end;
-        shown + text
+        shown + self.channels.as_mut().map_or(text, |channels| channels.text(text))
     }
 }

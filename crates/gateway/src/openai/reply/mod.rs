@@ -6,6 +6,7 @@
 mod anthropic;
 mod blocks;
 mod calls;
+mod channels;
 mod chat;
 mod heading;
 mod marks;

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tollgate_constraints::{Revision, fits};
-use tollgate_model_import::CallFormat;
+use tollgate_model_import::{CallFormat, Dialect};
 
 use super::*;
 use crate::openai::steering_cache::SteeringCache;
@@ -15,7 +15,7 @@ const DEEP: &str = r#"{"order": {"lines": [{"sku": "}\"", "tags": [[1]]}]}}"#;
 
 fn format(open: &str, middle: &str, between: Option<&str>, close: &str) -> CallFormat {
     let [open, middle, close] = [open, middle, close].map(str::to_owned);
-    CallFormat { open, middle, between: between.map(str::to_owned), close, is_xml: false }
+    CallFormat { open, middle, between: between.map(str::to_owned), close, dialect: Dialect::Json }
 }
 
 /// Llama 3's.
@@ -431,7 +431,7 @@ fn calls_in_xml_become_json_by_their_schemas_however_their_text_is_split() {
     let body =
         json!({"model": "m", "messages": [{"role": "user", "content": "hi"}], "tools": [tool]});
     let mut request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
-    request.use_format(CallFormat { is_xml: true, ..CallFormat::fallback() });
+    request.use_format(CallFormat { dialect: Dialect::Xml, ..CallFormat::fallback() });
     request.shed_schemas(&[]);
     let read = |pieces: &[&str], is_complete| {
         let mut blocks = Reply::new(&request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;

@@ -70,6 +70,8 @@ pub struct Request {
     pub call_format: Option<CallFormat>,
     /// Whether the prompt has opened the reasoning. It is known once the prompt has been tokenized.
     pub starts_in_reasoning: bool,
+    /// Whether that reasoning is the first of several messages, each with a header, as gpt-oss writes them.
+    pub has_channels: bool,
     /// The other prompts that earlier releases made of a chat. They are known at the same time.
     pub earlier_prompts: Vec<Arc<[Token]>>,
     /// Whether it says which date its template is to be told.
@@ -217,6 +219,7 @@ impl Request {
             refusal: None,
             call_format: None,
             starts_in_reasoning: false,
+            has_channels: false,
             earlier_prompts: Vec::new(),
             has_date,
             undated_chat: None,

@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::packages::llama_cpp_models;
 use super::{cases, digest, recorded};
+use crate::Dialect;
 use crate::tokenizer::chat::ChatTemplate;
 use crate::tokenizer::scheme::{Algorithm, Scheme, SpacePrefix};
 use crate::tokenizer::trained::Description;
@@ -111,10 +112,11 @@ fn the_format_of_calls_is_learnt_from_real_templates() {
         middle: r#"", "parameters": "#.to_owned(),
         between: None,
         close: "}".to_owned(),
-        is_xml: false,
+        dialect: Dialect::Json,
     };
     assert_eq!(learn("meta-llama-Llama-3.1-8B-Instruct.jinja"), Some(llama));
-    assert!(learn("Qwen3-Coder.jinja").unwrap().is_xml);
+    assert_eq!(learn("Qwen3-Coder.jinja").unwrap().dialect, Dialect::Xml);
+    assert_eq!(learn("openai-gpt-oss-120b.jinja").unwrap().dialect, Dialect::Harmony);
     // One has no tools, and one writes each call's id.
     for name in ["google-gemma-2-2b-it.jinja", "mistralai-Mistral-Nemo-Instruct-2407.jinja"] {
         assert_eq!(learn(name), None, "{name}");
@@ -141,6 +143,39 @@ fn tokenizer_for(template: String) -> Tokenizer {
         tool_template: None,
     };
     Tokenizer::trained(description, 4096).unwrap()
+}
+
+#[test]
+fn gpt_oss_reasons_unless_it_is_held_or_told_not_to_and_sees_why_it_called_a_tool() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let source = fs::read_to_string(folder.join("templates/openai-gpt-oss-120b.jinja")).unwrap();
+    let tokenizer = tokenizer_for(source);
+    let prompt = |chat: &Conversation, is_constrained| {
+        let tokens = tokenizer.fit(chat, is_constrained).unwrap().tokens;
+        let text = tokenizer.spell_out(&tokens).unwrap().replace('▁', " ");
+        let is_reasoning = tokenizer.opens_analysis(&tokens).unwrap();
+        let channel = if is_reasoning { "analysis" } else { "final" };
+        assert!(text.ends_with(&format!("assistant<|channel|>{channel}<|message|>")), "{text}");
+        (text, is_reasoning)
+    };
+    let mut chat = Conversation::new(vec![Message::new("user", "Is it warm?")]);
+    assert!(prompt(&chat, false).1 && !prompt(&chat, true).1);
+    chat.settings.insert("enable_thinking".into(), serde_json::json!(false).into());
+    assert!(!prompt(&chat, false).1);
+
+    let function = serde_json::json!({"name": "look", "description": "Looks", "parameters": {}});
+    chat.tools.push(serde_json::json!({"type": "function", "function": function}).into());
+    let arguments = serde_json::json!({"at": "sky"}).into();
+    let tool_calls = vec![crate::ToolCall { id: "1".into(), name: "look".into(), arguments }];
+    chat.messages.extend([
+        Message { tool_calls, reasoning: "I must look.".into(), ..Message::new("assistant", "") },
+        Message { tool_call_id: Some("1".into()), ..Message::new("tool", "Sunny") },
+    ]);
+    let (text, is_reasoning) = prompt(&chat, false);
+    let call =
+        "analysis<|message|>I must look.<|end|><|start|>assistant to=functions.look<|channel|>";
+    assert!(is_reasoning && text.contains(call) && text.contains("namespace functions"), "{text}");
+    assert!(prompt(&chat, true).0.contains("<tool_call>"));
 }
 
 #[test]
