@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tollgate_segments::{Directory, Live, Lookup, MemoryFiles, Presence, Store};
+use tollgate_segments::{Directory, Files, Live, Lookup, MemoryFiles, Presence, Store};
 
 use crate::fixtures::{assert_whole, claim, id, live, open, payload, restore, small};
 
@@ -181,5 +181,37 @@ fn a_start_finds_every_flushed_payload_in_real_files() {
     let store = start();
     for (id, packed) in (0..20).map(payload) {
         assert_eq!(store.get(&id, None).unwrap(), Lookup::Found(packed));
+    }
+}
+
+/// A direct write begins by writing the file's last block again, with the acknowledged bytes that are in it.
+#[test]
+fn a_power_cut_while_the_last_block_is_written_again_loses_no_flushed_payload() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(&Arc::new(Directory::open(folder.path()).unwrap()), 1);
+    let copy_to = |disk: &MemoryFiles| {
+        let entries = std::fs::read_dir(folder.path()).unwrap().map(Result::unwrap);
+        let names = Vec::from_iter(entries.map(|it| it.file_name().into_string().unwrap()));
+        for name in &names {
+            disk.write(name, 0, &std::fs::read(folder.path().join(name)).unwrap()).unwrap();
+        }
+        names
+    };
+    for number in 0..20 {
+        let disk = MemoryFiles::default();
+        copy_to(&disk).iter().for_each(|name| disk.sync(name).unwrap());
+        store.append(&[payload(number)]).unwrap();
+        // Every sector of the real files is now being written again, and a cut keeps any of them.
+        copy_to(&disk);
+        for seed in 0..16 {
+            let torn = Arc::new(disk.fork());
+            torn.crash(seed);
+            let restarted = open(&torn, 1);
+            for (id, packed) in (0..number).map(payload) {
+                assert_eq!(restarted.get(&id, None).unwrap(), Lookup::Found(packed));
+            }
+        }
+        store.flush().unwrap();
+        store.hold(&id(number), 1);
     }
 }
