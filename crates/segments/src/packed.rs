@@ -43,7 +43,6 @@ struct Preamble {
 }
 
 struct Chunk {
-    stream: usize,
     tokens: usize,
     /// Where its width and tokens are in the payload.
     bytes: Range<usize>,
@@ -91,12 +90,14 @@ impl Packed {
 
     /// Its parts.
     pub fn unpack(&self) -> Unpacked {
-        let mut chunks = vec![];
+        let mut rest = &self.0[..];
         let Preamble { owner, opaque, lengths } =
-            walk(&self.0, |chunk| chunks.push(chunk)).expect("it was checked when it was made");
-        let mut streams = Vec::from_iter(lengths.iter().map(|&it| Vec::with_capacity(it as usize)));
-        for chunk in chunks {
-            unpack_chunk(&self.0[chunk.bytes], chunk.tokens, &mut streams[chunk.stream]);
+            Preamble::deserialize(&mut rest).expect("it was checked when it was made");
+        let mut streams = Vec::from_iter(lengths.iter().map(|&len| vec![0; len as usize]));
+        for tokens in streams.iter_mut().flat_map(|stream| stream.chunks_mut(CHUNK_TOKENS)) {
+            let chunk;
+            (chunk, rest) = rest.split_at(chunk_len(tokens.len(), rest[0]));
+            unpack_chunk(chunk, tokens);
         }
         Unpacked { owner, opaque, streams }
     }
@@ -127,12 +128,12 @@ fn walk(bytes: &[u8], mut visit: impl FnMut(Chunk)) -> Option<Preamble> {
     let preamble =
         Preamble::deserialize(&mut rest).ok().filter(|it| it.lengths.len() <= MAX_STREAMS)?;
     let mut start = bytes.len() - rest.len();
-    for (stream, &len) in preamble.lengths.iter().enumerate() {
+    for &len in &preamble.lengths {
         for first in (0..len as usize).step_by(CHUNK_TOKENS) {
             let tokens = CHUNK_TOKENS.min(len as usize - first);
             let width = *bytes.get(start).filter(|width| (1..=32).contains(*width))?;
             let end = start + chunk_len(tokens, width);
-            visit(Chunk { stream, tokens, bytes: start..end });
+            visit(Chunk { tokens, bytes: start..end });
             start = end;
         }
     }
@@ -165,19 +166,19 @@ fn pack_chunk(tokens: &[u32], bytes: &mut Vec<u8>) {
     bytes.extend_from_slice(&packed[..chunk_len(tokens.len(), width)]);
 }
 
-fn unpack_chunk(chunk: &[u8], count: usize, stream: &mut Vec<u32>) {
-    let mut tokens = [0; CHUNK_TOKENS];
-    if count == CHUNK_TOKENS {
-        BitPacker8x::new().decompress(&chunk[1..], &mut tokens, chunk[0]);
-    } else {
-        let mut padded = [0; 1 + 4 * CHUNK_TOKENS];
-        padded[..chunk.len()].copy_from_slice(chunk);
-        let mut start = 1;
-        for block in tokens[..count.next_multiple_of(BLOCK_TOKENS)].chunks_mut(BLOCK_TOKENS) {
-            start += BitPacker1x.decompress(&padded[start..], block, chunk[0]);
-        }
+fn unpack_chunk(chunk: &[u8], tokens: &mut [u32]) {
+    if tokens.len() == CHUNK_TOKENS {
+        BitPacker8x::new().decompress(&chunk[1..], tokens, chunk[0]);
+        return;
     }
-    stream.extend_from_slice(&tokens[..count]);
+    let mut padded = [0; 1 + 4 * CHUNK_TOKENS];
+    padded[..chunk.len()].copy_from_slice(chunk);
+    let mut block = [0; BLOCK_TOKENS];
+    let mut start = 1;
+    for tokens in tokens.chunks_mut(BLOCK_TOKENS) {
+        start += BitPacker1x.decompress(&padded[start..], &mut block, chunk[0]);
+        tokens.copy_from_slice(&block[..tokens.len()]);
+    }
 }
 
 #[cfg(test)]
