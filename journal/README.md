@@ -122,6 +122,7 @@ and [rejoining](rejoining.md).
 | [signatures](signatures.md) | Cofactored batches of six, each signature once, and the claims that the judge takes a second |
 | [bundles](bundles.md) | A beat's batches are checked, sent and answered together, and why entries then cost the most |
 | [cost-of-a-claim](cost-of-a-claim.md) | The profile of a claim, and eight signatures side by side |
+| [beat](beat.md) | A purchase hop by hop, and why all five replicas begin their beats together |
 | [payload-check](payload-check.md) | What a payload costs from the wire to the disk, and what stands in the way |
 | [shared-acks](shared-acks.md) | A trip less between regions: built, and kept as a patch |
 | [signatures-in-lanes](signatures-in-lanes.md) | A sum in each lane, on AVX2 too, and why every replica still accepts the same signatures |

@@ -1,8 +1,8 @@
 # Bundles: a beat's batches are checked, sent and answered together
 
 **Current.** It replaces the forwarding of single batches, and the riders of [carrier](carrier.md). The code is `turns.rs`,
-`bundles.rs` and `followers.rs` in `judge/src/admission`, and `judge/src/payloads/inbox.rs`. Two further steps are
-[patches](#two-patches) beside this file.
+`bundles.rs` and `followers.rs` in `judge/src/admission`, and `judge/src/payloads/inbox.rs`. [The beat](beat.md) has
+changed since.
 
 ## The problem
 
@@ -71,17 +71,15 @@ So the tail fell to a quarter, the limit rose by under a tenth, the storm is unc
   its runs, with the successor shut out. Ending the call at a stop cured that in 64 runs of 64. The likely way is that a reply showed a peer the
   stopped process's later date, but that message was not traced.
 
-## Two patches
+## Two further steps
 
-The first applies to `f8baba72`, and the second on top of it. They were last built and measured on `e58c68f4`.
+Both were built and measured on `e58c68f4`. The second is a patch that applies to `f8baba72` with the first, which `0efbbdc5` has as `journal/bundles-beat.patch`.
 
-[bundles-beat.patch](bundles-beat.patch) lets the beat follow the rate of claims in the log: none up to 500 a second, and 6 ms from 2,000.
+The first beat, since replaced by [one that all replicas share](beat.md), let the beat follow the rate of claims in the log: none up to 500 a second, and 6 ms from 2,000.
 Ticks and reads go with a beat's entry, a turn's claims make one entry, and the window of claims follows the distance. On a paused
 clock, 3,000 claims a second then make one flush and at most one and a half entries in 6 ms.
 
-It is not in yet, because the simulator's crowd seed 207 breaks the pace with it, in
-`log_time_does_not_wait_for_a_crowd_whose_goodbyes_were_read_while_nobody_led`. Log time freezes for 9.9 s, of which 4.9 are excused, under
-a leader that has just lost power. The run has eight claims, so there is no beat in it, and the patch only shifts the schedule. The seed passes without it.
+It once broke the simulator's crowd seed 207, only by shifting the schedule: that run has eight claims, and so no beat.
 
 [bundles-framed-links.patch](bundles-framed-links.patch) carries all calls between replicas but snapshots and refills on plain frames, with one
 task for each connection, and reads 128 KiB at a time where TLS asks for 4. It adds about 780 lines, and gRPC must stay for the operator and
@@ -101,7 +99,7 @@ Three runs each on a quiet 32-core machine, built with `CARGO_PROFILE_RELEASE_LT
 | The shortened `storm-brief`: verdict p99, s | 1.15, 1.39, 1.17 | Not run | 1.41, 1.25, 1.20 |
 | Its median purchase, ms | 22.8, 23.3, 23.0 | Not run | 23.3, 21.1, 20.6 |
 
-**The beat saves the leader 28% and a follower 17%, for 2 ms more at the median, and should go in next.** Framed links save a tenth of one
+**The beat saves the leader 28% and a follower 17%, for 2 ms more at the median, and went in.** Framed links save a tenth of one
 thread, which is within the noise of a whole replica. That does not pay for a second transport.
 
 ## What stands in the way
@@ -118,4 +116,4 @@ The goal is 0.8 cores at 2,300 claims a second, and both patches leave 1.0 to 1.
 
 So the cost is wake-ups, and not the encoding of messages. What is left to try is fewer of them: a port that reads on the beat, receipts'
 signatures sent only to the replicas that took the entry's claims, and news of a commit in the same message as the fates. A purchase at a quiet
-judge takes 21 ms against a goal of 9, with or without a beat, and where its receipt's 11 ms go has not been traced.
+judge takes 21 ms against a goal of 9, with or without a beat, and [beat](beat.md) traces that.

@@ -57,4 +57,4 @@ And a payload is hashed in steps of 4 KiB, as the manual promises, where a step 
 
 - Encoding transcripts as varints is about 3.5% at real lengths, for one read of each answer.
 - The table of a segment's chunks, with its hashes, is about 3%.
-- A follower may hear of a commit up to 2 ms late, since that news waits for the next entry (`raft/piggyback.rs`). Receipts now wait for followers' signatures, so this is on their path. That is known only by reading.
+- A follower may hear of a commit up to 2 ms late, since that news waits for the next entry (`raft/piggyback.rs`). Receipts now wait for followers' signatures, so this is on their path. [A trace](beat.md) showed a millisecond, and the wait is gone.

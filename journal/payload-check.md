@@ -1,6 +1,6 @@
 # What a payload costs from the wire to the disk
 
-Current. **A mean payload costs a replica about 22 µs to unpack and check, of which 13 are in BLAKE3's own routines.** [A patch](payload-check.patch) takes off 3 more. It is not applied: it has been timed and not tested.
+Current. **A mean payload costs a replica about 22 µs to unpack and check, of which 13 are in BLAKE3's own routines.** [A patch](payload-check.patch) takes off 3 more. Only its unpacking is applied. The rest has been timed and not tested.
 
 ## The figures
 

@@ -122,8 +122,8 @@ impl Cpu for Queues {
         Reserve::refill();
     }
 
-    fn unix_ms(&self) -> Option<u64> {
-        UNIX_EPOCH.elapsed().ok().map(|since| since.as_millis() as u64)
+    fn unix_time(&self) -> Option<Duration> {
+        UNIX_EPOCH.elapsed().ok()
     }
 
     fn resolution(&self) -> Duration {

@@ -60,8 +60,8 @@ pub trait Cpu: Send + Sync + 'static {
         (0, 0)
     }
 
-    /// The wall clock, in milliseconds since 1970. A simulated machine need not say.
-    fn unix_ms(&self) -> Option<u64> {
+    /// The wall clock, as the time since 1970. A simulated machine need not say.
+    fn unix_time(&self) -> Option<Duration> {
         None
     }
 

@@ -287,7 +287,7 @@ impl Machine {
 
     /// The host's wall clock, if it has one.
     pub fn unix_ms(&self) -> Option<u64> {
-        self.host.cpu.unix_ms()
+        self.host.cpu.unix_time().map(|time| time.as_millis() as u64)
     }
 
     /// Times checks that are made outside the log, under the name `subject`.

@@ -9,16 +9,19 @@ use std::collections::BTreeMap;
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use tokio::sync::{mpsc, watch};
 use tollgate_protocol::encode;
+use tollgate_segments::Id;
 
 use super::certify::{add_paths, answer_all};
 use super::checked::{ApplyResult, FateSender, Fates, Proposable, decode_result};
-use super::pipeline::{Load, WINDOW_WEIGHT};
+use super::pipeline::{Load, window};
 use super::precheck::Refusals;
 use super::queue::Lane;
 use super::request::{Request, is_stale};
@@ -113,14 +116,19 @@ impl Admission {
             }
         }
         self.proposer.admit(ready);
-        for (follower, batches) in with_claims {
-            let admission = self.clone();
-            tokio::spawn(async move {
+        if with_claims.is_empty() {
+            return;
+        }
+        let admission = self.clone();
+        // In one task, so that the claims whose payloads share a flush share an entry too.
+        tokio::spawn(async move {
+            let admit = async |(follower, batches): (_, Vec<(Proposable, Vec<Id>)>)| {
                 let ids = batches.iter().flat_map(|(_, ids)| ids).copied().collect();
                 let held = admission.payloads.take_forwarded(follower, ids).await;
                 admission.proposer.admit_with(held, batches);
-            });
-        }
+            };
+            join_all(Vec::from_iter(with_claims.into_iter().map(admit))).await;
+        });
     }
 
     /// Sends as much of the outbox as the leader has room for. Each lane has a window of its own, so no
@@ -128,8 +136,10 @@ impl Admission {
     fn send(self: &Arc<Self>, relay: &mut Relay) {
         let Relay { way, unanswered, sent, load } = relay;
         let is_own = matches!(way, Way::Own(..));
-        let is_open =
-            |load: Load, lane| load.of(lane) < WINDOW_WEIGHT || (is_own && lane == Lane::Timed);
+        let round_trip = Duration::from_micros(self.machine.meters.peer_round_trip_us.get());
+        let is_open = |load: Load, lane| {
+            load.of(lane) < window(lane, round_trip) || (is_own && lane == Lane::Timed)
+        };
         let mut payloads = vec![];
         let (mut bundle, mut bundle_bytes) = (Bundle::default(), 0);
         let (mut ready, mut with_claims) = (vec![], vec![]);

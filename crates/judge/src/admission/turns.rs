@@ -1,15 +1,13 @@
 //! The stage in which batches wait to be checked: this replica's parties', and at the leader the followers'.
 //!
 //! A thread takes a *turn*: it checks all that is waiting together, so that signatures fill the verifier's
-//! lanes. After a turn that has emptied the queue, the next waits for a [beat](BEAT). So an idle judge
-//! checks a batch at once, and a busy one has few turns with many batches in each. A batch that has a
+//! lanes. A quiet judge checks a batch at once, and a busy one waits for the next [`Beat`]. A batch that has a
 //! deadline waits for no beat, and for no later batch.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{mpsc, watch};
 use tollgate_protocol::{Refusal, all_valid};
 use tollgate_segments::Id;
 
@@ -19,7 +17,7 @@ use super::queue::{BatchQueue, Flow, Lane};
 use super::request::{Request, is_stale};
 use crate::consensus::raft::Leadership;
 use crate::host::{Cpu, Job, Pool};
-use crate::payloads::BEAT;
+use crate::payloads::{Beat, Gathering};
 use crate::state::Machine;
 
 /// A turn is closed once it has this much [cost](tollgate_protocol::Batch::cost): about a millisecond of
@@ -42,19 +40,20 @@ pub enum Verdict {
 
 pub struct Turns {
     pub queue: BatchQueue<Unchecked>,
-    beat: Mutex<Beat>,
-    alarm: Notify,
+    gathering: Gathering,
+    schedule: Mutex<Schedule>,
     verdicts: mpsc::UnboundedSender<Vec<Verdict>>,
     machine: Arc<Machine>,
     cpu: Arc<dyn Cpu>,
     leadership: watch::Receiver<Leadership>,
 }
 
-struct Beat {
-    next_at: Instant,
+#[derive(Default)]
+struct Schedule {
+    /// Whether the batches with no deadline have gathered for long enough.
+    is_beat_due: bool,
     /// Only one turn waits for a thread at a time, so no flood of batches is ahead of an entry's check.
     is_turn_waiting: bool,
-    is_alarm_set: bool,
 }
 
 impl Unchecked {
@@ -70,61 +69,58 @@ impl Turns {
     /// Also returns the way by which each turn's verdicts come.
     pub fn new(
         machine: Arc<Machine>,
+        beat: Arc<Beat>,
         cpu: Arc<dyn Cpu>,
         leadership: watch::Receiver<Leadership>,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Vec<Verdict>>) {
-        let beat = Beat { next_at: Instant::now(), is_turn_waiting: false, is_alarm_set: false };
         let (verdicts, received) = mpsc::unbounded_channel();
-        let (queue, alarm) = Default::default();
-        let turns = Self { queue, beat: beat.into(), alarm, verdicts, machine, cpu, leadership };
+        let (queue, schedule) = Default::default();
+        let gathering = Gathering::new(beat);
+        let turns = Self { queue, gathering, schedule, verdicts, machine, cpu, leadership };
         (Arc::new(turns), received)
     }
 
-    /// Queues `batches`, and sees that they get a turn.
+    /// Queues `batches`, which all come from parties or all from one follower, and sees that they get a turn.
     pub fn push(self: &Arc<Self>, batches: impl IntoIterator<Item = Unchecked>) {
+        let mut untimed_from = None;
         for batch in batches {
-            let whereabouts = match &batch {
-                Unchecked::Own(request, ..) => request.whereabouts.clone(),
-                Unchecked::Forwarded(forwarded) => forwarded.whereabouts.clone(),
+            let (whereabouts, follower) = match &batch {
+                Unchecked::Own(request, ..) => (request.whereabouts.clone(), None),
+                Unchecked::Forwarded(it) => (it.whereabouts.clone(), Some(it.fate.source)),
             };
             let (flow, cost) = batch.flow_and_cost();
             whereabouts.note(|| self.queue.push(flow, cost, batch));
+            untimed_from = untimed_from.or((!flow.is_timed()).then_some(follower));
         }
-        self.start_turn_if_due();
+        self.start_turn_if_due(untimed_from.is_some_and(|follower| match follower {
+            Some(follower) => self.gathering.is_due_from(follower),
+            None => self.gathering.is_due_from_party(),
+        }));
     }
 
     /// Starts the turns that wait for a beat. It never returns.
     pub async fn keep_beat(self: Arc<Self>) {
         loop {
-            self.alarm.notified().await;
-            let next_at = self.beat.lock().next_at;
-            sleep_until(next_at).await;
-            self.beat.lock().is_alarm_set = false;
-            self.start_turn_if_due();
+            self.gathering.alarm().await;
+            self.start_turn_if_due(true);
         }
     }
 
-    fn start_turn_if_due(self: &Arc<Self>) {
-        let mut beat = self.beat.lock();
-        if beat.is_turn_waiting || self.queue.is_empty() {
-            return;
-        }
-        if Instant::now() >= beat.next_at
-            || self.queue.cost() >= TURN_COST
-            || self.queue.has(Lane::Timed)
-        {
-            beat.is_turn_waiting = true;
-            drop(beat);
+    fn start_turn_if_due(self: &Arc<Self>, has_beat_come: bool) {
+        let mut schedule = self.schedule.lock();
+        schedule.is_beat_due =
+            (schedule.is_beat_due || has_beat_come) && self.queue.has(Lane::Untimed);
+        let is_due =
+            schedule.is_beat_due || self.queue.cost() >= TURN_COST || self.queue.has(Lane::Timed);
+        if is_due && !std::mem::replace(&mut schedule.is_turn_waiting, true) {
+            drop(schedule);
             let turns = self.clone();
             self.cpu.spawn_with_result(Pool::Signatures, Box::new(move || turns.take_turn()));
-        } else if !std::mem::replace(&mut beat.is_alarm_set, true) {
-            self.alarm.notify_one();
         }
     }
 
     fn take_turn(self: Arc<Self>) -> Job {
         let (mut batches, mut taken) = (vec![], 0);
-        let mut has_untimed = false;
         while taken < TURN_COST
             && let Some(batch) = self.queue.pop()
         {
@@ -135,15 +131,9 @@ impl Turns {
             if flow.is_timed() {
                 break;
             }
-            has_untimed = true;
         }
-        let mut beat = self.beat.lock();
-        beat.is_turn_waiting = false;
-        if has_untimed && !self.queue.has(Lane::Untimed) {
-            beat.next_at = Instant::now() + BEAT;
-        }
-        drop(beat);
-        self.start_turn_if_due();
+        self.schedule.lock().is_turn_waiting = false;
+        self.start_turn_if_due(false);
         let verdicts = self.check(batches);
         Box::new(move || drop(self.verdicts.send(verdicts)))
     }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::consensus::peer::{Peers, ReadIndexes};
 use crate::consensus::raft::{self, Leadership, Raft};
 use crate::metrics::Metrics;
+use crate::payloads::Beat;
 use crate::{Position, ReplicaId};
 
 /// How long a busy leader takes to propose an entry and have it acknowledged, on one site.
@@ -35,6 +36,7 @@ pub(super) struct Rounds {
     pub peers: Peers,
     pub leadership: watch::Receiver<Leadership>,
     pub meters: Arc<Metrics>,
+    pub beat: Arc<Beat>,
 }
 
 impl Rounds {
@@ -75,7 +77,7 @@ impl Rounds {
         let asking = async {
             let leader = now.leader?;
             if leader == self.id {
-                return lead_read(&self.raft).await.ok();
+                return lead_read(&self.raft, self.beat.length()).await.ok();
             }
             let open = open.map_or_else(|| ReadIndexes::open(&self.peers, leader), |it| it.1);
             let (index, open) = open.ask().await?;
@@ -110,11 +112,11 @@ fn rest_after(readers: usize) -> Duration {
 /// No lease is used, so a paused process or a jumping clock cannot make a read stale.
 ///
 /// Acknowledgements of entries confirm it as well as those of heartbeats do, and cost nothing more.
-/// So while entries are under way, the next is given a moment to come.
-pub(crate) async fn lead_read(raft: &Raft) -> io::Result<u64> {
+/// So while entries are under way, the next is given a moment to come. So is that of the next `beat`.
+pub(crate) async fn lead_read(raft: &Raft, beat: Duration) -> io::Result<u64> {
     let by_entries =
-        LinearizerOption::new(Some(Duration::ZERO), false).with_wait_timeout(NEXT_ENTRY);
-    if raft::is_replicating(raft)
+        LinearizerOption::new(Some(Duration::ZERO), false).with_wait_timeout(NEXT_ENTRY + beat);
+    if (raft::is_replicating(raft) || !beat.is_zero())
         && let Ok(read) = raft.get_read_linearizer(by_entries).await
     {
         return Ok(read.read_log_id().index());

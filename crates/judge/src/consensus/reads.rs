@@ -80,7 +80,8 @@ impl Reads {
     ) -> (Self, impl Future<Output = ()>) {
         let (asking, asked) = mpsc::unbounded_channel();
         let meters = payloads.machine().meters.clone();
-        let task = Rounds { id, raft, peers, leadership, meters }.run(asked);
+        let task =
+            Rounds { id, raft, peers, leadership, meters, beat: payloads.beat.clone() }.run(asked);
         let parties = ReadQueue::new(RUNNING_FOR_PARTIES);
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         let holders = ReadQueue::new(RUNNING_FOR_HOLDERS);

@@ -1,29 +1,24 @@
 //! Gathers the payloads of every replica's bundles, so that a beat's are checked in one job and written
 //! with one flush.
 //!
-//! An idle replica stores a payload at once. A busy one waits until an entry needs some of them, which
-//! happens about once a beat.
+//! A quiet replica stores a payload at once. A busy one waits until the [beat](super::beat) has brought all its peers'.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::time::{Instant, timeout_at};
-use tollgate_segments::{Id, Presence};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tollgate_segments::Presence;
 
+use super::beat::{Beat, Gathering};
 use super::disk::{Incoming, PayloadDisk};
 use super::prefixes;
 use super::verified::Verified;
 use crate::consensus::peer::refuse;
+use crate::host::{Job, Pool};
 use crate::{ReplicaId, proto};
 
-/// How long a busy replica lets work gather. Timers round it up to about 4 ms.
-pub const BEAT: Duration = Duration::from_millis(3);
-/// The longest that payloads wait when no entry needs them.
-const LONGEST_WAIT: Duration = Duration::from_millis(8);
 /// A job is closed once it has this much: about a millisecond of checking.
 const JOB_BYTES: usize = 512 << 10;
 const JOBS_AT_ONCE: usize = 2;
@@ -31,19 +26,17 @@ const JOBS_AT_ONCE: usize = 2;
 const MOST_BYTES: usize = 32 << 20;
 
 pub struct Inbox {
+    id: ReplicaId,
     disk: Arc<PayloadDisk>,
+    gathering: Gathering,
     waiting: Mutex<Waiting>,
-    changed: Notify,
-    /// Whoever holds a clone waits for a payload that has yet to come, so each that comes is stored at once.
-    expected: Arc<()>,
+    due: Notify,
 }
 
 #[derive(Default)]
 struct Waiting {
     parcels: VecDeque<Parcel>,
     bytes: usize,
-    /// How many of the first parcels somebody waits for.
-    needed: usize,
 }
 
 struct Parcel {
@@ -59,9 +52,9 @@ enum Content {
 }
 
 impl Inbox {
-    pub fn new(disk: Arc<PayloadDisk>) -> Arc<Self> {
-        let (waiting, changed, expected) = Default::default();
-        Arc::new(Self { disk, waiting, changed, expected })
+    pub fn new(id: ReplicaId, disk: Arc<PayloadDisk>, beat: Arc<Beat>) -> Arc<Self> {
+        let (waiting, due) = Default::default();
+        Arc::new(Self { id, disk, gathering: Gathering::new(beat), waiting, due })
     }
 
     /// Stores payloads that this replica has checked.
@@ -69,7 +62,7 @@ impl Inbox {
         if !payloads.is_empty() && self.waiting.lock().bytes < MOST_BYTES {
             let incoming = Incoming::new(&self.disk, payloads.iter().map(Verified::id).collect());
             let bytes = payloads.iter().map(Verified::len).sum();
-            self.add(Parcel { content: Content::Own(payloads), bytes, incoming });
+            self.add(self.id, Parcel { content: Content::Own(payloads), bytes, incoming });
         }
     }
 
@@ -85,78 +78,49 @@ impl Inbox {
             return Ok(());
         }
         let incoming = Incoming::new(&self.disk, sent.iter().map(|it| it.stated_id()).collect());
-        let has_bases = sent.iter().any(|it| it.base.is_some());
-        if has_bases {
+        if sent.iter().any(|it| it.base.is_some()) {
             sent = self.disk.with_store(|store| prefixes::expand(store, sent)).await?;
         }
         let (checked, result) = oneshot::channel();
         let bytes = sent.iter().map(|it| it.packed.len()).sum();
-        self.add(Parcel { content: Content::Sent(peer, sent, checked), bytes, incoming });
-        // An entry may have come to need them while they were being expanded.
-        if has_bases {
-            self.hurry();
-        }
+        self.add(peer, Parcel { content: Content::Sent(peer, sent, checked), bytes, incoming });
         result.await.map_err(|_| io::Error::other("payloads cannot be written"))?
     }
 
-    fn add(&self, parcel: Parcel) {
+    fn add(&self, source: ReplicaId, parcel: Parcel) {
         let mut waiting = self.waiting.lock();
         waiting.bytes += parcel.bytes;
         waiting.parcels.push_back(parcel);
-        if Arc::strong_count(&self.expected) > 1 {
-            waiting.needed = waiting.parcels.len();
+        if self.gathering.is_due_from(source) || waiting.bytes >= JOB_BYTES {
+            self.due.notify_one();
         }
-        if waiting.parcels.len() == 1 || waiting.is_due() {
-            self.changed.notify_one();
-        }
-    }
-
-    fn hurry(&self) {
-        let mut waiting = self.waiting.lock();
-        waiting.needed = waiting.parcels.len();
-        if waiting.is_due() {
-            self.changed.notify_one();
-        }
-    }
-
-    /// Somebody waits for `ids`, for as long as it keeps the result.
-    pub fn expect(&self, ids: &[Id]) -> Option<Arc<()>> {
-        let expecting = self.expected.clone();
-        self.hurry();
-        ids.iter().any(|id| !self.disk.is_incoming(id)).then_some(expecting)
     }
 
     /// Stores what comes. It never returns.
     pub async fn run(self: Arc<Self>) {
         let jobs = Arc::new(Semaphore::new(JOBS_AT_ONCE));
-        let mut taken_at = Instant::now();
         loop {
-            self.until(|waiting| !waiting.parcels.is_empty()).await;
-            if taken_at.elapsed() < BEAT {
-                let _ = timeout_at(taken_at + LONGEST_WAIT, self.until(Waiting::is_due)).await;
+            tokio::select! {
+                biased;
+                () = self.due.notified() => {}
+                () = self.gathering.alarm() => {}
             }
-            let job = jobs.clone().acquire_owned().await;
-            taken_at = Instant::now();
-            let (parcels, disk) = (self.waiting.lock().take(), self.disk.clone());
-            tokio::spawn(async move {
-                let _job = job;
-                let _ = store(disk, parcels).await;
-            });
-        }
-    }
-
-    async fn until(&self, holds: fn(&Waiting) -> bool) {
-        while !holds(&self.waiting.lock()) {
-            self.changed.notified().await;
+            while !self.waiting.lock().parcels.is_empty() {
+                let job = jobs.clone().acquire_owned().await;
+                let parcels = self.waiting.lock().take();
+                let room = self.disk.room_for(parcels.iter().map(|it| it.bytes).sum()).await;
+                let disk = self.disk.clone();
+                let check = move || {
+                    let _job = job;
+                    check_for_writing(disk, parcels, room)
+                };
+                self.disk.cpu.spawn_with_result(Pool::Payloads, Box::new(check));
+            }
         }
     }
 }
 
 impl Waiting {
-    fn is_due(&self) -> bool {
-        self.needed > 0 || self.bytes >= JOB_BYTES
-    }
-
     fn take(&mut self) -> Vec<Parcel> {
         let (mut parcels, left_bytes) = (vec![], self.bytes.checked_sub(JOB_BYTES));
         while left_bytes.is_none_or(|left_bytes| self.bytes > left_bytes)
@@ -165,35 +129,32 @@ impl Waiting {
             self.bytes -= parcel.bytes;
             parcels.push(parcel);
         }
-        self.needed = self.needed.saturating_sub(parcels.len());
         parcels
     }
 }
 
-/// Checks the peers' parcels, and starts to write all that have passed.
-async fn store(disk: Arc<PayloadDisk>, parcels: Vec<Parcel>) -> io::Result<()> {
-    let (contents, _incoming): (Vec<_>, Vec<_>) =
-        parcels.into_iter().map(|it| (it.content, it.incoming)).unzip();
-    let machine = disk.machine.clone();
-    let is_all_own = contents.iter().all(|it| matches!(it, Content::Own(_)));
-    let check = move || {
-        let mut payloads = vec![];
-        for content in contents {
-            match content {
-                Content::Own(own) => payloads.extend(own),
-                Content::Sent(peer, sent, checked) => {
-                    let verified = sent.into_iter().map(|it| Verified::from_peer(&machine, it));
-                    let verified = verified.collect::<Result<Vec<_>, _>>();
-                    let added = verified.map(|verified| payloads.extend(verified));
-                    let _ = checked.send(added.map_err(|why| refuse(peer, why)));
-                }
+/// Checks the peers' parcels. The job that it returns starts to write all that have passed.
+fn check_for_writing(
+    disk: Arc<PayloadDisk>,
+    parcels: Vec<Parcel>,
+    room: OwnedSemaphorePermit,
+) -> Job {
+    let (mut payloads, mut all_incoming) = (vec![], vec![]);
+    for Parcel { content, incoming, .. } in parcels {
+        all_incoming.push(incoming);
+        match content {
+            Content::Own(own) => payloads.extend(own),
+            Content::Sent(peer, sent, checked) => {
+                let verified = sent.into_iter().map(|it| Verified::from_peer(&disk.machine, it));
+                let verified = verified.collect::<Result<Vec<_>, _>>();
+                let added = verified.map(|verified| payloads.extend(verified));
+                let _ = checked.send(added.map_err(|why| refuse(peer, why)));
             }
         }
-        payloads
-    };
-    let payloads = if is_all_own { check() } else { disk.check(check).await? };
-    if !payloads.is_empty() {
-        drop(disk.start_write(payloads).await);
     }
-    Ok(())
+    Box::new(move || {
+        if !payloads.is_empty() {
+            drop(disk.start_write(payloads, room, all_incoming));
+        }
+    })
 }

@@ -11,6 +11,7 @@
 //! | [`carrier`] | Sends a payload on its way, and sees that it has arrived |
 //! | [`push`] | Sends a bundle's payloads straight from the replica that took them to the others |
 //! | [`prefixes`] | Leaves out of those what their buyer has sent before |
+//! | [`beat`] | Says when the claims that have gathered are taken up |
 //! | [`inbox`] | Gathers a beat's payloads from all replicas, for one check and one flush |
 //! | [`fetch`] | Asks peers for payloads, and answers them |
 //! | [`commit_check`] | Finds out whether an entry is committed, without trusting the leader |
@@ -22,6 +23,7 @@
 //!
 //! Pushes may be lost. Whoever then lacks a payload fetches it, so they only save time.
 
+mod beat;
 mod carrier;
 mod commit_check;
 mod disk;
@@ -37,11 +39,11 @@ mod room;
 mod transcripts;
 mod verified;
 
+pub(crate) use self::beat::{Beat, Gathering};
 pub(crate) use self::carrier::{Appended, Payloads};
 pub(crate) use self::commit_check::CommitMark;
 pub(crate) use self::disk::{Flushes, Held};
 pub(crate) use self::dropped_entries::DroppedEntries;
-pub(crate) use self::inbox::BEAT;
 pub(crate) use self::prefixes::expanded_len;
 pub(crate) use self::push::PUSHES_AT_ONCE;
 pub(crate) use self::repair::Repair;

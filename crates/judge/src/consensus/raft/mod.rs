@@ -15,7 +15,6 @@ mod leadership;
 mod lease;
 mod log;
 mod network;
-mod piggyback;
 mod responder;
 mod runtime;
 mod supervisor;

@@ -29,7 +29,6 @@ use super::choosing::Chooser;
 use super::compaction::{Progress, Transfers};
 use super::convert::{Wire, log_id};
 use super::heartbeats::HeartbeatCall;
-use super::piggyback::piggyback;
 use super::types::Types;
 use crate::consensus::peer::snapshot::Chosen;
 use crate::consensus::peer::{Peers, others, refuse, snapshot, unexpected};
@@ -143,7 +142,7 @@ impl NetStreamAppend<Types> for Connection {
             noted.fetch_max(last.map_or(0, |id| id.index), Relaxed);
         });
         let lease = self.via.chooser.supervisor.lease().clone();
-        let requests = piggyback(appends).then(move |append| {
+        let requests = appends.then(move |append| {
             let lease = lease.clone();
             async move {
                 lease.wait_to_send(append.vote.leader_id.term).await;

@@ -2,7 +2,7 @@
 
 use tokio::time::Instant;
 use tollgate_judge::Request;
-use tollgate_judge::host::Caller;
+use tollgate_judge::host::{Caller, LogDisk};
 use tollgate_judge::proto::{Bundle, request};
 use tollgate_protocol::{Effect, Refusal, SignedBatch};
 
@@ -15,37 +15,52 @@ fn is_claimed(ack: &Ack) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_claim_at_an_idle_judge_and_a_move_at_a_busy_one_wait_for_no_beat() {
+async fn the_claims_of_a_quiet_judge_wait_for_no_beat() {
     let bench = Bench::new().await;
     let [_, follower, ..] = bench.roles();
-    sleep(MOMENT).await;
-    let began_at = Instant::now();
-    let send = |transactions| follower.submit(bench.server.identity(), transactions, 1);
-    assert!(is_claimed(&send(bench.claim(0)).next().await.unwrap()));
-    let (mut second, mut moved) = (send(bench.claim(1)), send(picks()));
-    assert!(second.next().now_or_never().is_none());
-    assert!(moved.next().await.unwrap().entry.is_some());
-    // A beat lasts 3 ms. News of a commit may wait for less, if a tick has just gone before.
-    assert!(began_at.elapsed() < 3 * MS, "{:?}", began_at.elapsed());
-    assert!(is_claimed(&second.next().await.unwrap()));
+    let mut waited = Duration::ZERO;
+    for nonce in 0..20 {
+        // `openraft` puts off the news of a flush that ends in the same microsecond as the last.
+        sleep(MS).await;
+        let sent_at = Instant::now();
+        let ack = follower.submit(bench.server.identity(), bench.claim(nonce), 1).next().await;
+        assert!(is_claimed(&ack.unwrap()));
+        waited += sent_at.elapsed();
+    }
+    assert!(waited <= 2 * MS, "{waited:?}, and only two ticks can have come between them");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_replica_flushes_payloads_about_once_a_beat_whoever_took_them() {
-    const BUSY_MS: u64 = 200;
+async fn a_busy_judge_makes_one_entry_and_one_flush_a_beat_and_no_move_waits_for_that() {
+    const CLAIMS_PER_MS: u64 = 3;
+    const WARMING_MS: u32 = 250;
+    const COUNTED_MS: u32 = 200;
     let bench = Bench::new().await;
-    let [_, followers @ ..] = bench.roles();
-    let flushes = || Vec::from_iter(bench.nodes.iter().map(|it| it.reading("payload_flushes")));
-    let before = flushes();
+    let [leader, followers @ ..] = bench.roles();
     let claim = async |nonce: u64| {
-        sleep((nonce / 2) as u32 * MS).await;
+        sleep((nonce / CLAIMS_PER_MS) as u32 * MS).await;
         let taker = followers[nonce as usize % followers.len()];
         taker.submit(bench.server.identity(), bench.claim(nonce), 1).next().await.unwrap()
     };
-    assert!(futures::future::join_all((0..2 * BUSY_MS).map(claim)).await.iter().all(is_claimed));
-    for (after, before) in flushes().into_iter().zip(before) {
-        assert!(after - before <= BUSY_MS / 2, "{} flushes", after - before);
-    }
+    let counts = || {
+        let flushes = bench.nodes.iter().map(|it| it.reading("payload_flushes"));
+        Vec::from_iter(flushes.chain([leader.log.state().last.index]))
+    };
+    let watch = async {
+        sleep(WARMING_MS * MS).await;
+        let before = counts();
+        sleep(COUNTED_MS * MS).await;
+        let made = Vec::from_iter(counts().into_iter().zip(before).map(|(now, then)| now - then));
+        assert!(made.iter().all(|&count| count <= u64::from(COUNTED_MS) / 8 + 1), "{made:?}");
+        for _ in 0..10 {
+            let sent_at = Instant::now();
+            followers[0].submit(bench.server.identity(), picks(), 1).next().await.unwrap();
+            assert!(sent_at.elapsed() <= 2 * MS, "{:?}", sent_at.elapsed());
+            sleep(MS).await;
+        }
+    };
+    let claims = (0..CLAIMS_PER_MS * u64::from(WARMING_MS + COUNTED_MS + 20)).map(claim);
+    assert!(tokio::join!(futures::future::join_all(claims), watch).0.iter().all(is_claimed));
     assert!(bench.nodes.iter().all(|node| node.reading("payloads_fetched") == 0));
 }
 
@@ -81,7 +96,7 @@ async fn a_move_passes_the_claims_that_have_filled_their_followers_window() {
     let other = bench.test_market.party(&bench.client, 2).await;
     let [leader, follower, ..] = bench.roles();
     leader.cpu.stall(Pool::Payloads);
-    // Two owners, since one's quota is no larger than the window.
+    // One owner's quota may be no larger than the window.
     let claims = (0..48).map(|nonce| {
         let server = [&bench.server, &other][nonce as usize % 2];
         let prompt = &bench.filing(nonce, 120_000).payload.prompt;
