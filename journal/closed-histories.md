@@ -17,12 +17,14 @@ Readers had a mechanism of their own: the operator told each replica of its remo
 
 ## The design
 
-- **The rules see where a history begins.** They are told each entry's epoch and the last one's. A vouch that gives nothing up begins the very next epoch, so a step of two or more is a loss. A restore and a salvage now skip an epoch too. Before, they did so only because an epoch is at least the Unix time.
+- **The leader logs where a history begins,** ahead of any other command. It knows of a restore or a salvage from the operator's signed order, which every replica of that history has. A vouch that accepts a loss is shown to every replica that answers.
 - **It begins closed.** Log time stands still, only the operator's transactions are taken, and a private market's tokens go to no key. B142 had rejected closing because honest watchers would be kept out while time ran. Time does not run.
 - **The operator reopens it,** by a decision that names the epoch. The command first repeats the removals that its directory knows, burns paid redemptions again, and lists whoever would still read or issue.
 - **Orders and payments name their epoch,** and are void in a history that began later. So are the operator's own decisions, since closing raises the charter's version past them.
 
-**A wrong first try.** Closed ticks at first did nothing. Replicas then signed no heads, so a replica whose entries had been undone was not found out until the market reopened. An existing test of recovery showed that. A closed history now has an endless grace, the same as an upgrade's, in which heads go on.
+**Two wrong first tries.** The rules at first took any step of two epochs for a loss, which needed no command. But one stolen replica can push the term into any epoch, and so could close the market and void every order. Three existing tests showed that, which had not been run.
+
+Closed ticks at first did nothing. Replicas then signed no heads, so a replica whose entries had been undone was not found out until the market reopened. An existing test of recovery showed that. A closed history now has an endless grace, the same as an upgrade's, in which heads go on.
 
 ## Options
 
@@ -33,18 +35,17 @@ Readers had a mechanism of their own: the operator told each replica of its remo
 | Keep a list of who may read, in place of who may not | It is just as stale in a directory that missed the removal |
 | Let log time leap forward, to expire old orders | Every open game would be forfeited, and nobody knows how far the lost history got |
 | Take an order with no epoch in any history | Earlier releases' orders are exactly those that a later restore must void. None counts as 0, and an upgrade begins no history, so an outbox from before it is still paid |
-| Have the operator's order say whether it gives anything up | That order is in no entry, so mirrors could not follow it |
 
 ## Cost
 
 - A restore serves nobody until the operator answers. A script needs `wait --reopen`.
 - A run that is under way at a salvage is not paid, even if the salvage lost nothing.
 - An order takes 8 bytes more once the judge has left epoch 0. A server reads the charter as it opens, so that it runs no order that the judge would refuse.
-- An admitted mirror's stream does not wait for the new history's first entry, as a query does. So a replica also withholds evidence while its term is two epochs ahead of what it has applied.
+- Reads do not wait for that command. So a replica withholds tokens and evidence as soon as it knows of the order.
 
 ## What it does not cover
 
-Replicas that go back to images begin no epoch, and a false `vouch` with no `--accept-loss` begins the very next. Both are outside the fault model. `wait` and `vouch` still repeat removals then, and a listing of redemptions still finds those that are gone.
+Replicas that go back to images begin no epoch, and a false `vouch` with no `--accept-loss` begins the very next. Both are outside the fault model. Replicas remember a vouch that accepts a loss only while they run, so one that restarts before the first election, and then leads, closes nothing. And a stolen replica that leads can close the market, as it can stop it in other ways. `wait` and `vouch` still repeat removals then, and a listing of redemptions still finds those that are gone.
 
 ## Tests
 

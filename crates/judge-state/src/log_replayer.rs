@@ -278,7 +278,7 @@ fn describe<'a>(
                 }
             }
             Command::WallClock { unix_ms } => applied.unix_ms = Some(*unix_ms),
-            Command::HashState | Command::Checkpoint => {}
+            Command::HashState | Command::Checkpoint | Command::BeginHistory { .. } => {}
         }
     }
     applied

@@ -376,7 +376,7 @@ impl Replica {
             role,
             waiting_because,
             is_refilling: !self.rejoin.is_whole(),
-            is_closed: progress.is_closed_in(term),
+            is_closed: self.rejoin.is_closed(term),
             term,
             leader,
             is_unheard: self.clock.path_probe.is_unheard(now),

@@ -47,7 +47,6 @@ use tollgate_protocol::{
     Refusal, SignedDigest, Status, Transaction, Verifier, all_valid,
 };
 
-pub use crate::accounts::history::begins_history;
 pub use crate::answers::retention::LiveAnswers;
 pub use crate::clock::outlook::Outlook;
 pub use crate::disputes::import::{

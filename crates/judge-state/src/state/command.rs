@@ -21,6 +21,12 @@ pub enum Command {
     },
     /// Every replica makes a checkpoint after this entry, which may become its anchor.
     Checkpoint,
+    /// The operator has given entries up, so a new history begins. A term cannot show that, since one replica can
+    /// push it into any epoch. The leader puts this ahead of all else, until it has been applied.
+    BeginHistory {
+        /// The history's first. The command does nothing unless that is above the last history's.
+        epoch: u64,
+    },
 }
 
 impl Command {

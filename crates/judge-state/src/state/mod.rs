@@ -112,6 +112,8 @@ pub struct Progress {
     pub is_public: bool,
     /// See [`Rules::is_closed`].
     pub is_closed: bool,
+    /// See [`Rules::history_epoch`].
+    pub history_epoch: u64,
 }
 
 /// The state machine: the rules, their hash chain and their checkpoints.
@@ -411,8 +413,6 @@ impl Machine {
         let mut public = PublicForm::of(&entry.commands);
         let mut time = Duration::ZERO;
         let grace_periods = |rules: &Rules<Buffer>| rules.grace_ms() / HEAD_PERIOD_MS;
-        let epoch_before = self.chain.lock().last().epoch();
-        self.rules().enter_epoch(epoch_before, entry.position.epoch());
         let grace_before = grace_periods(&self.rules());
         let _applying = timing::Applying::entry(entry.position.index);
         for command in commands {
@@ -422,6 +422,9 @@ impl Machine {
                 Command::Rules(command) => effects.push(self.apply_command(command, &mut time)),
                 Command::HashState => (hash, is_common) = (true, true),
                 Command::Checkpoint => is_common = true,
+                &Command::BeginHistory { epoch } => {
+                    self.rules().begin_history(epoch.min(entry.position.epoch()))
+                }
                 Command::WallClock { .. } => {}
             }
         }
@@ -564,12 +567,6 @@ fn open_rules(genesis: &Genesis, host: &LocalHost, halt: &Halt) -> Result<Rules<
 }
 
 impl Progress {
-    /// Whether the history is closed, or will be by the first entry of `term`.
-    pub fn is_closed_in(&self, term: u64) -> bool {
-        let next = Position { term, index: 0 };
-        self.is_closed || tollgate_rules::begins_history(self.applied.epoch(), next.epoch())
-    }
-
     fn of(rules: &Rules<Buffer>, applied: Position) -> Self {
         Self {
             applied,
@@ -578,6 +575,7 @@ impl Progress {
             awaits_draw: rules.awaits_draw(),
             is_public: rules.reads_all(None),
             is_closed: rules.is_closed(),
+            history_epoch: rules.history_epoch(),
         }
     }
 }

@@ -138,8 +138,12 @@ impl Reads {
             }
             query => (query, asker.key()),
         };
-        let Progress { is_closed, is_public, .. } = *self.machine.progress().borrow();
-        if is_closed && !is_public && reader.is_some() && query.shows_tokens() {
+        let Progress { applied, is_public, .. } = *self.machine.progress().borrow();
+        if query.shows_tokens()
+            && reader.is_some()
+            && !is_public
+            && self.rejoin.is_closed(applied.term)
+        {
             // A watcher would take a refusal for its removal.
             return Err(self.unavailable("waits for the operator to say who may read"));
         }

@@ -26,6 +26,8 @@ use crate::{Boot, ReplicaId};
 
 /// The pause between two tries.
 const PAUSE: Duration = Duration::from_millis(25);
+/// A replica that takes longer over a small call is taken to be missing.
+const MISSING_AFTER: Duration = Duration::from_secs(3);
 /// How long a leader is given to commit a new entry, before the judge is called stalled.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -244,6 +246,9 @@ impl<S: RecordStore> Operator<S> {
         }
         let known_epoch = if accepts_loss { record.epoch } else { record.serving_epoch };
         let vouch = self.identity.sign(self.cluster, Vouch { boot, accepts_loss, known_epoch });
+        // The others refuse it, but whichever leads next then knows to close the new history.
+        let others = replicas().filter(|&it| accepts_loss && it != replica);
+        join_all(others.map(|it| timeout(MISSING_AFTER, self.peers.vouch(it, &vouch)))).await;
         let report = self.peers.vouch(replica, &vouch).await?;
         let epoch = report.term / TERMS_PER_EPOCH;
         self.note(epoch, |record| {
@@ -318,7 +323,7 @@ impl<S: RecordStore> Operator<S> {
         let history = match record.pending.filter(still_fits) {
             Some(pending) => pending,
             None => {
-                // The rules take the very next epoch for that of a vouch, which gives nothing up.
+                // Parties may go on into the very next epoch, and must start again in a new history.
                 let next = record.epoch.max(term / TERMS_PER_EPOCH).saturating_add(2);
                 let epoch = next.max(self.peers.epoch_by_clocks().await?).max(self.clock_s);
                 order(id, epoch.saturating_mul(TERMS_PER_EPOCH))

@@ -74,6 +74,8 @@ pub(crate) struct Rejoin {
     other_releases: parking_lot::Mutex<BTreeMap<ReplicaId, Instant>>,
     /// The file that shows that an earlier process on this host has served, whatever has become of its disk.
     pub service_mark: OnceLock<String>,
+    /// The epoch of its last entry when it last heard of a vouch that accepts a loss.
+    loss_after: parking_lot::Mutex<Option<u64>>,
 }
 
 impl Rejoin {
@@ -106,6 +108,7 @@ impl Rejoin {
             is_marked_whole: false.into(),
             other_releases: <_>::default(),
             service_mark: OnceLock::new(),
+            loss_after: None.into(),
         }
     }
 
@@ -164,6 +167,21 @@ impl Rejoin {
         self.wall_clock_s.map_or_else(even, |read| read())
     }
 
+    /// The epoch of a history that the operator has begun by `term`, and of which the state has yet to hear.
+    pub fn unlogged_history(&self, term: u64) -> Option<u64> {
+        let logged = self.machine.progress().borrow().history_epoch;
+        let epoch = term / TERMS_PER_EPOCH;
+        // Such a vouch skips an epoch, so none has taken effect before that.
+        let is_vouched = self.loss_after.lock().is_some_and(|it| logged <= it && epoch > it + 1);
+        let ordered = self.roster.disk().history.map(|it| it.epoch()).filter(|&it| it > logged);
+        is_vouched.then_some(epoch).or(ordered)
+    }
+
+    /// Whether the history waits for the operator to reopen it, or will by the first command of `term`.
+    pub fn is_closed(&self, term: u64) -> bool {
+        self.unlogged_history(term).is_some() || self.machine.progress().borrow().is_closed
+    }
+
     pub fn obstacle(&self) -> Option<String> {
         match self.roster.is_superseded() {
             true => Some(SUPERSEDED.to_owned()),
@@ -208,7 +226,12 @@ impl Rejoin {
     /// party starts again.
     pub async fn vouch(&self, vouch: &Signed<Vouch>) -> io::Result<Report> {
         self.authenticate(vouch)?;
-        let Vouch { boot, accepts_loss, .. } = vouch.body;
+        let Vouch { boot, accepts_loss, known_epoch } = vouch.body;
+        // Any replica may lead next, so all are shown the vouch. One from an earlier history counts for nothing.
+        let is_current = known_epoch >= self.machine.progress().borrow().history_epoch;
+        if accepts_loss && (boot == self.boot || is_current) {
+            *self.loss_after.lock() = Some(self.last_on_disk().epoch());
+        }
         if boot != self.boot {
             return Err(io::Error::other("the operator spoke of an earlier run; try again"));
         }

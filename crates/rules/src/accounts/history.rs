@@ -13,16 +13,10 @@ use crate::{Rules, Store};
 /// in a grace, and mirrors and replicas need those to find out what has been undone.
 const ENDLESS_GRACE_MS: u64 = 1 << 62;
 
-/// Whether a new history begins where an entry of `epoch` follows one of the epoch `before`. Only a vouch that gives
-/// nothing up begins the very next epoch.
-pub fn begins_history(before: u64, epoch: u64) -> bool {
-    epoch.saturating_sub(before) > 1
-}
-
 impl<S: Store> Rules<S> {
-    /// The next entry is of `epoch`, and the last was of the epoch `before`.
-    pub fn enter_epoch(&mut self, before: u64, epoch: u64) {
-        if !begins_history(before, epoch) {
+    /// Begins a history in `epoch`, unless one has begun in that or a later one.
+    pub fn begin_history(&mut self, epoch: u64) {
+        if epoch <= self.history_epoch() {
             return;
         }
         let charter = &mut self.state.charter;
@@ -35,6 +29,11 @@ impl<S: Store> Rules<S> {
         if charter.window == Window::Open {
             charter.window = Window::Closed;
         }
+    }
+
+    /// The epoch in which this history began.
+    pub fn history_epoch(&self) -> u64 {
+        self.state.charter.epoch
     }
 
     /// Whether the history [waits for the operator](tollgate_protocol::Charter::is_closed).

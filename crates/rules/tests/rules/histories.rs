@@ -22,7 +22,7 @@ fn transfer(epoch: u64) -> Transaction {
 fn a_new_history_stands_still_and_takes_only_the_operators_acts_until_it_is_reopened() {
     let mut room = Harness::new();
     let answer = room.sell(&Run::lying(9, 20));
-    room.rules.enter_epoch(0, 2);
+    room.rules.begin_history(2);
     room.restart();
     let closed_at = room.rules.now();
     (0..10_000).for_each(|_| room.rules.tick(u64::MAX));
@@ -35,9 +35,10 @@ fn a_new_history_stands_still_and_takes_only_the_operators_acts_until_it_is_reop
     assert!(matches!(room.refusal(OPERATOR, &stale), Refusal::Malformed(_)));
 
     room.decide(Decision::Reopen { epoch: 2 });
+    room.rules.begin_history(2);
     room.challenge(WATCHER, answer);
     room.wait(1);
-    room.rules.enter_epoch(2, 4);
+    room.rules.begin_history(4);
     assert!(ask!(room, Charter).is_closed);
 }
 
@@ -48,7 +49,7 @@ fn nothing_that_was_signed_in_an_earlier_history_is_taken_in_a_new_one() {
     let appointment = Transaction::Decide { version: 7, decision };
     let order = room.order(task());
     let sale = |epoch| claim(Order { epoch, ..order.clone() }, &OUTPUT, &Run::honest());
-    room.rules.enter_epoch(5, 7);
+    room.rules.begin_history(7);
     room.decide(Decision::Reopen { epoch: 7 });
     for epoch in [0, 5, 6] {
         assert_eq!(room.refusal(SERVER, &sale(epoch)), Refusal::Expired);
@@ -57,12 +58,4 @@ fn nothing_that_was_signed_in_an_earlier_history_is_taken_in_a_new_one() {
     assert_eq!(room.refusal(OPERATOR, &appointment), Refusal::Repeated);
     room.must(SERVER, sale(7));
     room.must(USER, transfer(7));
-}
-
-#[test]
-fn a_vouch_that_gives_nothing_up_leaves_the_market_open_and_its_orders_good() {
-    let mut room = Harness::new();
-    room.rules.enter_epoch(0, 1);
-    room.sell(&Run::honest());
-    room.must(USER, transfer(0));
 }

@@ -53,7 +53,7 @@ fn a_redemption_burns_free_credits_once_and_is_listed_in_order() {
 #[test]
 fn a_new_history_closes_redemptions_until_a_decision_of_its_own_and_voids_those_signed_before() {
     let mut room = open();
-    room.rules.enter_epoch(0, 2);
+    room.rules.begin_history(2);
     room.decide(Decision::Reopen { epoch: 2 });
     assert_eq!(ask!(room, Charter).window, Window::Closed);
     assert_eq!(room.refusal(USER, &redeem(1, "a")), Refusal::NotRedeeming);
@@ -72,7 +72,7 @@ fn burning_again_takes_free_credits_as_they_come_and_never_more_than_was_paid() 
     let mut room = open();
     let answer = room.sell(&Run::honest());
     let collateral = room.answer(answer).collateral;
-    room.rules.enter_epoch(0, 2);
+    room.rules.begin_history(2);
     assert_eq!(room.refusal(WATCHER, &reburn(USER, 1, "a")), Refusal::Busy { retry_after_ms: 500 });
     let paid = [reburn(USER, 5, "a"), reburn(SERVER, STAKE.0, "a"), reburn(STRANGER, 9, "a")];
     for transaction in &paid {

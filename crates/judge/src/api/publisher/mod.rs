@@ -88,10 +88,8 @@ impl Publisher {
     /// Whether `reader` may have sealed evidence. It is asked for each part, so a removal holds in a stream that
     /// is open. None if the replica is stopping.
     async fn gives_evidence_to(&self, reader: Option<PartyKey>) -> Option<bool> {
-        // This read does not wait for a new history's first entry, as a query does.
-        let progress = *self.machine.progress().borrow();
-        if progress.is_closed_in(self.leadership.borrow().term) {
-            return Some(progress.is_public);
+        if self.rejoin.is_closed(self.leadership.borrow().term) {
+            return Some(self.machine.progress().borrow().is_public);
         }
         self.machine.with_rules(move |rules| rules.reads_all(reader)).await.ok()
     }
