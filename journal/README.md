@@ -105,6 +105,7 @@ and [rejoining](rejoining.md).
 | [where-the-time-goes](where-the-time-goes.md) | The storm on 60 machines, phase by phase, beside its limit |
 | [real-traffic](real-traffic.md) | The goals at realistic sizes and rates, with every run |
 | [real-fleet](real-fleet.md) | The whole target on separate machines, a region cut off, and a power cut: nothing lost, and the rate missed |
+| [proof-at-scale](proof-at-scale.md) | The target through faults, distance, lost power and an hour of time |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
 | [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |

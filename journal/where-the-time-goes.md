@@ -54,3 +54,23 @@ Every lie keeps its own game, so the counts are fixed: 400,000 challenges, 41,00
 | A disk | 28 MB | 0.03 s |
 
 They overlap, so the limit is the cheater's 0.33 s, with today's game code. The run took 6.4 times that.
+
+## The storm on one machine, at `b69dcee2`
+
+That is after bundles, lines and passive backups. `storm-brief` on a quiet 32-core EPYC with no IFMA, with `--untimed`. The watchers share a process. By turns, the p99 was 1.60, 1.42 and 1.39 s at `89623a48`, and 1.17, 1.01 and 1.10 s here. The table is of a fourth run, with the profiler on.
+
+| | Half | 90% | 99% | Last |
+|---|--:|--:|--:|--:|
+| Answers are overturned, s. **The limit is 0.3** | 0.87 | 1.08 | 1.15 | 1.21 |
+| Challenges are in, s | | | | 0.66 |
+| A batch of challenges, ms | 45 | 68 | 86 | 96 |
+| A batch of moves, ms | 24 | 41 | 57 | 69 |
+
+| Until 90% of the verdicts | Processor-seconds | Computing | Sending, files, other kernel | Idle | Waiting for what |
+|---|--:|--:|--:|--:|---|
+| The busiest replica | 1.65 | 57% | 7%, 2%, 11% | 24% | A core in 53% of polls, the disk in 10% |
+| The other four | 1.28 to 1.42 | 45 to 51% | 2 to 3%, 3%, 8 to 12% | 34 to 41% | A core in 14 to 39%, the disk in 8 to 20% |
+| The watchers, on 22 cores | 6.9 | 25% | 0%, 0%, 4% | 71% | The judge, for 99% of the time |
+| The cheater, on the same | 4.4 | 15% | 0%, 0%, 3% | 82% | The judge, for 98% |
+
+The last were last because they waited for the judge. Each replica's rules took 0.62 to 0.69 s of the 1.08, so that thread was to be given less to do.

@@ -1,0 +1,42 @@
+# Proof at scale
+
+**Current.** The runs that hold the target's rate, faults and distance against the promises. [real-fleet](real-fleet.md) has the run before these.
+
+## On one machine first
+
+A quiet 32-core EPYC, with two cores for a replica and `--untimed`. Each figure is from one run. Ours kept a history, and it held.
+
+| | `89623a48` | `0efbbdc5` |
+|---|--:|--:|
+| `two-lost-4000`: receipt p50 and p99, ms | 25; 267 | 18; 54 |
+| Its least pace; its busiest replica's cores | 0.76; 1.57 | 0.95; 1.13 |
+| `leader-lost-4000`: receipt p50 and p99, ms; least pace | | 19; 115; 0.96 |
+| `far-4000` and `far-latch` together | | Did not end in 300 s |
+| `regions` | | Did not end in 230 s |
+
+**The rig had three faults, and one of them flattered us.**
+
+- `longest_outage_s` left out a surge's claims. So it was 0.00 with the leader lost.
+- Every distant link ran through the driver, at three open files each. 4,000 clients need 60,000, and a relay stopped without a word at the first failure. With only 400 clients on busy cores, their handshakes starved the replicas' own links, and no claim was acknowledged at all. So `far-4000` had never run with its clients distant. A surge now has a relay process for each replica, and the replicas' links have threads of their own.
+- A party may have four pages of reads under way at each replica, and a read takes a round trip. So the driver read back 155 answers a second, and needed ten minutes for `far-4000`. The delay now ends before that.
+
+## The questions for separate machines
+
+1. **Regions.** With replicas two, two and one in three regions 150 ms apart, does the judge keep 2,300 claims a second from 4,000 connections, and its clock, while the leader's region is cut off? One machine's relays share its cores, and delay no packet by itself. Five replicas, a driver and one machine for a few parties answer it.
+2. **Power.** When all five lose power at that rate, is every acknowledged claim and token there afterwards? The token store now writes past the system's cache. One machine cannot lose unflushed writes. The same seven machines answer it.
+3. **The fleet.** Does the judge keep up with 2,300 real purchases a second from 4,000 server processes, 200 watchers that share nothing, and the storm, when its leader and then a follower are lost at the storm's height?
+
+The fleet's load, at 50 ms for an answer of `micro`:
+
+| | Cores needed | Given |
+|---|--:|--:|
+| The busiest server, with 11% of purchases | 13 | No machine has over 8 |
+| The same, with `server_zipf` 0.8 in place of 1 | 5.3 | 8 |
+| The next eleven | 17 | 48 |
+| The other 3,948, with their idle processes | 100 | 160 |
+| The storm's 40 | 11 | 40 |
+| 200 watchers' samples | 230 | 400 |
+| Their 400,000 checks of the storm's answers | 20,000 processor-seconds, which is 50 s of those 400 | |
+| Eight gateways and their users | About 25 | 64 |
+
+So `real-fleet` cannot hold unchanged on these machines, whatever the judge does. Most of an answer's cost is hashing and sampling 66,560 logits for each output token. The run changes `server_zipf`, which the judge hardly sees, and ends 60 s after the storm.
