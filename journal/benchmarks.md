@@ -387,7 +387,7 @@ dev profile, and the workloads at `4d6b11b`. A time is a median within its run, 
 In the storm the cheater and the one watcher share the GPU. The watcher has checked every answer before the challenges fall due, so the verdict time has the games and
 their replays, and not that check. In all it ran 2.1 to 2.2 replays an answer, and the cheater 0.55 besides its forging. Neither has room for most of the caches.
 
-The parties of a workload declare their GPU's speed. Of the shipped roles, [only a server with a standby does](../docs/sell-and-watch.md#gpus), and the others have a processor's deadlines and cap.
+The parties of a workload declare their GPU's speed. Of the shipped roles, [only a server with a standby does](../docs/models.md#gpus), and the others have a processor's deadlines and cap.
 
 ## Storms
 

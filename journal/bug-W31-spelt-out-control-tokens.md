@@ -29,7 +29,7 @@ These were read and not run again. None gives a buyer other text than was promis
 | Qwen's tokenizer composes 104 code points otherwise than `tokenizers` 0.23 | Both forms are the same text by Unicode's rules. The likely cause is that library's older tables |
 | Seven templates [render otherwise](tokenizers.md) than in `transformers` | The differences are in how tools are printed, and the gateway refuses tools |
 | A template is told that it is 1 January 2026 | Only if the request has no `date`. With the clock's date, a retry after midnight would be another purchase |
-| A prompt can saturate a format, or [make a score wrap](fitting.md#what-this-does-not-catch) | The right answer is that of the integer model, and every honest server gives it. Its distance from the floating-point model is [measured](../docs/sell-and-watch.md#models), and not promised. No prompt that wraps a score is known |
+| A prompt can saturate a format, or [make a score wrap](fitting.md#what-this-does-not-catch) | The right answer is that of the integer model, and every honest server gives it. Its distance from the floating-point model is [measured](../docs/models.md), and not promised. No prompt that wraps a score is known |
 
 ## An independent review
 

@@ -81,7 +81,7 @@ We have no peer's figures for the rest. The first two are three runs each, on a 
   Decoding on one thread is usually faster than Q8_0's. Q4_0 decodes SmolLM2 about as fast as we do, and 7B up to 1.8 times as fast. Committing to a run is 0.4 to 2.5% of it, and SmolLM2's
   [perplexity](fitting.md) is 0.46% above float32's.
 - **Structured output.** A [JSON schema or a regular expression](../docs/reference/api.md#structured-output) is part of the order, as are `top_k`, `min_p`, penalties and biases. A server that ignores one is overturned like any other liar.
-- **On a GPU.** [`--device cuda`](../docs/sell-and-watch.md#gpus) gives the same bits. An H200 replays a typical 7B answer, root included, in [31 ms](benchmarks.md#on-a-gpu). Its prefill is 0.86 times as fast as bf16 PyTorch, and its decode 0.95 to 1.2 times. No other GPU has been tried. The kernels have changed since they were timed, and have [passed their tests there](bug-X6-kernels-on-no-gpu.md).
+- **On a GPU.** [`--device cuda`](../docs/models.md#gpus) gives the same bits. An H200 replays a typical 7B answer, root included, in [31 ms](benchmarks.md#on-a-gpu). Its prefill is 0.86 times as fast as bf16 PyTorch, and its decode 0.95 to 1.2 times. No other GPU has been tried. The kernels have changed since they were timed, and have [passed their tests there](bug-X6-kernels-on-no-gpu.md).
 - **A cheater who does not cooperate.** In that storm, 99% of verdicts came within [61 s](reference-schedule.md#on-real-processes) if it went silent, and 127 s if it moved at the last moment. Those are six runs each, on 8 cores, where 99% of refunds took 0.5 to 2.1 s. On 32 cores they took [under 0.4 s](storm-third-pass.md), in one run of each.
 - **At 7B**, with seeded weights, a wrong answer was [overturned in 13 s](capacity.md). A storm of 64 long ones took [143 to 254 s](benchmarks.md#a-storm-at-7b) on 8 cores a side, without AMX. No real 7B model has been run.
 
