@@ -5,6 +5,7 @@
 
 mod check;
 mod load;
+mod load_relay;
 mod load_share;
 mod sim;
 
@@ -18,6 +19,9 @@ enum Rig {
     Load(load::Args),
     /// Play some of a workload's parties, for a `tollgate load` on any machine
     LoadShare(load_share::Args),
+    /// Delay the links to one replica, for `tollgate load --round-trip`
+    #[command(hide = true)]
+    LoadRelay(load_relay::Args),
     /// Hold a history of what clients sent and got back against each promise
     Check(check::Args),
 }
@@ -28,6 +32,7 @@ impl tollgate::Rigs for Rig {
             Self::Sim(args) => sim::execute(args, output),
             Self::Load(args) => load::execute(args, output),
             Self::LoadShare(args) => load_share::execute(args),
+            Self::LoadRelay(args) => load_relay::execute(args),
             Self::Check(args) => check::execute(args, output),
         }
     }

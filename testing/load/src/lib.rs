@@ -21,5 +21,5 @@ pub use floor::{Floor, floor};
 pub use history::BATCH_PATIENCE;
 pub use plan::{Share, Split};
 pub use share::{Replayed, ShareOptions, Solo, play};
-pub use site::{Cores, launch};
+pub use site::{Cores, delay, launch};
 pub use workload::Workload;

@@ -135,6 +135,7 @@ pub async fn drive(
         run.dismiss_shares().await;
         let mirror = OptionFuture::from(mirror.map(|_| run.hear_mirror(seen))).await;
         tasks.shutdown().await;
+        run.on_site(Site::end_delay);
         eprintln!("reading back every acknowledged answer");
         (mirror, run.read_back(&backlog).await)
     };

@@ -112,8 +112,8 @@ impl Run {
         let purchases = ordinary().map(whole).chain(missing.iter().copied());
         let contested = tally.purchases.values().filter(|it| tally.stubs.contains_key(&it.id));
         let contested = contested.filter(|it| !matches!(it.ticket, Ticket::Ordinary(_)));
-        let claims: Vec<_> =
-            contested.map(|it| receipt(tally, it)).chain(receipts.iter().copied()).collect();
+        let others = receipts.iter().chain(tally.surge_receipts.values()).copied();
+        let claims: Vec<_> = contested.map(|it| receipt(tally, it)).chain(others).collect();
         let (ms, fights) = (|wait: Wait| wait.seconds() * 1e3, || tally.fights.values());
 
         let shares = tally.spending();

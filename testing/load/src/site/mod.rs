@@ -13,7 +13,7 @@ use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::process::Command;
-use tollgate_devnet::{Layout, Ports, Role, Supervisor};
+use tollgate_devnet::{Layout, Node, Ports, Role, Supervisor};
 use tollgate_model_import::ModelName;
 use tollgate_protocol::{Economics, GameParams};
 use tollgate_wire::{Cluster, Founding, REPLICAS, ReplicaId};
@@ -21,6 +21,7 @@ use tollgate_wire::{Cluster, Founding, REPLICAS, ReplicaId};
 pub use self::cores::{Cores, Place};
 pub use self::launch::launch;
 use self::relay::Relays;
+pub use self::relay::delay;
 use crate::plan::Share;
 use crate::workload::Harm;
 
@@ -114,7 +115,7 @@ impl Site {
         for (replica, addresses) in Host::replicas().zip(&mut cluster.replicas) {
             let ends = [host, replica];
             let is_cuttable = ends.iter().any(|end| self.cuttable.contains(end));
-            if host != replica && (is_cuttable || self.relays.is_delaying()) {
+            if host != replica && (is_cuttable || !self.relays.round_trip().is_zero()) {
                 let address = match host {
                     Host::Replica(_) => &mut addresses.peers,
                     Host::Share(_) => &mut addresses.parties,
@@ -126,14 +127,29 @@ impl Site {
     }
 
     /// The cluster as the driver's own servers are to reach it: as distant as from any party, and never cut.
-    pub fn distant_view(&mut self) -> io::Result<Cluster> {
+    pub fn distant_view(&mut self) -> Result<Cluster> {
         let mut cluster = self.layout.cluster().clone();
-        if self.relays.is_delaying() {
-            for addresses in &mut cluster.replicas {
-                addresses.parties = self.relays.open(&[], addresses.parties.clone())?.to_string();
-            }
+        let round_trip = self.relays.round_trip();
+        if round_trip.is_zero() {
+            return Ok(cluster);
+        }
+        for (replica, addresses) in cluster.replicas.iter_mut().enumerate() {
+            let (name, listen) = (format!("relay-{replica}"), self.ports.take()?);
+            let argv = [self.program.display().to_string(), "load-relay".to_owned()];
+            let node = Node::new(&name, Role::Gateway, argv, self.layout.data(&name))
+                .flag("listen", listen)
+                .flag("to", &addresses.parties)
+                .flag("round-trip", format!("{}us", round_trip.as_micros()));
+            self.supervisor.start(node)?;
+            addresses.parties = listen.to_string();
         }
         Ok(cluster)
+    }
+
+    /// Takes the distance away. A party may have 20 reads of answers under way, so at 150 ms it would take
+    /// ten minutes to read back what a run has claimed in 40 s.
+    pub fn end_delay(&mut self) {
+        self.relays.end_delay();
     }
 
     /// Starts a share, and returns the relay in front of its servers if it needs one. With a `place`, it
