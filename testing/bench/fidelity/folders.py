@@ -60,12 +60,15 @@ GLM = {
 GPT_OSS = {"num_local_experts": 4, "num_experts_per_tok": 3, "sliding_window": 24, "intermediate_size": 96}
 FP8 = {"quant_method": "fp8", "activation_scheme": "dynamic", "weight_block_size": [32, 64]}
 VISION = {"hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1, "num_attention_heads": 1}
+QWEN_VISION = {"hidden_size": 32, "intermediate_size": 32, "depth": 1, "num_heads": 1, "out_hidden_size": 128}
+AXES = {"rope_type": "default", "rope_theta": 5000.0, "mrope_section": [6, 5, 5], "mrope_interleaved": True}
 CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "llama": ("llama", SIZES),
     "llama-3.1": ("llama", SIZES | {"rope_parameters": LLAMA_3, "tie_word_embeddings": True}),
     "mistral": ("mistral", SIZES),
     "qwen2": ("qwen2", SIZES),
     "qwen3-yarn": ("qwen3", SIZES | {"rope_parameters": YARN}),
+    "qwen3-vl": ("qwen3_vl", {"text_config": SIZES | {"rope_parameters": AXES}, "vision_config": QWEN_VISION}),
     "mixtral": ("mixtral", SIZES | {"num_local_experts": 4, "num_experts_per_tok": 3}),
     "qwen3-moe": ("qwen3_moe", SIZES | QWEN_EXPERTS),
     "granite": ("granite", SIZES | GRANITE),

@@ -11,11 +11,13 @@ use crate::gguf::metadata::{Metadata, Value};
 use crate::refusal::{Refusal, missing, out_of_range};
 
 /// Each `model_type`, and its name in GGUF.
-const FAMILIES: [(&str, &str); 13] = [
+const FAMILIES: [(&str, &str); 14] = [
     ("llama", "llama"),
     ("mistral", "llama"),
     ("qwen2", "qwen2"),
     ("qwen3", "qwen3"),
+    // Its RoPE has a position for each axis of an image. In text they are all the same, which is plain RoPE.
+    ("qwen3_vl_text", "qwen3"),
     ("gemma3_text", "gemma3"),
     ("ministral3", "mistral3"),
     ("mixtral", "llama"),
@@ -185,6 +187,9 @@ fn defaults(model_type: &str) -> Json {
         "mistral" => json!({"num_key_value_heads": 8, "sliding_window": 4096}),
         "qwen2" => json!({"use_sliding_window": false, "sliding_window": 4096}),
         "qwen3" => json!({"use_sliding_window": false, "sliding_window": 4096, "head_dim": 128}),
+        "qwen3_vl_text" => {
+            json!({"num_key_value_heads": 32, "head_dim": 128, "rope_theta": 500_000})
+        }
         "qwen3_moe" => {
             json!({"use_sliding_window": false, "sliding_window": 4096, "num_key_value_heads": 4})
         }
@@ -222,7 +227,7 @@ fn defaults(model_type: &str) -> Json {
 /// Refuses a model that other code runs than that of its `model_type` for generating text.
 fn check_class(file: &Json, kind: &str) -> Result<(), Refusal> {
     let outer = file["model_type"].as_str().unwrap_or(kind);
-    if ![kind, "gemma3", "mistral3"].contains(&outer) {
+    if ![kind, "gemma3", "mistral3", "qwen3_vl"].contains(&outer) {
         return Err(unsupported(format!("the architecture {outer:.64}")));
     }
     if !file["auto_map"]["AutoModelForCausalLM"].is_null() {

@@ -23,7 +23,7 @@ const MAX_HEADER_BYTES: u64 = 16 << 20;
 const MAX_SHARDS: usize = 1024;
 
 /// The parts of a multimodal model that text never passes through.
-const VISION: [&str; 2] = ["vision_tower.", "multi_modal_projector."];
+const VISION: [&str; 3] = ["vision_tower.", "visual.", "multi_modal_projector."];
 
 /// A model's files of weights, of which only the headers have been read.
 pub(crate) struct Shards(Vec<Shard>);

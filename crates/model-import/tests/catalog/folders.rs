@@ -74,6 +74,21 @@ fn a_multimodal_model_is_imported_as_its_language_model() {
 }
 
 #[test]
+fn the_text_model_inside_qwen3_vl_has_the_root_of_qwen3() {
+    let specimen = in_f32(of_family("qwen3", &HEAD_NORMS));
+    let axes =
+        json!({"rope_type": "default", "mrope_section": [4, 2, 2], "mrope_interleaved": true});
+    let mut saved =
+        Saved::of(&specimen, "qwen3_vl_text").with(CONFIG, json!({"rope_scaling": axes}));
+    saved.json.insert(CONFIG, json!({"model_type": "qwen3_vl", "text_config": saved.json[CONFIG]}));
+    let nested =
+        |(name, tensor): (String, _)| (name.replace("model.", "model.language_model."), tensor);
+    saved.tensors = saved.tensors.into_iter().map(nested).collect();
+    saved.tensors.insert("model.visual.pos_embed.weight".into(), (vec![1, 1], vec![0.0]));
+    assert_same_root(saved.on_disk(), &specimen);
+}
+
+#[test]
 fn llama_3s_stretch_slows_each_pair_as_its_formula_says() {
     let frequencies =
         |saved: Saved| saved.on_disk().model().unwrap().weights().frequencies(0)[..8].to_vec();
