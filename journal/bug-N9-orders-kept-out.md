@@ -19,6 +19,14 @@ A server whose speed has risen keeps a long or steered order out until a window 
 No server can mend that by itself. One declared speed sets the deadlines of all its answers, and the judge lowers none while any is pending. To sell an answer that it cannot replay at that speed would risk a forfeit.
 The judge would have to keep a speed for each answer, which was not tried.
 
+[A later check](twenty-first-check.md) met this on starved cores: steered orders of 400 tokens waited up to 242 s while short ones sold. That was not traced, and is put down to N9 from reading the code. With a window under a minute some answer is always about to settle, so the server says that it is full of other orders, and logs nothing.
+
+| Way out, none built | What it costs |
+|---|---|
+| The server stops selling until nothing is pending | One long order from anybody would stop it for a whole window |
+| It never declares more than its slowest work allows | It opens at a quarter of that rate already. It rises only because its load needs that, so this would cap its ordinary sales |
+| **A claim states a factor, a power of two, by which its server's moves are slower** | The sound one. The factor multiplies the answer's `worst_moves` for its server, the computing in `Effort`, and the time in `Quote`. The cap then still bounds every deadline, and fees and collateral pay for the delay. It changes the signed claim, the answer's row, and every caller of `Quote` |
+
 The 422 `order_too_large` also rests on the server's last measurement. If that alone is the reason, the judge cannot confirm it, so it can still come in mid-output.
 
 gateway `a_server_whose_speed_has_risen_takes_a_long_order_while_an_answer_is_pending` is expected to fail.

@@ -1,6 +1,6 @@
 # More families, with no new node
 
-**Current.** gpt-oss, GLM 4.5 and Granite's shared experts import from safetensors, as do checkpoints in FP8 and MXFP4. None has run with real weights: none was downloaded, since the hub had refused this machine Qwen and gpt-oss, and the others are large.
+**Current.** gpt-oss, GLM 4.5, Qwen3-VL's dense text models and Granite's shared experts import from safetensors, as do checkpoints in FP8 and MXFP4. None has run with real weights: none was downloaded, since the hub had refused this machine Qwen and gpt-oss, and the others are large.
 
 ## The problem
 
@@ -35,10 +35,35 @@ They take four bytes at the end of the shape, where earlier files have zeros. Th
 | GLM 4.5 | 0.021 | 0.031 |
 | gpt-oss in MXFP4 | 0.023 | 0.036 |
 | Qwen 3 in FP8 | 0.031 | 0.048 |
+| Qwen3-VL, given text | 0.033 | Not run |
 
 The script's limit of 0.06 was set for `+q8`, which it still runs. Twelve duels each on the seeded GLM and gpt-oss ended rightly.
 
-Qwen 3.5's pattern is held against `transformers` and llama.cpp's vectors. Three of those leave accents apart, where `transformers` joins them, and are passed over. That of o200k is held against Meta's program for Llama 4, and DeepSeek's against `tokenizers` on a copy of its file from a package.
+## How many import
+
+The list of the first 64 configurations was not kept. So the count was taken again, on the 89 files `config.json` in the package `aiconfigurator-core` 0.12.0. It counts those that pass the import's reading of that file. No tensor or tokenizer was there to be checked.
+
+| Build | Pass | Which |
+|---|--:|---|
+| `89623a48` | 12 | Qwen 3, Llama 3.1 and Mixtral |
+| With FP8 and gpt-oss | 17 | |
+| With Qwen3-VL | 22 | |
+
+Two more pass in each row and are not counted. They state their quantisation in another file, and their tensors should be refused. Most of the rest need latent, linear or state-space attention. Gemma 4 is 3 of the 89, Qwen3-VL's mixtures 2, and MiniMax M2 4.
+
+## gpt-oss's chat
+
+A turn of gpt-oss is several messages, each with a header that names a channel, and for a call the tool. Left alone, the names of channels read as its answer.
+
+| Option | Verdict |
+|---|---|
+| The prompt opens the final channel, and tools are text | The first version. The model never reasons, which it was trained to do. It stays for outputs that an automaton holds, since those can have no control token |
+| The prompt opens no channel, and the gateway reads every header | Not built. The judge's search for stop strings knows one opening and one closing of reasoning, so it would need a new format |
+| **The prompt opens the analysis channel, and the first `<\|message\|>` closes the reasoning** | Chosen. The second header then counts as reasoning for stop strings and for `reasoning_tokens`, with no change to the rules |
+
+The gateway respells each later message as the tags and calls that its parsers already read. It finds headers by control tokens, so no text can pass for one. Reasoning that led to a call goes back as that call's text, which the template puts in the analysis channel. The prompt is tested with OpenAI's real template, and the reader with written outputs. No real gpt-oss has produced one here.
+
+**Left over.** A stop string is also looked for in any third header, such as that of a call after a preamble. Reasoning that comes after the answer has begun is dropped.
 
 ## Mistakes
 
@@ -46,11 +71,12 @@ Naming a product's result in the VM's routine freed two registers one line earli
 
 ## What is left
 
-- **gpt-oss's chat.** The prompt opens its final channel, so it does not reason, and tools are given as text. To let it reason, open the analysis channel, treat `<|message|>` as the closing tag, and hide the header before that. A call's name is in that header.
 - **Gemma 4** has heads of 256 and 512 in one model, so the cache's rows and the routines need a shape for each kind of layer. Padding every head to 512 would double the cache, and no GPU kernel has that size.
 - **Capped logits** are not built, since only Gemma 2 and 4 use them, and both need more. The sigmoid's table would be off by up to 0.06 in a logit, so they need one with interpolation.
 - **MiniMax M2** needs only a norm across all heads. GGUF files of the new families need their keys and names.
 
-## Vectors that are left out
+## llama.cpp's vectors
 
-The test against llama.cpp's vectors skips three of Qwen 3.5's that are not in NFC, and does not hold `gpt-4o` or `deepseek-v3` to them. Recorded tokens stand in. Nobody else has confirmed that this is as strict.
+Qwen 3.5's pattern is held against `transformers` and against every one of llama.cpp's vectors. Three of those have loose accents, which llama.cpp leaves apart and the owners' tokenizer joins. They were skipped at first. Now each must match with only the joining left out, and the whole tokenizer must give the tokens of the joined text.
+
+llama.cpp 0.3.38 has no vectors for `gpt-4o`, `deepseek-v3` or `tekken`, and the test fails if it ever has. The pattern of o200k is held against Meta's program for Llama 4, and DeepSeek's against `tokenizers` on a copy of its file from a package.
