@@ -410,7 +410,8 @@ impl PlacedOrder {
             task,
             tariff,
             expires_at,
-            epoch: 0,
+            // A server would decline it for another reason in any later history.
+            epoch: u64::MAX,
             audit: false,
             shortened_by: 0,
             stop_seal: None,
