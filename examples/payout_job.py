@@ -5,10 +5,14 @@
 
 It runs the command with a redemption's id, credits and memo. The command must give the id to the bank as its
 idempotency key: if this job is killed just after a payment, it makes that call again. The memo is a stranger's text.
+
+If the command exits with 65, that redemption can never be paid, as with a bad account number. It is added to
+CURSOR.unpaid, and the job goes on. Any other failure stops the job, and the next run tries again.
 """
 
 import argparse
 import json
+import os
 import subprocess
 from pathlib import Path
 
@@ -26,7 +30,12 @@ def main() -> None:
     if last and (not redemptions or redemptions.pop(0)["id"] != last["id"]):
         raise SystemExit("redemptions.json lacks the last one that was paid; put back its latest copy")
     for due in redemptions:
-        subprocess.run([*args.pay, due["id"], str(due["credits"]), due["memo"]], check=True)
+        payment = subprocess.run([*args.pay, due["id"], str(due["credits"]), due["memo"]], check=False)
+        if payment.returncode == os.EX_DATAERR:
+            with Path(f"{args.cursor}.unpaid").open("a") as unpaid:
+                print(json.dumps(due), file=unpaid)
+        else:
+            payment.check_returncode()
         draft = args.cursor.with_suffix(".new")
         draft.write_text(json.dumps(due))
         draft.replace(args.cursor)

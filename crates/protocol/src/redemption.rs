@@ -57,8 +57,14 @@ impl Redemption {
         if self.amount == Credits::ZERO || self.amount > Credits::SUPPLY {
             return Err(Refusal::malformed("a redemption is of 1 to 2^62 credits"));
         }
-        if self.memo.trim().is_empty() || self.memo.len() > Self::MEMO_BYTES {
-            return Err(Refusal::malformed("a memo says where to pay, in at most 256 bytes"));
+        let memo = &self.memo;
+        if memo.trim().is_empty()
+            || memo.len() > Self::MEMO_BYTES
+            || memo.contains(char::is_control)
+        {
+            return Err(Refusal::malformed(
+                "a memo says where to pay, in one line of at most 256 bytes",
+            ));
         }
         Ok(())
     }
@@ -69,4 +75,13 @@ impl Redeemed {
     pub fn id(&self) -> Root {
         self.redemption.id(self.party)
     }
+}
+
+#[test]
+fn a_memo_is_one_short_line() {
+    let check = |memo: &str| {
+        Redemption { amount: Credits(1), reference: Reference::of("a"), memo: memo.into() }.check()
+    };
+    assert_eq!(check("Zoë, account 7"), Ok(()));
+    assert!([" ", "a\0b", "a\nb", &"a".repeat(257)].iter().all(|memo| check(memo).is_err()));
 }

@@ -20,7 +20,7 @@ fn run_payout_job(local: &Local) -> bool {
     let job = Command::new("python3")
         .arg(crate::source("examples/payout_job.py"))
         .args(["--tollgate", env!("CARGO_BIN_EXE_tollgate"), "--cursor", "cursor", "--"])
-        .args(["sh", "-c", r#"echo "$2 $3" >> bank"#, "pay"])
+        .args(["sh", "-c", r#"[ "$3" != nowhere ] || exit 65; echo "$2 $3" >> bank"#, "pay"])
         .env("TOLLGATE_DIR", local.dir)
         .current_dir(local.dir)
         .status();
@@ -43,10 +43,14 @@ fn a_seller_redeems_its_takings_and_is_paid_once() {
     let redeem = format!("redeem {price} --key {seller} --memo iban-1 --reference may");
     assert!(failure(&local, &redeem).contains("takes no redemptions"));
     local.json("operator redemptions --open");
+    let user = Layout::key_path(dir.path(), "user");
+    let unpayable = local.json(&format!("redeem 1 --key {} --memo nowhere", user.display()));
     for repeated in [false, true] {
         assert_eq!(local.json(&redeem)["repeated"], repeated);
         assert_eq!(pay_out(&local), format!("{price} iban-1\n"));
     }
+    let unpaid = fs::read(dir.path().join("cursor.unpaid")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&unpaid).unwrap()["id"], unpayable["id"]);
     assert_eq!(local.json(&format!("balance --key {seller}"))["sales"]["net_revenue"], price);
 }
 
