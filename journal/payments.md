@@ -48,4 +48,4 @@ Refusing claims at once would leave every run under way unpaid. Offers go at onc
 
 - Locked collateral counts as cover for a fine, though it may then be lost in games.
 - An answer does not say which edition was bought, so `tollgate answer` decodes it by the tokenizer of the model's own name.
-- The explorer shows neither editions nor transfers, and no workload of `tollgate load` transfers.
+- The explorer shows neither editions nor transfers.

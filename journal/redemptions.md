@@ -27,11 +27,14 @@ The first three were only reasoned.
 - **Burning again** takes balance and then free stake, and can be repeated for the rest. Locked credits stay.
 - **A shortfall** cannot be traced, so it keeps redemptions closed for everybody until it is made good or the operator accepts it by its amount. All other trade goes on.
 
+## What an independent test found
+
+One credit could stop every payout for good. A memo with a NUL killed the example job at each run, and so did any account number that the bank refused. A memo now has no control characters, and the job sets aside what can never be paid.
+
 ## Tests
 
-Three tests of the rules and their random play, two of real processes with the payout job, and the simulator's `each_transfer_and_payout_is_made_once_through_restarts_lost_replicas_and_restores`. There users, the honest server and the cheater redeem throughout, and half of the runs have a restore. The sum paid must equal the sum redeemed, and issued must equal held, burned and redeemed. One of the process tests is Ann and Bob's case. Each signed head covers the three sums, so a mirror checks them.
+Three tests of the rules and their random play, two of real processes with the payout job, and the simulator's `each_transfer_and_payout_is_made_once_through_restarts_lost_replicas_and_restores`. There users, the honest server and the cheater redeem throughout, and half of the runs have a restore. The sum paid must equal the sum redeemed, and issued must equal held, burned and redeemed. One of the process tests is Ann and Bob's case. Each signed head covers the three sums, so a mirror checks them. With `payments_per_s`, the users of `tollgate load` transfer and redeem through its faults, and the history check holds each balance and the sum redeemed to what they were told.
 
 ## What is left
 
 - Each listing reads every redemption and rewrites the file. It needs a cursor before there are 100,000.
-- The history check has the new sum, but no workload of `tollgate load` redeems.

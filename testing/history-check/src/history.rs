@@ -6,8 +6,8 @@ use std::io::{self, BufRead};
 use rayon::prelude::*;
 
 use crate::line::{
-    Account, Batch, Contest, EventBatch, Fault, Line, Name, Overview, Probe, Purchase, Read,
-    Receipt, Role, Run, Sale,
+    Account, Batch, Contest, EventBatch, Fault, Line, Name, Overview, Payment, Probe, Purchase,
+    Read, Receipt, Role, Run, Sale,
 };
 use crate::time::{LogTime, Micros, Span};
 
@@ -62,6 +62,7 @@ pub struct Log {
     pub backlog: Vec<Receipt>,
     pub overviews: Vec<Overview>,
     pub accounts: Vec<Account>,
+    pub payments: Vec<Payment>,
     /// The most by which each client's clock was out.
     pub clock_errors_us: BTreeMap<String, Micros>,
     run: Option<Run>,
@@ -129,6 +130,7 @@ impl Log {
             Line::Backlog { receipt } => self.backlog.push(receipt),
             Line::Overview(overview) => self.overviews.push(overview),
             Line::Account(account) => self.accounts.push(account),
+            Line::Payment(payment) => self.payments.push(payment),
             Line::Other => {}
         }
     }

@@ -231,9 +231,12 @@ fn every_promise_holds_while_tokens_are_pruned_and_replicas_come_back_on_any_dis
         { "at_s": 15, "do": "wipe", "on": "leader", "for_s": 0.5 },
     ]);
     // One more than the history has lines for.
-    let mut load = bench.load(&smoke_with(json!({ "backlog": 10_001, "faults": faults })));
+    let changes = json!({ "backlog": 10_001, "faults": faults, "payments_per_s": 10 });
+    let mut load = bench.load(&smoke_with(changes));
     let said = bench.succeed(load.args(["--retention", "100ms"]));
     assert!(said.contains("10001 answers have outlasted their tokens"), "{said}");
+    let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
+    assert!(history.contains(r#""kind":"payment""#));
 }
 
 #[test]

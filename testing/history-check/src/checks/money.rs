@@ -40,6 +40,14 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
     if sum(|it| it.total_issued) == issued {
         let holds = held + burned == issued;
         require!(finding, holds, "{issued} credits were issued, {held} held and {burned} burned");
+        let redemptions = evidence.log.payments.iter().filter(|it| it.to.is_none());
+        let told: u128 = redemptions.map(|it| u128::from(it.credits)).sum();
+        let redeemed = u128::from(totals.redeemed);
+        require!(
+            finding,
+            told == redeemed,
+            "{redeemed} credits were redeemed, and users were told of {told}"
+        );
     }
     if totals.paid.checked_add(totals.overturned) == Some(totals.claimed) && totals.open_games == 0
     {
@@ -155,6 +163,7 @@ fn most_volunteers_pay(dossier: &Dossier, last: &View) -> u64 {
 
 /// A user is charged once for each answer that stands, unless a challenger has bought it, and for no
 /// other. One who contradicts an answer with no game or audit in play gets what is not burned of its collateral.
+/// Each payment counts once.
 pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     let (run, log) = (&evidence.history.run, &evidence.log);
     let (mut owed, mut read) = (BTreeMap::<_, i128>::new(), BTreeSet::new());
@@ -175,6 +184,10 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
             _ if view.refunded_by.is_some() => 0,
             _ => view.receipt.price.into(),
         };
+    }
+    for payment in &log.payments {
+        *owed.entry(payment.from).or_default() += i128::from(payment.credits);
+        payment.to.inspect(|&to| *owed.entry(to).or_default() -= i128::from(payment.credits));
     }
     // A purchase that failed may have been claimed all the same, if the judge has claims to spare.
     let is_all = evidence.has_read_every_answer();

@@ -120,6 +120,14 @@ pub struct Overview {
     pub redeemed: u64,
 }
 
+/// A transfer, or with no `to` a redemption, that its sender was told had been made.
+#[derive(Deserialize)]
+pub struct Payment {
+    pub from: Name,
+    pub to: Option<Name>,
+    pub credits: u64,
+}
+
 #[derive(Deserialize)]
 pub struct Account {
     pub key: Name,

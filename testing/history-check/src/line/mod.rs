@@ -86,6 +86,7 @@ pub enum Line {
         user: Name,
     },
     Purchase(Purchase),
+    Payment(Payment),
     Batch(Batch),
     Read(Read),
     #[serde(rename = "bulletin")]

@@ -140,3 +140,15 @@ fn a_final_answer_is_refunded_by_its_server_only_if_it_was_misdelivered() {
     refunded(json!(null), price).breaks("refunds");
     contradicted(json!("output")).breaks("refunds");
 }
+
+#[test]
+fn a_payment_that_its_sender_was_told_of_and_the_ledger_lacks_is_caught() {
+    let (user, server) = (field(read("overturned"), "/user"), field(read("overturned"), "/server"));
+    let with_payment = |to: &Value| {
+        let mut history = History::real();
+        history.0.insert(1, json!({ "kind": "payment", "from": user, "to": to, "credits": 1 }));
+        history
+    };
+    with_payment(&Value::Null).breaks("conservation");
+    with_payment(&server).breaks("refunds");
+}

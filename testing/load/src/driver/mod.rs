@@ -12,6 +12,7 @@ mod hub;
 mod mirror;
 mod monitor;
 mod options;
+mod payments;
 mod phases;
 mod prepare;
 mod readback;
@@ -293,7 +294,12 @@ impl Run {
                 self.until(|tally| tally.done_buying == self.split.users.get()).await;
                 Ok(())
             };
-            tokio::try_join!(self.make_faults(zero), self.surge(zero), parties)?;
+            tokio::try_join!(
+                self.make_faults(zero),
+                self.surge(zero),
+                self.make_payments(zero),
+                parties
+            )?;
             self.tally.lock().last_wait = Some("audits and settlements to end".to_owned());
             self.until_audits_end().await;
             let last = self.tally.lock().last_answer();

@@ -60,6 +60,10 @@ pub struct Workload {
     // See journal/second-check.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) surge: Option<Surge>,
+    // Payments let the history check hold transfers and redemptions to the ledger. They are off by default, since
+    // they open the market's redemptions. Add some to a workload with faults. See journal/redemptions.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) payments_per_s: Option<std::num::NonZeroU32>,
 }
 
 /// A span, or a time counted from time 0.
