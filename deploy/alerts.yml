@@ -127,6 +127,14 @@ groups:
           summary: The judge has no leader, so nothing can be sold
           action: Run `tollgate operator status`.
 
+      - alert: MarketClosed
+        expr: max by (job) (tollgate_judge_closed * tollgate_judge_leading) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A new history waits for the operator, so nothing can be sold
+          action: Run `tollgate operator reopen`.
+
       - alert: ReplicaRejoining
         expr: tollgate_judge_rejoining == 1
         for: 5m

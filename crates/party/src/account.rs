@@ -229,7 +229,10 @@ async fn read(client: &Client, party: PartyKey, part: Part, min_stake: Credits) 
     })
 }
 
-/// No party is ready without the judge.
+/// No party is ready without a judge that has its rules.
 pub fn readiness(client: &Client) -> Result<(), String> {
+    if let Some(advice) = tollgate_wire::other_release() {
+        return Err(advice.to_owned());
+    }
     client.is_ready().then_some(()).ok_or_else(|| "no judge".to_owned())
 }

@@ -16,8 +16,7 @@ use tollgate_model_import::Catalog;
 use tollgate_protocol::{GameParams, Query, Reply};
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{
-    Backoff, Dial, Directory, FileError, Jitter, MirrorUrl, OTHER_RELEASE, Pace, REPLICAS,
-    ReplicaId, mistakes_tickets,
+    Backoff, Dial, Directory, FileError, Jitter, MirrorUrl, Pace, REPLICAS, ReplicaId,
 };
 
 /// A client stays connected to one replica. To know that it could turn to the others, a party
@@ -32,8 +31,6 @@ const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
 const VISIT_TRIPS: u32 = 3;
 /// Long enough for a connection and a read on a slow link.
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often a party that hears no replica asks whether their release is the cause.
-const RELEASE_PAUSE: Duration = Duration::from_secs(5);
 
 /// The cluster in `file`. Replicas' new addresses are remembered in the cache, which every role and
 /// command has, and in the role's `data` if it has that, so that either may be emptied.
@@ -141,7 +138,6 @@ pub fn publish(probes: &Probes, client: &Client, directory: &Directory) {
     });
     let (visits, reached) = watch::channel([None; REPLICAS]);
     tokio::spawn(visit_all(client.clone(), directory.clone(), visits));
-    tokio::spawn(log_other_releases(client.clone(), directory.clone()));
     tokio::spawn(log_changes(reached.clone()));
     probes.gauge("replicas_reached", "Replicas that kept up when last visited", move || {
         reached.borrow().iter().filter(|&&it| it == Some(true)).count() as f64
@@ -213,21 +209,6 @@ fn around(pause: Duration) -> Duration {
 fn revisits() -> Backoff {
     let seed = u64::from_le_bytes(tollgate_wire::random());
     Backoff::new(FIRST_REVISIT, SLOWEST_REVISIT).with_jitter(seed)
-}
-
-/// Says so, once for each outage, if `client` hears no replica because they cannot read its tickets.
-async fn log_other_releases(client: Client, directory: Directory) {
-    let mut is_logged = false;
-    for replica in (0..REPLICAS).cycle() {
-        sleep(around(RELEASE_PAUSE)).await;
-        let address = directory.cluster().replicas.swap_remove(replica).parties;
-        if client.is_ready() {
-            is_logged = false;
-        } else if !is_logged && mistakes_tickets(&address).await {
-            tracing::error!("cannot use replica {replica}, at {address}: {OTHER_RELEASE}");
-            is_logged = true;
-        }
-    }
 }
 
 async fn log_changes(mut visits: watch::Receiver<Reached>) {

@@ -5,7 +5,8 @@
 //! over this process's own last word. It names the very next version, so nothing can come in between.
 //!
 //! The newest process, by its number from the log, decides on the standby. An older one names its own again
-//! only once the newest has gone.
+//! only once the newest has gone. It cannot tell that from a hang, so it still takes its listing back. But it is
+//! *superseded*, and says that it is not ready, for as long as the newest does the same.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,6 +27,8 @@ const RETRY: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
 /// A process that has not taken its listing back for this long has gone.
 const GONE_AFTER: Duration = BETWEEN_LOOKS.saturating_mul(2);
+/// Each of two processes looks once in a round, so this is a round with some slack.
+const SUPERSEDED_FOR: Duration = BETWEEN_LOOKS.saturating_mul(3);
 
 /// What a process told the judge as it started.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +53,17 @@ pub(crate) struct Listing {
     /// That of this process's last offer, or of its confinement.
     pub version: u64,
     pub is_withdrawn: Arc<AtomicBool>,
+    pub supersession: Arc<Supersession>,
+}
+
+/// When a newer process that had not stopped was last found to have taken the listing.
+#[derive(Default)]
+pub(crate) struct Supersession(Mutex<Option<Instant>>);
+
+impl Supersession {
+    pub fn lasts(&self) -> bool {
+        self.0.lock().is_some_and(|at| at.elapsed() < SUPERSEDED_FOR)
+    }
 }
 
 impl Listing {
@@ -116,6 +130,12 @@ impl Listing {
             if version != self.version {
                 was_displaced = true;
                 self.contested_at = Instant::now();
+            }
+            let Processes { started, stopped } = account.processes;
+            if stopped >= started || self.confinement.is_none_or(|it| it.process >= started) {
+                *self.supersession.0.lock() = None;
+            } else if version != self.version {
+                *self.supersession.0.lock() = Some(Instant::now());
             }
             self.restore_standby(&account).await?;
             let offer = Some(Box::new(self.offer.clone()));

@@ -16,7 +16,7 @@ use crate::capacity::Capacity;
 use crate::claimant::Claimant;
 use crate::config::{Config, OpenError};
 use crate::estimate::Estimate;
-use crate::listing::{Confinement, Listing};
+use crate::listing::{Confinement, Listing, Supersession};
 use crate::queue::Queue;
 use crate::tariffs::Tariffs;
 
@@ -51,6 +51,7 @@ pub(crate) struct OpenProvider {
     pub least_move: Work,
     pub queue: Queue,
     pub is_withdrawn: Arc<AtomicBool>,
+    pub supersession: Arc<Supersession>,
     renewals: JoinHandle<()>,
 }
 
@@ -115,7 +116,9 @@ impl Provider {
             |it: &&Offer| it.model == offer.model && client.now() < view.offer_expires_at;
         let replaced = view.offer.as_ref().filter(is_listed).map(|it| it.tariff);
         let tariffs = Arc::new(Mutex::new(Tariffs::new(self.tariff, replaced)));
+        let supersession = Arc::<Supersession>::default();
         let mut listing = Listing {
+            supersession: supersession.clone(),
             tariffs: tariffs.clone(),
             party: party.clone(),
             offer,
@@ -146,6 +149,7 @@ impl Provider {
             least_move,
             queue: Queue::new(config.limits.queued),
             is_withdrawn,
+            supersession,
             renewals,
         })
     }

@@ -142,6 +142,11 @@ impl Server {
         self.0.providers.values().any(|it| it.is_withdrawn.load(Relaxed))
     }
 
+    /// Whether a newer process with one of its keys keeps taking that key's listing.
+    pub fn is_superseded(&self) -> bool {
+        self.0.providers.values().any(|it| it.supersession.lasts())
+    }
+
     /// Has every provider list this `tariff`. Sales under way keep theirs.
     pub fn reprice(&self, tariff: Tariff) {
         self.0.providers.values().for_each(|it| _ = it.wanted.send_replace(tariff));

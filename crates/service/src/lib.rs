@@ -163,3 +163,6 @@ fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     socket.set_nonblocking(true)?;
     Ok(socket)
 }
+
+/// The version of this release, which every crate of the workspace shares.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

@@ -15,7 +15,8 @@ use futures::future::{BoxFuture, join_all};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::{Metric, Registry};
 
 type Counter = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -40,14 +41,12 @@ struct Parts {
 impl Default for Probes {
     fn default() -> Self {
         let readiness = Box::new(|| Err("starting".to_owned()));
+        let mut registry = Registry::with_prefix("tollgate");
+        let build = Family::<_, Gauge>::default();
+        build.get_or_create(&[("version", crate::RELEASE)]).set(1);
+        registry.register("build_info", "The release that it runs", build);
         Self(Arc::new(
-            Parts {
-                readiness,
-                registry: Registry::with_prefix("tollgate"),
-                counters: BTreeMap::new(),
-                refreshes: Vec::new(),
-            }
-            .into(),
+            Parts { readiness, registry, counters: BTreeMap::new(), refreshes: Vec::new() }.into(),
         ))
     }
 }

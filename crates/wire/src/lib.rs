@@ -61,10 +61,11 @@ pub use service::{
     Edge, MAX_QUERIES, MAX_REQUEST_BYTES, PING_INTERVAL, PING_TIMEOUT, REQUESTS, http2_server,
     server, service,
 };
-pub use socket::{OTHER_RELEASE, mistakes_tickets, peer_channel};
+pub use socket::{OTHER_RELEASE, peer_channel};
 pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
 pub use tls::provider as tls_provider;
 pub use tollgate_protocol::REPLICAS;
+pub use version::other_release;
 
 mod proto {
     pub use crate::encoded::EncodedEventBatch as Bulletin;

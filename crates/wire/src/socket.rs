@@ -13,9 +13,9 @@ use bytes::{Buf, Bytes};
 use futures::future::{BoxFuture, select_all};
 use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -25,7 +25,6 @@ use tonic::transport::{Channel, Endpoint, Uri};
 
 use crate::cluster::tls_name;
 use crate::padding::{Echo, PADDED_HTTP2, Padded, Received};
-use crate::ticket::MARK;
 use crate::{Cluster, LINE_PROTOCOL, ReplicaId, ReplicaSecrets, STREAM_WINDOW_BYTES, TicketKey};
 
 /// So much more than one stream's that a feed which nobody reads can never hold up the others.
@@ -148,24 +147,6 @@ fn explain(error: io::Error, has_ticket: bool) -> io::Error {
     }
 }
 
-/// Whether the door at `address` takes a signed ticket for TLS, as [an earlier release's](OTHER_RELEASE) does.
-///
-/// Such a door's alert is mostly lost, for it hangs up before its socket is ready to write. So this
-/// sends a ticket's first byte, and only later enough for a TLS header. It shows no key.
-pub async fn mistakes_tickets(address: &str) -> bool {
-    const PAUSE: Duration = Duration::from_millis(500);
-    const DECODE_ERROR: [u8; 7] = [21, 3, 3, 0, 2, 2, 50];
-    let ask = async {
-        let mut stream = TcpStream::connect(address).await.ok()?;
-        stream.write_all(&[MARK]).await.ok()?;
-        sleep(PAUSE).await;
-        stream.write_all(&[0; 4]).await.ok()?;
-        let mut reply = [0; 7];
-        stream.read_exact(&mut reply).await.ok().map(|_| reply)
-    };
-    timeout(4 * PAUSE, ask).await == Ok(Some(DECODE_ERROR))
-}
-
 /// What comes of whichever attempt ends first.
 fn first_attempt<T: 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
     attempt: impl Fn() -> F,
@@ -266,6 +247,8 @@ impl AsyncWrite for Socket {
 #[cfg(all(test, target_os = "linux"))]
 #[tokio::test]
 async fn a_partys_socket_counts_what_arrives_and_gives_up_on_what_is_never_acknowledged() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, received) = (port.local_addr().unwrap().to_string(), Received::default());
     let mut socket = Socket::open(address.into(), 0, None, Some(received.clone())).await.unwrap();

@@ -56,51 +56,20 @@ impl Received {
         payloads: PayloadList,
         rules_version: u32,
     ) -> Result<Self, Refusal> {
-        let signed = Batch::decode(batch).map_err(|refusal| match refusal {
-            // Its claims had another encoding.
-            Refusal::Malformed(_) if rules_version < FIRST_VERSION_OF_THE_GAME => outdated(),
-            Refusal::Malformed(why) if rules_version < RULES_VERSION => {
-                Refusal::Malformed(format!(
-                    "{why}; the judge's rules are version {RULES_VERSION}, so upgrade this program"
-                ))
-            }
-            refusal => refusal,
-        })?;
-        check_version(&signed.body, rules_version)?;
+        if rules_version != RULES_VERSION {
+            let advice = match rules_version < RULES_VERSION {
+                true => "upgrade this program",
+                false => "run the judge's release",
+            };
+            let why = format!("the judge's rules are version {RULES_VERSION}; {advice}");
+            return Err(Refusal::Malformed(why));
+        }
+        let signed = Batch::decode(batch)?;
         let is_claim = |transaction: &&Transaction| matches!(transaction, Transaction::Claim(_));
         let payloads = payloads.split(signed.body.transactions.iter().filter(is_claim).count());
         let unmatched = || Refusal::malformed("a batch needs exactly one payload for each claim");
         Ok(Self { signed, payloads: payloads.ok_or_else(unmatched)? })
     }
-}
-
-/// A sender with earlier rules than these cannot make a move.
-const FIRST_VERSION_OF_THE_GAME: u32 = 38;
-/// A sender with earlier rules than these cannot send a step proof or a contradiction.
-const FIRST_VERSION_OF_SEALS: u32 = 40;
-
-/// Keeps a sender from staking anything on a game that it could not play. It may still withdraw.
-fn check_version(batch: &Batch, rules_version: u32) -> Result<(), Refusal> {
-    let needed_version = |transaction: &Transaction| match transaction {
-        Transaction::Claim(_) | Transaction::Offer { offer: Some(_), .. } => {
-            FIRST_VERSION_OF_THE_GAME
-        }
-        Transaction::Challenge { .. }
-        | Transaction::ChallengeMany { .. }
-        | Transaction::ChallengeAgain { .. }
-        | Transaction::Seat { is_taken: true, .. } => FIRST_VERSION_OF_SEALS,
-        _ => 0,
-    };
-    if batch.transactions.iter().any(|transaction| rules_version < needed_version(transaction)) {
-        return Err(outdated());
-    }
-    Ok(())
-}
-
-fn outdated() -> Refusal {
-    Refusal::malformed(
-        "the judge runs a later release, whose game this program cannot play; upgrade this program",
-    )
 }
 
 /// Refuses a batch whose transactions are all about answers that are already settled. Verdicts are

@@ -52,6 +52,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
     let mut body = json!({
         "cluster": replica.machine.genesis.cluster,
         "format": crate::OUR_FORMAT,
+        "version": tollgate_service::RELEASE,
         "replica": replica.id,
         "boot": format!("{:016x}", replica.host.boot.0),
         "history": replica.roster.disk().history.map(|it| it.id.to_string()),

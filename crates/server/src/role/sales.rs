@@ -309,6 +309,12 @@ impl Meters {
                 let why = "this key has changed model, or withdrawn its offer";
                 return Err(format!("defending, but not selling: {why}"));
             }
+            if server.is_superseded() {
+                return Err(
+                    "a newer process sells under this key; stop one, or give each its own key"
+                        .to_owned(),
+                );
+            }
             account.readiness()
         });
         meters

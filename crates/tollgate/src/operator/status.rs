@@ -54,6 +54,8 @@ pub struct Status {
     cluster: Option<ClusterId>,
     /// Nor do they say this.
     format: Option<u64>,
+    /// Nor this. They all call themselves 0.1.0.
+    version: Option<String>,
     /// Which founding, restore or salvage its disk goes on from. An empty disk has none.
     history: Option<String>,
     role: String,
@@ -195,15 +197,20 @@ impl fmt::Display for Occupant {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let width = self.replicas.iter().map(|replica| replica.address.len()).max().unwrap_or(0);
-        write!(f, "replica  {:width$}  role         term     applied  log time", "address")?;
+        write!(
+            f,
+            "replica  {:width$}  release  role         term     applied  log time",
+            "address"
+        )?;
         for Replica { replica, address, status, .. } in &self.replicas {
             write!(f, "\n{replica:<7}  {address:width$}  ")?;
-            let Some(Status { role, term, applied, log_time_ms, .. }) = status else {
+            let Some(Status { version, role, term, applied, log_time_ms, .. }) = status else {
                 write!(f, "unreachable")?;
                 continue;
             };
             let log_time = humantime::format_duration(Duration::from_secs(log_time_ms / 1000));
-            write!(f, "{role:11}  {term:4}  {applied:10}  {log_time}")?;
+            let version = version.as_deref().unwrap_or("0.1.0");
+            write!(f, "{version:7}  {role:11}  {term:4}  {applied:10}  {log_time}")?;
         }
         for Replica { replica, status, occupant, .. } in &self.replicas {
             if let Some(occupant) = occupant {

@@ -4,13 +4,12 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{fs, thread};
+use std::thread;
 
 use serde_json::{Value, json};
-use tollgate_devnet::{Node, Role};
-use tollgate_wire::{Dial, Founding, Opening, mistakes_tickets, new_identity, write_key};
+use tollgate_wire::{Dial, Opening, new_identity};
 
-use crate::judges::{ALL, Disk, Judges, PROGRAM};
+use crate::judges::{ALL, Disk, Judges};
 use crate::until;
 
 /// TLS's alert `decode_error`, with which a door that knows no signed tickets answers one.
@@ -62,7 +61,6 @@ fn old_status(address: &str, status: Value) {
 async fn all_that_meet_a_judge_of_an_earlier_release_say_so_and_none_weakens_its_ticket() {
     let mut judges = Judges::start().await;
     assert!(!judges.operate(&["vouch", "0"]).unwrap_err().contains("release"));
-    assert!(!mistakes_tickets(&judges.cluster().replicas[0].parties).await);
     judges.kill(&ALL);
     let seen = Arc::new(Seen::default());
     for (replica, at) in judges.cluster().replicas.iter().enumerate().skip(1) {
@@ -79,25 +77,7 @@ async fn all_that_meet_a_judge_of_an_earlier_release_say_so_and_none_weakens_its
 
     let party = judges.cluster().as_party(&new_identity());
     assert!(party.dial(2).await.is_err());
-    // From here on a watcher also visits the replicas, which it always does as a stranger.
     assert!(!seen.no_ticket.load(Relaxed));
-
-    let (dir, data) = (judges.layout.dir().to_owned(), judges.layout.data("watcher"));
-    write_key(&dir.join("watcher.key"), &new_identity()).unwrap();
-    let (argv, http) = (vec![PROGRAM.into(), "watcher".into()], judges.ports.take_run(1).unwrap());
-    let name = "watcher".to_owned();
-    let url = format!("http://{http}");
-    let watcher = Node { name, role: Role::Watcher, pid: 0, argv, data: data.clone(), http: url }
-        .flag("cluster", Founding::cluster_path(&dir).display())
-        .flag("key", dir.join("watcher.key").display())
-        .flag("data", data.display())
-        .flag("http", http)
-        .flag("model", "tiny");
-    judges.supervisor.start(watcher).unwrap();
-    let log = judges.supervisor.log("watcher");
-    let says_so = async || fs::read_to_string(&log).ok()?.contains("earlier release").then_some(());
-    until("the watcher to say why it cannot connect", says_so).await;
-    judges.supervisor.kill("watcher").unwrap();
 
     judges.boot(0, Disk::Empty);
     let advice = until("the replica to say why it waits", async || {

@@ -136,3 +136,16 @@ fn the_first_scrape_after_a_quiet_spell_shows_the_account_as_it_is() {
     quiet_spell();
     assert_eq!(level(&local, "server-0", "pending_answers"), 1.0);
 }
+
+#[test]
+fn the_program_the_status_and_every_roles_metrics_name_the_release() {
+    let (dir, release) = (tempfile::tempdir().unwrap(), env!("CARGO_PKG_VERSION"));
+    let local = Local::up(dir.path(), "--servers 1 --watchers 1");
+    let printed = |command| String::from_utf8(local.run(command).stdout).unwrap();
+    assert_eq!(printed("--version"), format!("tollgate {release}\n"));
+    assert_eq!(printed("operator status").matches(&format!("  {release}  ")).count(), 5);
+    for node in &local.roster.nodes {
+        let line = format!("tollgate_build_info{{version=\"{release}\"}} 1");
+        assert!(metrics(&local, &node.name).contains(&line), "{}", node.name);
+    }
+}

@@ -93,6 +93,21 @@ async fn a_server_takes_back_its_standby_and_its_speed_with_its_listing() {
     test_market.until("it had its standby and its speed", is_back).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_live_servers_with_one_key_the_older_is_superseded_until_the_newer_has_stopped() {
+    let (test_market, _) = test_market().await;
+    let (older, _outbox) = open(&test_market, confine(&test_market, None).await).await;
+    assert!(!older.is_superseded());
+    let (newer, _outbox) = open(&test_market, confine(&test_market, None).await).await;
+    test_market.until("the older had given way", async || older.is_superseded()).await;
+    wait_for_renewals(&test_market).await;
+    assert!(!newer.is_superseded());
+
+    drop(newer);
+    test_market.server.stop_process().await;
+    test_market.until("the older was alone", async || !older.is_superseded()).await;
+}
+
 const NEW: Option<PartyKey> = Some(PartyKey([7; 32]));
 const OLD: Option<PartyKey> = Some(PartyKey([8; 32]));
 

@@ -98,22 +98,30 @@ async fn a_refused_claims_payload_counts_against_the_quota_and_an_accepted_ones_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_party_of_an_earlier_release_may_withdraw_and_is_told_to_upgrade_before_it_risks_anything()
- {
+async fn a_party_of_another_release_is_refused_and_told_what_to_run() {
     let bench = Bench::new().await;
     let ([leader, ..], server) = (bench.roles(), bench.server.identity());
-    let submit = async |transactions| {
+    let submit = async |rules_version, transactions| {
         let batch = encode(&server.sign_batch(genesis().cluster, Batch { transactions })).into();
-        let submission = Submission { rules_version: 0, ..Submission::new(0, None, batch) };
+        let submission = Submission { rules_version, ..Submission::new(0, None, batch) };
         let mut acks =
             leader.replica.as_party(server.key()).submit(stream::iter([submission]).boxed());
         acks.next().await.unwrap().response
     };
-    for risky in [bench.claim(0), vec![Transaction::challenge(AnswerNo(0))]] {
-        let Response::Refused(refusal) = submit(risky).await else { panic!("it was taken") };
-        assert!(refusal.to_string().ends_with("upgrade this program"), "{refusal}");
+    let ours = tollgate_protocol::RULES_VERSION;
+    for (version, advice) in [
+        (0, "upgrade this program"),
+        (ours - 1, "upgrade this program"),
+        (ours + 1, "judge's release"),
+    ] {
+        for risky in [bench.claim(0), vec![Transaction::challenge(AnswerNo(0))]] {
+            let Response::Refused(refusal) = submit(version, risky).await else {
+                panic!("it was taken")
+            };
+            assert!(refusal.to_string().ends_with(advice), "{refusal}");
+        }
     }
-    let withdrawn = submit(vec![Transaction::Offer { version: 9, offer: None }]).await;
+    let withdrawn = submit(ours, vec![Transaction::Offer { version: 9, offer: None }]).await;
     assert_eq!(withdrawn, Response::Outcomes(vec![Ok(Effect::Accepted)]));
 }
 
