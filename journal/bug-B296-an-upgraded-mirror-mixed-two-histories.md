@@ -1,4 +1,6 @@
-# B296: an upgraded mirror mixed two histories (partly open)
+# B296: an upgraded mirror mixed two histories
+
+Closed. The last section is current.
 
 **Found by** an independent test of the operator's tools.
 
@@ -12,12 +14,16 @@
 
 **Limit.** A restore that undid no claim, or after which the same purchase got that number, is not noticed. The manual says what is checked.
 
-**Test.** archive `a_snapshot_of_a_log_that_lacks_its_last_answer_stops_it_and_changes_no_answer` failed without it.
-
 ## What an independent test of the fix found
 
 The mirror noticed nothing until the new log was as long as the old, which is a day for a nightly backup. It was ready meanwhile, and showed undone answers. The archive now also compares the last answer of a state that is behind it, whenever that state has a new one. So it stops at the first sale after the restore. That costs a read of the archive for each entry with a claim, while a restarted mirror catches up.
-archive `a_snapshot_of_a_shorter_log_with_other_answers_stops_it` shows it.
 
-**Still open.** Until that sale, the explorer shows the undone answers. `a_snapshot_of_a_shorter_log_with_no_new_answer_stops_it` is expected to fail.
-The mirror also exits at each start, where any other restore leaves it running as `stopped`.
+Until that sale, the explorer still showed the undone answers.
+
+## Removing the case
+
+No comparison can tell a shorter log with no new answer from a restart. So a mirror's archive now goes on only with the backup, whose heads show that it continues the verified log. With `--new-archive` the old archive is converted into a folder of its own, and the mirror begins another. The comparison and its three tests are gone.
+
+**Cost.** An old mirror that has run beside the new judge has its history in two archives.
+
+**Test.** upgrade `a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can`.

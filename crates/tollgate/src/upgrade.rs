@@ -22,9 +22,13 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     old_binary: Option<PathBuf>,
 
-    /// Where that backup is, or is to be put. A mirror can do without it [default: upgrade-to-N/judge.backup in --data, or else in --dir]
+    /// Where that backup is, or is to be put. [default: upgrade-to-N/judge.backup in --data, or else in --dir]
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
+
+    /// Upgrade a mirror with no backup. Its archive is converted into DATA/archive-until-N, and it begins a new one
+    #[arg(long, requires = "data", conflicts_with_all = ["backup", "secrets"])]
+    new_archive: bool,
 
     /// Upgrade only this data directory, of one replica or one mirror on this host
     #[arg(long, value_name = "DIR")]
@@ -80,6 +84,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         dir,
         old_binary,
         backup,
+        new_archive,
         data,
         secrets,
         bind,
@@ -125,6 +130,9 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     }
     if accept_loss {
         upgrade = upgrade.accept_loss();
+    }
+    if new_archive {
+        upgrade = upgrade.new_archive();
     }
     if close_windows {
         upgrade = upgrade.close_windows();
@@ -172,7 +180,8 @@ impl fmt::Display for Outcome {
             )?,
             None => writeln!(
                 f,
-                "The mirror keeps its archive, and will take a snapshot from the judge."
+                "The mirror begins a new archive, from a snapshot of the judge. `tollgate explorer --mirror` shows \
+                 the old one, in the folder archive-until-N."
             )?,
         }
         write!(f, "When all is well, the old files can be deleted:")?;

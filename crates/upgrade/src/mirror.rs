@@ -2,6 +2,9 @@
 //!
 //! The new state is the backup's. So the entries between the mirror's last and the backup's are a gap in
 //! its archive, which it fills from the state as it does after any snapshot.
+//!
+//! With no backup, nothing shows that the judge still has the archive's history, and a restore would have given its
+//! answers' numbers to others. So the archive is then converted into a folder of its own, and a new one begins.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -57,7 +60,7 @@ pub struct OldMirror<'a> {
 impl OldMirror<'_> {
     /// Whether this file or folder is one that the upgrade replaces.
     pub fn is_replaced(&self, name: &str) -> bool {
-        ["state", "log", FINDINGS].contains(&name)
+        ["state", "log", FINDINGS, &self.earlier_archive()].contains(&name)
             || ["base", "stretch", "archive.sqlite"].iter().any(|start| name.starts_with(start))
     }
 
@@ -118,12 +121,21 @@ impl OldMirror<'_> {
         if let Some(status) = self.findings()? {
             status.save(&folder)?;
         }
+        let Some(conversion) = conversion else {
+            let apart = draft.join(self.earlier_archive());
+            fs::create_dir(&apart)?;
+            return Ok(tollgate_archive::convert(self.data, &apart, genesis)?);
+        };
         tollgate_archive::convert(self.data, draft, genesis)?;
-        let Some(conversion) = conversion else { return Ok(()) };
         let head = conversion.head();
         let last_index = self.last_signed_head()?.map_or(0, |it| it.index);
         let skipped = self.base()?.skipped + (head.index - last_index);
         Ok(tollgate_mirror::install_upgrade(&folder, head, skipped, conversion.rows()?)?)
+    }
+
+    /// Each upgrade has a name of its own for it, so that none replaces the last one's.
+    fn earlier_archive(&self) -> String {
+        format!("archive-until-{}", self.format)
     }
 
     fn findings(&self) -> anyhow::Result<Option<Status>> {

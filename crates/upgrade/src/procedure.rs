@@ -53,6 +53,8 @@ pub struct Upgrade {
     /// Whether the old judge may be salvaged.
     accepts_loss: bool,
     closes_windows: bool,
+    /// Whether a mirror may do without a backup.
+    begins_archive: bool,
     _lock: File,
     _ports: Option<Ports>,
 }
@@ -116,6 +118,7 @@ impl Upgrade {
             operator_key: Founding::operator_path(dir),
             accepts_loss: false,
             closes_windows: false,
+            begins_archive: false,
             _lock: market_lock,
             _ports: Some(ports),
         })
@@ -144,6 +147,7 @@ impl Upgrade {
             operator_key: Founding::operator_path(dir),
             accepts_loss: false,
             closes_windows: false,
+            begins_archive: false,
             _lock: data_lock,
             _ports: None,
         })
@@ -162,6 +166,12 @@ impl Upgrade {
     /// Pays for the oldest release's pending answers, though their windows are open.
     pub fn close_windows(self) -> Self {
         Self { closes_windows: true, ..self }
+    }
+
+    /// Lets a mirror do without a backup. Its archive is set apart, and it begins a new one.
+    #[must_use]
+    pub fn new_archive(self) -> Self {
+        Self { begins_archive: true, ..self }
     }
 
     /// Does the upgrade, or the rest of one that was cut short. Returns none if nothing is left to do.
@@ -188,6 +198,11 @@ impl Upgrade {
         }
 
         if let ([mirror], [], None) = (&due[..], &self.replicas[..], backup) {
+            ensure!(
+                self.begins_archive,
+                "a mirror needs the judge's backup, to show that the judge still has what its archive \
+                 holds. Name that with --backup, or else add --new-archive"
+            );
             let _lock = about(mirror, mirror.lock_old_state())?;
             about(mirror, mirror.seal("no-backup").and_then(|()| self.convert(mirror, None)))?;
             return Ok(Some(Report { backup: None, old_files: vec![mirror.old_files()] }));
@@ -337,7 +352,7 @@ impl Upgrade {
     fn advice_on_loss(&self) -> &'static str {
         if self.replicas.is_empty() {
             "Name the file that the replicas have converted. If this is that file, as when the old \
-             mirror has run beside the new judge, leave --backup out"
+             mirror has run beside the new judge, give --new-archive in its place"
         } else {
             "Use the file that this upgrade has taken, on the host of replica 0. If the old judge has \
              run since then, run `tollgate upgrade --undo` on every host, and begin again. If \

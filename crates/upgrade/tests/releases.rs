@@ -260,9 +260,17 @@ fn a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can(
         let mirror = fixture.path("market/data/mirror-0");
         let upgrade = Upgrade::of_host(&fixture.path("market"), &mirror, None).unwrap();
         let refusal = upgrade.run(None, Some(&fixture.path("earlier.backup"))).err().unwrap();
-        assert!(refusal.to_string().contains("leave --backup out"), "{refusal}");
-        upgrade.run(None, None).unwrap().unwrap();
-        assert!(mirror.join("archive.sqlite").exists());
+        assert!(refusal.to_string().contains("--new-archive"), "{refusal}");
+        assert!(upgrade.run(None, None).err().unwrap().to_string().contains("--new-archive"));
+        upgrade.new_archive().run(None, None).unwrap().unwrap();
+        assert!(!mirror.join("archive.sqlite").exists(), "it could mix two histories");
+        let mut entries = mirror.read_dir().unwrap().flatten();
+        let apart =
+            entries.find(|it| it.file_name().to_string_lossy().starts_with("archive-until-"));
+        assert!(
+            tollgate_archive::Archive::open(&apart.unwrap().path()).unwrap().head.counts.claimed
+                > 0
+        );
     }
 }
 

@@ -1,8 +1,8 @@
 //! Answers and their tokens.
 
-use rusqlite::{OptionalExtension, Row};
+use rusqlite::Row;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Credits, Lengths, LogTime, Manifest, PartyKey, Receipt, Status,
+    AnswerNo, AnswerRef, Credits, Lengths, LogTime, Manifest, PartyKey, Receipt, Status,
 };
 
 use super::{Archive, party};
@@ -128,13 +128,6 @@ impl Archive {
                 output: unpack(row.get_ref(2)?.as_blob()?),
             })
         })
-    }
-
-    /// Its row is not checked, so that damage to it keeps no mirror from starting.
-    pub(crate) fn last_answer_below(&self, below: u64) -> Result<Option<(AnswerNo, AnswerId)>> {
-        let select = "SELECT number, id FROM answers WHERE number < ? ORDER BY number DESC";
-        let read = |row: &Row| Ok((AnswerNo(number(row, 0)?), AnswerId(row.get(1)?)));
-        Ok(self.db.query_row(select, [integer(below)], read).optional()?)
     }
 
     pub(crate) fn first_pending(&self) -> Result<Option<u64>> {

@@ -244,14 +244,6 @@ impl Script {
         script
     }
 
-    /// So many right answers, none of which is in any other script.
-    pub fn with_other_answers(count: usize) -> Self {
-        let mut script = Self::empty(Harness::with(SETTINGS, 6));
-        (0..99).for_each(|_| _ = script.room.order(task()));
-        (0..count).for_each(|_| script.sell(&Run::honest()));
-        script
-    }
-
     /// One challenged answer, whose tokens every replica then loses.
     pub fn with_a_void() -> Self {
         let (mut script, answer) = Self::challenged(&Run::honest());

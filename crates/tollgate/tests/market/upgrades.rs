@@ -381,7 +381,7 @@ fn an_upgraded_mirror_stops_if_the_judge_is_restored_from_an_earlier_backup() {
 }
 
 #[test]
-fn an_old_backup_restores_a_judge_and_an_old_mirror_that_has_no_backup_keeps_its_history() {
+fn an_old_backup_restores_a_judge_and_upgrades_an_old_mirror_which_keeps_its_history() {
     let fixture = Fixture::unpack("4071d756");
     let dir = fixture.path("market");
     for replica in 0..5 {
@@ -391,6 +391,7 @@ fn an_old_backup_restores_a_judge_and_an_old_mirror_that_has_no_backup_keeps_its
     restore.arg(fixture.path("last.backup")).arg("--data").arg(dir.join("data/judge-0"));
     assert!(restore.status().unwrap().success());
     let mut mirror = tollgate(&dir, "upgrade");
+    mirror.arg("--backup").arg(fixture.path("last.backup"));
     assert!(mirror.arg("--data").arg(dir.join("data/mirror-0")).status().unwrap().success());
 
     let local = Local::up(&dir, "--cheater-play prompt");
