@@ -169,6 +169,7 @@ and [rejoining](rejoining.md).
 | [the-books](the-books.md) | One flushed record for each order, which only the judge closes; and [what that costs](cost-of-the-durable-books.md) |
 | [payments](payments.md) | References, issuers, transfers that free nothing at risk, and several names for one model |
 | [redemptions](redemptions.md) | Paying credits out, and a restore that pays nothing twice |
+| [releases](releases.md) | A version for each release, and which parties are not ready |
 | [closed-histories](closed-histories.md) | A restored market waits for its operator, and nothing that was signed before is taken |
 | [cached-prefixes](cached-prefixes.md) | A discount that only the server states, and keeping a conversation on its server with no memory |
 | [first-token-flushes](first-token-flushes.md) | Two flushes in place of four; the time is not yet measured |
@@ -600,7 +601,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B298](bug-B298-a-closed-stream-paid-as-one-token.md) | A closed stream whose server is cut off was paid for as one token | No |
 | [B263](bug-B263-a-barred-seat-reads-new-audits.md) | A barred reader's seat reads prompts that were sold after its removal | No |
 | [B297](bug-B297-the-old-judge-inherited-bind.md) | An upgrade's old judge inherited the variable that opens it to parties | No |
-| [B296](bug-B296-an-upgraded-mirror-mixed-two-histories.md) | An upgraded mirror mixed two histories | [Yes](../KNOWN_ISSUES.md) |
+| [B296](bug-B296-an-upgraded-mirror-mixed-two-histories.md) | An upgraded mirror mixed two histories | No |
 | [B295](bug-B295-one-overturned-choice-stranded-the-rest.md) | One overturned choice stranded the others, which were paid for | No |
 | [B294](bug-B294-a-server-exited-at-a-restore.md) | A server exited at a restore that undid its account | No |
 | [B293](bug-B293-voided-collateral-shown-as-lost.md) | The explorer showed a voided answer's collateral as lost | No |

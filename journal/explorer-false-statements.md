@@ -23,3 +23,7 @@ Current.
 | **Heartbeats** | Chosen. A mirror already hears them. They have each replica's log time, and the leader's now names the cause of a pause |
 
 The reason is one replica's word, and decides nothing. The page shows it only if it is a name that it knows.
+
+## A lie that shows
+
+The cheaters of `up` and `demo` changed one number in a run, and gave the right words in 24 of 29 tries. Two other lies were tried on SmolLM2, with eight short questions and 24 tokens each. Coarser weights changed the words in 2, and another token in the prompt in 7. So a new local market's cheaters use `input`. One that is resumed keeps its lie, since its cheater must defend what is pending.

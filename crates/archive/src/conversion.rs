@@ -96,11 +96,11 @@ fn copy_row(
         // It counts the old file's.
         (("singles", _), [Value::Text(name), _]) if name == "checkpoints" => return Ok(()),
         (("singles", _), [Value::Text(name), Value::Blob(head)]) if name == "head" => {
-            let Head { frontiers, publications, clock_stop, .. } = Head::default();
+            let Head { frontiers, publications, clock_stop, treasury, .. } = Head::default();
             if source.1 != FORMAT_7 {
                 head.extend(encode(&(frontiers, publications)));
             }
-            head.extend(encode(&clock_stop));
+            head.extend(encode(&(clock_stop, treasury)));
         }
         ((_, FORMAT_7), _) => {}
         (("games", _), game) => return copy_game(db, game),

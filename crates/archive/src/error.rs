@@ -25,12 +25,6 @@ pub enum Error {
          copy of games that the judge has pruned"
     )]
     Foreign,
-    /// Its last answer is not the judge's answer of that number.
-    #[error(
-        "the archive has answers that the judge has undone, as by a restore. Move this mirror's \
-         directory aside, keep it as their record, and start on an empty one"
-    )]
-    OtherHistory,
     /// An earlier write has failed, for this reason.
     #[error("{1}")]
     Stopped(std::io::ErrorKind, String),
@@ -53,7 +47,7 @@ impl Error {
             },
             Self::Io(error) => error.kind(),
             Self::Stopped(kind, _) => *kind,
-            Self::Absent | Self::Damaged | Self::Foreign | Self::OtherHistory => ErrorKind::Other,
+            Self::Absent | Self::Damaged | Self::Foreign => ErrorKind::Other,
         }
     }
 }

@@ -33,6 +33,6 @@ pub use crate::read::search::Found;
 pub use crate::records::{
     Account, Answer, Assertion, Audit, Branch, ClockStop, Commitment, Deviation, EarlierGame,
     Earnings, Ending, FetchedProofs, Game, GameId, Gap, Head, Party, Pick, Proof, Round, Seats,
-    Signature, Tokens, Turn, Unchecked, WithheldProof,
+    Signature, Tokens, Treasury, Turn, Unchecked, WithheldProof,
 };
 pub use crate::write::{Batch, Flush, Recorder, State};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AssertionNo, AuditStatus, By, Counts, Credits, Fingerprint, Funds,
-    HistoryRound, Interval, Lengths, LogTime, Offer, OutputKey, PartyKey, Receipt, Record, Root,
-    Seal, Sealed, Side, Speed, Status, Task, Token, Transcript, Verdict,
+    AccountView, AnswerNo, AssertionNo, AuditStatus, By, Counts, Credits, Economics, Fingerprint,
+    Funds, HistoryRound, Interval, Lengths, LogTime, Offer, OutputKey, PartyKey, Receipt, Record,
+    Redeemed, Root, Seal, Sealed, Side, Speed, Status, Task, Token, Transcript, Verdict,
 };
 use tollgate_vm::{Image, MAX_STOP_TOKENS};
 
@@ -38,6 +38,27 @@ pub struct Head {
     pub publications: u64,
     /// Set while the replicas say that log time stands still.
     pub clock_stop: Option<ClockStop>,
+    /// None until this release has first written it.
+    pub treasury: Option<Treasury>,
+}
+
+/// The market's terms, and where its credits have gone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Treasury {
+    /// The terms in force.
+    pub terms: Economics,
+    /// All credits ever issued.
+    pub issued: Credits,
+    /// The part of those that has been burned.
+    pub burned: Credits,
+    /// The part that has been redeemed.
+    pub redeemed: Credits,
+    /// Whether redemptions are taken.
+    pub is_redeeming: bool,
+    /// How many have been.
+    pub redemptions: u64,
+    /// The last few of those, oldest first.
+    pub latest: Vec<Redeemed>,
 }
 
 /// Log time stands still, though the judge has a leader.

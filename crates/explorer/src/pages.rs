@@ -18,13 +18,14 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 
 /// Every page is this one, whose script draws what the path names.
 const SHELL: Html<&str> = Html(include_str!("../web/index.html"));
-const PAGES: [&str; 9] = [
+const PAGES: [&str; 10] = [
     "/",
     "/answers",
     "/answers/{answer}",
     "/answers/{answer}/games/{challenger}",
     "/parties",
     "/parties/{key}",
+    "/credits",
     "/mirror",
     "/playground",
     "/search",
@@ -39,7 +40,8 @@ macro_rules! files {
 const FILES: &[(&str, &str, &str)] = &files! {
     "text/javascript": "main.js", "dom.js", "live.js", "words.js", "chart.js", "funnel.js",
         "market.js", "answer.js", "game.js", "parties.js", "playground.js", "lists.js",
-        "party.js", "mirror.js", "search.js", "gateway.js", "text.js", "proof.js";
+        "party.js", "mirror.js", "search.js", "gateway.js", "text.js", "proof.js",
+        "credits.js", "publish.js";
     "text/css": "base.css", "parts.css", "game.css";
     "image/svg+xml": "icon.svg";
 };

@@ -4,6 +4,7 @@ import { card, facts, h, notice, show, table } from "./dom.js";
 import { pager, place } from "./lists.js";
 import { follow } from "./live.js";
 import { proofOffer } from "./proof.js";
+import { publishOffer } from "./publish.js";
 import { followText, hasExpired } from "./text.js";
 import {
   auditPill,
@@ -27,8 +28,8 @@ const NEIGHBOURS = 13;
 
 export function answerPage(main, name) {
   const [top, texts, rest] = [h("div.stack"), h("div.stack"), h("div.stack")];
-  const proof = h("div.stack");
-  main.append(top, texts, proof, rest);
+  const [publishing, proof] = [h("div.stack"), h("div.stack")];
+  main.append(top, texts, publishing, proof, rest);
   let [answer, text, rightCard, right] = [];
   const drawTexts = () => {
     if (text && answer.status === "overturned" && !rightCard) beginRightText();
@@ -36,6 +37,8 @@ export function answerPage(main, name) {
   };
   const onText = (latest) => {
     text = latest;
+    // Only its buyer is given a transcript.
+    if (text.transcript && !answer.is_public) publishOffer(answer, publishing);
     if (rightCard === offerToRunAgain) beginRightText();
     drawTexts();
     return true;
@@ -62,6 +65,7 @@ export function answerPage(main, name) {
     const title = h("div.title", heading, status(answer), auditPill(answer, "audit "), visibility);
     show(top, title, standing(answer), gapNote(answer), uncheckedNote(answer), choicesNote(answer));
     show(rest, games(answer), h("div.columns", receipt(answer), checks(answer)));
+    if (answer.is_public || hasExpired(answer)) publishing.remove();
     if (hasNewReaders) proofOffer(answer, proof);
     if (hasNewReaders) followText(answer, onText, (...parts) => text || show(texts, parts));
     const isOver = answer.status !== "pending" && !answer.is_uncopied;

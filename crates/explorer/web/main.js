@@ -1,6 +1,7 @@
 // Draws the page that the path names.
 
 import { answerPage } from "./answer.js";
+import { creditsPage } from "./credits.js";
 import { notice } from "./dom.js";
 import { gamePage } from "./game.js";
 import { answersPage } from "./lists.js";
@@ -18,6 +19,7 @@ const PAGES = [
   [/^\/answers\/([^/]+)\/games\/([^/]+)$/, gamePage],
   [/^\/parties$/, partiesPage],
   [/^\/parties\/([^/]+)$/, partyPage],
+  [/^\/credits$/, creditsPage],
   [/^\/mirror$/, mirrorPage],
   [/^\/playground$/, playgroundPage],
   [/^\/search$/, searchPage],

@@ -113,9 +113,12 @@ function funds({ balance, escrowed, stake, locked, issued }) {
     ["Free stake", stake],
     ["At risk", locked],
     ["Issued to it", issued],
-    ["Gain since", balance + escrowed + stake + locked - issued],
+    ["Change since", balance + escrowed + stake + locked - issued],
   ];
-  return card("Credits", null, facts(pairs.map(([name, amount]) => [name, count(amount)])));
+  const note = `At risk are the collateral of pending answers, the bonds of games and seats, and the price of final
+    answers until their retention ends. The change counts transfers and redemptions too.`;
+  const listed = facts(pairs.map(([name, amount]) => [name, count(amount)]));
+  return card("Credits", null, listed, h("p.aside.note", note));
 }
 
 const GAMES = [

@@ -44,14 +44,16 @@ function open(main, gateway, servers) {
   const begin = async (purchase) => {
     const box = h("div.stack");
     result.replaceChildren(box);
-    form.elements.send.disabled = true;
+    // A button that is disabled would lose the focus.
+    form.elements.send.ariaDisabled = "true";
     if (!purchase.isOver) await buy(box, gateway, purchase);
-    form.elements.send.disabled = false;
+    form.elements.send.ariaDisabled = "false";
     showOutcome(box, purchase, () => begin({ ...purchase, isOver: false, failure: null }));
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const { key, server, prompt, limit } = form.elements;
+    const { key, server, prompt, limit, send } = form.elements;
+    if (send.ariaDisabled === "true") return;
     keepApiKey(key.value);
     const order = {
       model: servers.find((row) => row.key === server.value).model,
@@ -73,7 +75,14 @@ function open(main, gateway, servers) {
   return true;
 }
 
-const keep = (purchase) => sessionStorage.setItem(PURCHASE_SLOT, JSON.stringify(purchase));
+/** A purchase that is too large for the tab's storage is made all the same, but a reload forgets it. */
+function keep(purchase) {
+  try {
+    sessionStorage.setItem(PURCHASE_SLOT, JSON.stringify(purchase));
+  } catch {
+    sessionStorage.removeItem(PURCHASE_SLOT);
+  }
+}
 
 function fillIn(form, order) {
   const { server, prompt, limit } = form.elements;
@@ -181,7 +190,8 @@ async function* chunks(response) {
 function pursue(fate, completion) {
   const file = URL.createObjectURL(new Blob([JSON.stringify(completion, null, 2)]));
   const [top, right, rest] = [h("div.stack"), h("div"), h("div")];
-  fate.append(top, right, rest);
+  const verdict = h("p.unseen", { role: "status" });
+  fate.append(top, verdict, right, rest);
   const unseen = completion.receipt
     ? "Waiting for the mirror to verify it."
     : "The mirror has seen no claim for it yet. Nothing is charged without one.";
@@ -195,6 +205,7 @@ function pursue(fate, completion) {
     );
     const title = h("div.title", h("h2", name), status(answer), completion.receipt && save);
     show(top, title, standing(answer));
+    show(verdict, `The answer is ${answer.status}.`);
     show(rest, games(answer));
     const runAgain = ({ transcript }) => {
       followRightText(answer, transcript, (card) => show(right, card()));

@@ -17,7 +17,7 @@ pub struct Args {
     #[command(flatten)]
     server: server::Args,
     /// What is wrong with its answers: first, last, anywhere, weights, input, output or stop
-    #[arg(long, default_value = "anywhere", value_parser = |name: &str| named(&Lie::ALL, name))]
+    #[arg(long, default_value = "anywhere", value_parser = lie, overrides_with = "lie")]
     lie: Lie,
     /// How it defends them: prompt, last_moment, silent, garbage or scatter. With volunteer_throw,
     /// volunteer_last_moment and so on, it falls silent and its accomplice plays so in its place. With
@@ -61,6 +61,11 @@ pub fn execute(Args { mut server, lie, play, accomplice_key }: Args) -> anyhow::
     // A request that names no server should hardly ever come here.
     server.prices.markup = 2;
     server::run(server, Arc::new(Cheater { plot: Plot { lie, play }, accomplice }))
+}
+
+/// The lie that `name` stands for on the command line.
+pub fn lie(name: &str) -> Result<Lie, &'static str> {
+    named(&Lie::ALL, name)
 }
 
 /// The play that `name` stands for on the command line.

@@ -44,7 +44,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         let tour = Tour { local: &local, place, output };
         let (honest, cheater) = (tour.buy(Role::Server)?, tour.buy(Role::Cheater)?);
         if honest.text == cheater.text {
-            say(output, "\nThe cheater changed one number in its run, too little to change a word this time.");
+            say(output, "\nThe cheater's run was wrong, but has changed no word this time.");
         }
         let (cheater, honest) = (tour.fall(cheater.id).await?, tour.stand(honest.id).await?);
 

@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use tollgate_protocol::{AnswerNo, AnswerRef, Event, Genesis, LogTime, Manifest, Staffing, Status};
+use tollgate_protocol::{AnswerNo, Event, Genesis, LogTime, Manifest, Staffing, Status};
 
 pub use self::changes::Batch;
 use self::changes::{Changes, Fact};
 pub use self::state::State;
 pub use self::writer::Flush;
 use self::writer::Writer;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::read::Archive;
 use crate::records::{
     Account, ClockStop, Deviation, FetchedProofs, Gap, Head, Seats, Signature, Tokens,
@@ -48,8 +48,6 @@ pub struct Recorder {
     head: Head,
     /// Whether the state is as of [`Head::last_entry`]. After a restart it is older for a while.
     is_current: bool,
-    /// The bound of the last comparison of its answers with such a state's.
-    compared_below: Option<u64>,
     /// Whether the last flush may have left changed accounts for the next.
     has_accounts_left: bool,
     models: Vec<Manifest>,
@@ -76,7 +74,6 @@ impl Recorder {
             advanced_at: Instant::now(),
             head: Head { clock_stop: None, ..head },
             is_current: false,
-            compared_below: None,
             has_accounts_left: false,
             models: Vec::new(),
             touched: BTreeMap::new(),
@@ -104,8 +101,7 @@ impl Recorder {
     /// Says that `state` is as of entry `index`, because it has been opened or taken from a snapshot.
     /// If the archive ends before that, it has a [`Gap`], and later flushes copy what the state has.
     pub fn resume(&mut self, index: u64, state: &mut dyn State) -> Result<()> {
-        (self.is_current, self.compared_below) = (false, None);
-        self.catch_up(index, state)?;
+        self.is_current = index >= self.head.last_entry;
         if index > self.head.last_entry {
             // What is touched but not yet written is read from the new state, like the rest.
             self.writer.latest().wait()?;
@@ -133,7 +129,7 @@ impl Recorder {
         events: &[Event],
         state: &mut dyn State,
     ) -> Result<()> {
-        self.catch_up(index, state)?;
+        self.is_current = index >= self.head.last_entry;
         let now = state.now();
         if index > self.head.last_entry {
             if now > self.head.now {
@@ -149,39 +145,6 @@ impl Recorder {
             || self.fact_bytes >= FLUSH_BYTES
             || instant.elapsed() >= Duration::from_millis(FLUSH_INTERVAL_MS);
         if is_due { self.flush(state).map(drop) } else { Ok(()) }
-    }
-
-    /// Notes whether `state` has got as far as the archive, and fails if it is on its way by another log.
-    /// A mirror that was upgraded with no backup has nothing else by which to tell.
-    fn catch_up(&mut self, index: u64, state: &dyn State) -> Result<()> {
-        let has_caught_up = index >= self.head.last_entry;
-        if !self.is_current {
-            let below =
-                if has_caught_up { u64::MAX } else { state::overview(state).counts.claimed };
-            let is_due = self.compared_below.replace(below) != Some(below);
-            if is_due && !self.has_last_answer_below(below, state)? {
-                let finding = Error::OtherHistory.to_string();
-                self.compared_below = None;
-                self.deviation(Deviation { finding, has_stopped: true })?.wait()?;
-                return Err(Error::OtherHistory);
-            }
-        }
-        self.is_current = has_caught_up;
-        Ok(())
-    }
-
-    /// Whether `state` has the last of the archive's answers whose numbers are `below` this.
-    fn has_last_answer_below(&self, below: u64, state: &dyn State) -> Result<bool> {
-        self.writer.latest().wait()?;
-        let archive = Archive::open(&self.directory)?;
-        let Some((no, id)) = archive.last_answer_below(below)? else { return Ok(true) };
-        let is_there = no.0 < state::overview(state).counts.claimed
-            && state::answer(state, no, u64::MAX).is_none_or(|it| it.receipt.id == id);
-        if !is_there {
-            // Damage must not pass for another log.
-            archive.answer(AnswerRef::No(no))?;
-        }
-        Ok(is_there)
     }
 
     fn gather(&mut self, now: LogTime, batches: &[Batch], events: &[Event], state: &dyn State) {
@@ -275,6 +238,7 @@ impl Recorder {
             || self.facts.iter().any(|(_, fact)| matches!(fact, Fact::Clock { .. }));
         self.head.counts = overview.counts;
         self.head.now = overview.now;
+        self.head.treasury = Some(state::treasury(state, &overview));
         let split =
             |it: Staffing| (Seats { taken: it.seats, waiting_audits: it.waiting }, it.frontier);
         (self.head.seats, self.head.frontiers) =

@@ -1,13 +1,13 @@
 //! What the archive reads of the rules.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, AssertionNo, LogTime, Manifest, Overview,
-    PartyKey, Query, Reply, Root, Staffing, Status,
+    AccountView, AnswerNo, AnswerRef, AnswerView, AssertionNo, Charter, LogTime, Manifest,
+    Overview, PartyKey, Query, Reply, Root, Staffing, Status, Window,
 };
 use tollgate_rules::{AssertionCopy, NextMove, Rules, Store};
 
 use super::changes::Fact;
-use crate::records::GameId;
+use crate::records::{GameId, Treasury};
 
 /// The rules' state, between two entries. Each method is that of [`Rules`].
 #[expect(missing_docs, reason = "each is described in Rules")]
@@ -68,6 +68,15 @@ macro_rules! ask {
 
 pub fn overview(state: &dyn State) -> Overview {
     ask!(state, Overview)
+}
+
+pub fn treasury(state: &dyn State, overview: &Overview) -> Treasury {
+    const LISTED: u64 = 10;
+    let Overview { terms, issued, burned, redeemed, .. } = *overview;
+    let Charter { window, redemptions, .. } = ask!(state, Charter);
+    let latest = ask!(state, Redemptions { from: redemptions.saturating_sub(LISTED) }).items;
+    let is_redeeming = window == Window::Open;
+    Treasury { terms, issued, burned, redeemed, is_redeeming, redemptions, latest }
 }
 
 pub fn staffing(state: &dyn State) -> Vec<Staffing> {

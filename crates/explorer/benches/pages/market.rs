@@ -271,6 +271,10 @@ impl State for Market {
                 redeemed: Credits(0),
                 claims_hash: model,
             }),
+            Query::Charter => Reply::Charter(Default::default()),
+            Query::Redemptions { .. } => {
+                Reply::Redemptions(tollgate_protocol::Page { items: vec![], next: None })
+            }
             _ => unreachable!("an archive without gaps asks nothing else"),
         }
     }

@@ -7,9 +7,9 @@ use axum::extract::Query;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_archive::{Gap, Signature};
-use tollgate_protocol::Counts;
+use tollgate_protocol::{Counts, Redeemed, Redemption};
 
-use super::view::{Reply, Result, State, View, read};
+use super::view::{Failure, Reply, Result, State, View, read};
 
 /// The most points on a chart.
 const SAMPLES: u64 = 120;
@@ -38,6 +38,29 @@ pub async fn totals(explorer: State, span: Query<Span>) -> Reply {
             "challenge_window_ms": view.archive.genesis.settings.challenge_window_ms,
             "sample_fields": ["age_ms", "claimed", "final", "overturned", "open_games"],
             "samples": view.samples(u64::from(span.span_s) * 1000)?,
+        })))
+    })
+    .await
+}
+
+/// The terms, the supply and the latest redemptions.
+pub async fn credits(explorer: State) -> Reply {
+    read(explorer, |view| {
+        let treasury = view.archive.head.treasury.as_ref();
+        let treasury = treasury.ok_or(Failure::missing("The mirror has yet to write the terms."))?;
+        let redemption = |it: &Redeemed| {
+            let Redemption { amount, memo, .. } = &it.redemption;
+            json!({"id": it.id().to_string(), "party": {"key": it.party}, "credits": amount, "memo": memo})
+        };
+        Ok(Json(json!({
+            "terms": treasury.terms,
+            "settings": view.archive.genesis.settings,
+            "issued": treasury.issued,
+            "burned": treasury.burned,
+            "redeemed": treasury.redeemed,
+            "is_redeeming": treasury.is_redeeming,
+            "redemptions": treasury.redemptions,
+            "latest": Vec::from_iter(treasury.latest.iter().rev().map(redemption)),
         })))
     })
     .await

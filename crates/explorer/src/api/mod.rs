@@ -22,6 +22,7 @@ pub fn routes(explorer: Arc<Explorer>) -> Router {
     Router::new()
         .route("/mirror", get(market::mirror))
         .route("/market", get(market::totals))
+        .route("/credits", get(market::credits))
         .route("/search", get(lists::search))
         .route("/parties", get(parties::list))
         .route("/parties/{key}", get(parties::account))

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
 use tollgate_client::{PaymentOutcome, Unconfirmed};
-use tollgate_protocol::{Credits, Expiry, PartyKey, Payment, Redemption, Reference, Transaction};
+use tollgate_protocol::{
+    Credits, Expiry, Fund, PartyKey, Payment, Redemption, Reference, Refusal, Transaction,
+};
 use tollgate_wire::read_key;
 
 use super::Place;
@@ -74,6 +76,9 @@ pub fn parse_reference(text: &str) -> Result<String, &'static str> {
 /// Whether the payment had been made already. If it may yet be made, the error ends with that `advice`.
 pub fn confirmed(outcome: PaymentOutcome, advice: &str) -> anyhow::Result<bool> {
     outcome.map_err(|why| match why {
+        Unconfirmed::Refused(refusal @ Refusal::Unfunded { fund: Fund::Cap, .. }) => {
+            anyhow!("{refusal}, with `tollgate operator issuer KEY --cap CREDITS`")
+        }
         Unconfirmed::Refused(refusal) => refusal.into(),
         Unconfirmed::Unknown(refusal) => {
             anyhow!("{refusal}; but log time stands still, so {advice}")

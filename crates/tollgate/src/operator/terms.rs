@@ -1,7 +1,7 @@
 //! Shows and changes what claims and challenges cost.
 
 use anyhow::ensure;
-use tollgate_protocol::{AccountView, Credits, Economics, Manifest, Overview};
+use tollgate_protocol::{AccountView, Credits, Economics, Lengths, Manifest, Overview};
 use tollgate_rules::least_tariff;
 
 use super::Office;
@@ -9,6 +9,9 @@ use super::audits::confirm;
 use crate::market::Terms;
 use crate::output::Output;
 use crate::patience::patiently;
+
+/// A seller that cannot back a prompt and an output of this length has all but stopped selling.
+const SHORT_TOKENS: u32 = 64;
 
 /// Show the terms; with a flag, change them first. What is locked keeps its old terms
 #[derive(clap::Args)]
@@ -68,9 +71,15 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
 }
 
 fn fits(seller: &AccountView, terms: Economics, models: &[Manifest]) -> bool {
-    let is_priced = seller.offer.as_ref().is_some_and(|offer| {
+    let stake = seller.funds.stake + seller.funds.locked;
+    let can_sell = seller.offer.as_ref().is_some_and(|offer| {
         let mut sold = models.iter().filter(|manifest| manifest.root() == offer.model);
-        sold.all(|manifest| offer.tariff.covers(least_tariff(terms, manifest, seller.speed)))
+        let least_collateral = offer
+            .tariff
+            .price(Lengths::plain(SHORT_TOKENS, SHORT_TOKENS))
+            .times(terms.collateral_multiple.into());
+        stake >= least_collateral
+            && sold.all(|manifest| offer.tariff.covers(least_tariff(terms, manifest, seller.speed)))
     });
-    is_priced && seller.funds.stake + seller.funds.locked >= terms.min_stake
+    can_sell && stake >= terms.min_stake
 }

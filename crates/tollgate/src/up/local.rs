@@ -184,6 +184,7 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
             }
             Role::Cheater => {
                 let node = selling(node, ports.take()?).flag("stake", CHEATER_STAKE);
+                let node = plan.cheater_lie.iter().fold(node, |node, lie| node.flag("lie", lie));
                 match plan.cheater_play {
                     Some(play @ CheaterPlay::Alone(_)) => node.flag("play", play),
                     Some(play) => {

@@ -27,6 +27,10 @@ pub struct Wishes {
     /// Further servers, which lie in every answer [default: 0]
     #[arg(long, value_name = "N")]
     pub cheaters: Option<u8>,
+    /// What is wrong with their answers. With input they answer another prompt, which shows. With weights, first, last
+    /// or anywhere the words are often right. Also output and stop [default: input]
+    #[arg(long, value_name = "LIE", value_parser = |name: &str| crate::cheater::lie(name).map(|_| name.to_owned()))]
+    pub cheater_lie: Option<String>,
     /// How the cheaters defend their lies: prompt, last_moment, silent, garbage or scatter; or with an
     /// accomplice, as `tollgate cheater --help` lists [default: prompt]
     #[arg(long, value_name = "PLAY", value_parser = crate::cheater::play)]
@@ -75,6 +79,8 @@ pub struct Plan {
     founded_on: Option<ModelName>,
     pub servers: u8,
     pub cheaters: u8,
+    /// Earlier releases wrote none, and their cheaters go on with the lies that they must defend.
+    pub cheater_lie: Option<String>,
     pub cheater_play: Option<CheaterPlay>,
     pub watchers: u8,
 }
@@ -139,6 +145,7 @@ impl Wishes {
                 .map(|model| Catalog::from_env().resolve(model).with_its_precision()),
             servers: 1,
             cheaters: 0,
+            cheater_lie: Some("input".to_owned()),
             cheater_play: None,
             watchers: 1,
         };
@@ -153,6 +160,7 @@ impl Wishes {
             format: Format::First,
             servers: self.servers.unwrap_or(old.servers),
             cheaters: self.cheaters.unwrap_or(old.cheaters),
+            cheater_lie: self.cheater_lie.clone().or(old.cheater_lie),
             cheater_play: self.cheater_play.or(old.cheater_play),
             watchers: self.watchers.unwrap_or(old.watchers),
             model: old.model,

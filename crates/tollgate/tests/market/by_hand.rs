@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::StreamExt;
 use tokio::runtime::Runtime;
 use tollgate_adversary::{Assignment, EditedReplay, Lie, Rng};
 use tollgate_client::{Client, Party};
@@ -10,10 +11,12 @@ use tollgate_model::{Engine, Model, Replay};
 use tollgate_model_import::Catalog;
 use tollgate_player::{Trace, respond};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Bisection, Credits, Dissection, Filing, Order, PendingMove,
-    Receipt, Refusal, Root, Salt, Sampling, Scope, Side, Tariff, Task, Token, Transaction, Turn,
+    AnswerId, AnswerNo, AnswerRef, Bisection, Credits, Delivery, Dissection, Filing, Order,
+    PendingMove, Receipt, Refusal, Root, Salt, Sampling, Scope, Side, Tariff, Task, Token,
+    Transaction, Turn,
 };
 use tollgate_vm::tokens_root;
+use tollgate_wire::market::{Connections, Reach, Sellers};
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
 
 use crate::local::{Local, eventually};
@@ -115,6 +118,31 @@ impl Hand {
         let manifest = tollgate_player::manifest(model, "tiny");
         let claim = Filing::new(client.cluster(), &order, &manifest, PROMPT, output, cache_root);
         self.runtime.block_on(self.party.claim(&claim)).map(|it| it.body)
+    }
+
+    /// The first that the server with this `name` sends for an order that the local user has signed in `epoch`.
+    pub fn order(&self, local: &Local, name: &str, epoch: u64) -> Option<Delivery> {
+        let client = self.party.client();
+        let [server, user] =
+            [name, "user"].map(|it| read_key(&Layout::key_path(local.dir, it)).unwrap());
+        self.runtime.block_on(async {
+            let offer = client.account(server.key()).await?.offer?;
+            let order = Order {
+                nonce: random(),
+                server: server.key(),
+                model: offer.model,
+                task: task(8),
+                tariff: offer.tariff,
+                expires_at: client.now().after(600_000),
+                epoch,
+                audit: false,
+                shortened_by: 0,
+                stop_seal: None,
+            };
+            let seller = Connections::new(Reach::anywhere()).at(server.key(), &offer.endpoint);
+            let sale = seller.sell(user.place(client.cluster(), order), PROMPT.to_vec());
+            sale.collect::<Vec<_>>().await.into_iter().next()
+        })
     }
 }
 

@@ -144,6 +144,26 @@ fn a_buyer_that_was_sent_other_tokens_than_were_claimed_is_told_so_and_of_its_re
 }
 
 #[test]
+fn a_browser_is_shown_the_terms_and_each_redemption_and_told_why_a_huge_prompt_buys_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--watchers 0");
+    local.json("operator terms --min-stake 250000");
+    local.json("operator redemptions --open");
+    let user = tollgate_devnet::Layout::key_path(dir.path(), "user");
+    let memo = format!("<img/src=x>{}", "w".repeat(200));
+    for (credits, memo) in [(5, &memo[..]), (7, "second")] {
+        local.json(&format!("redeem {credits} --key {} --memo {memo}", user.display()));
+    }
+    let shown = shown(&local, "credits", |it| it["redeemed"] == 12);
+    assert_eq!(
+        (&shown["latest"][1]["memo"], &shown["terms"]["min_stake"]),
+        (&json!(memo), &json!(250_000))
+    );
+    look(&local, "credits", json!({"memo": memo}));
+    look(&local, "huge prompt", json!({}));
+}
+
+#[test]
 fn a_browser_is_told_of_replicas_that_go_back_to_old_disks() {
     let dir = tempfile::tempdir().unwrap();
     let local = roll_back_all_replicas(dir.path());

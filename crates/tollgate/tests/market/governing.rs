@@ -19,6 +19,7 @@ fn the_market_shows_new_terms_and_a_retired_model_sells_nothing_until_it_is_open
     assert_eq!(local.json("market")["terms"], terms);
     let dear = "operator terms --replay-price 1000000000";
     assert!(failure(&local, dear).contains("2 of 2 sellers"));
+    assert!(failure(&local, "operator terms --collateral 4294967295").contains("2 of 2 sellers"));
     local.json(&format!("{dear} --delist"));
     assert_eq!(offers(), 0);
     local.json(&format!("operator terms --replay-price {}", terms["replay_price"]));

@@ -75,7 +75,9 @@ fn api(Roster { gateway, api_key, .. }: &Roster, path: &str, body: Option<Value>
 
 impl<'a> Local<'a> {
     pub fn up(dir: &'a Path, flags: &str) -> Self {
-        Self::start(dir, tollgate(dir, &format!("up --port 0 {flags}")).stdout(Stdio::null()))
+        // A lie in a random node makes games of every shape.
+        let command = format!("up --port 0 --cheater-lie anywhere {flags}");
+        Self::start(dir, tollgate(dir, &command).stdout(Stdio::null()))
     }
 
     pub fn start(dir: &'a Path, command: &mut Command) -> Self {

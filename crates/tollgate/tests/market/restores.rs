@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tollgate_protocol::{Delivery, Refusal};
 
 use crate::by_hand::Hand;
 use crate::games::verdict;
@@ -86,6 +87,9 @@ fn parties_that_run_through_a_restore_sell_defend_and_catch_a_lie_with_a_number_
     });
 
     let hand = Hand::join(&local);
+    // The judge would not pay for it, so no token may go out.
+    let stale = hand.order(&local, "server-0", 0);
+    assert_eq!(stale, Some(Delivery::Declined(Refusal::Expired.into())));
     let (lie, right) = (local.buy("cheater-0"), local.buy("server-0"));
     hand.challenge(&right).play_out();
     assert_eq!(local.settled(&lie)["status"], "overturned");

@@ -2,7 +2,6 @@
 // and the step proof that it saves there. With $SCREENSHOTS, it leaves a picture of each page in that directory.
 
 const assert = require("node:assert/strict");
-const { setTimeout: sleep } = require("node:timers/promises");
 const { chromium } = require("playwright-core");
 
 const { CHEATER, CHROMIUM, CLUSTER_DIR, SCREENSHOTS } = process.env;
@@ -63,6 +62,8 @@ async function anHonestAnswerIsPending(page) {
   await ask(page, "server-0", "hello");
   await see(page, ".banner", "can be challenged for another");
   await see(page, ".empty", "Nobody has challenged it");
+  await see(page, "[role=status]", "The answer is pending");
+  assert.equal(await page.evaluate(() => document.activeElement.name), "send");
 }
 
 async function aCheatIsOverturnedAtOneInstruction(page) {
@@ -118,13 +119,15 @@ async function aStrangerSeesTheTextOnlyOnceItIsPublished(context, url) {
   await see(buyer, ".quote", MARKUP);
   await inspect(buyer, "signed-in");
   await save(buyer, "Save the answer's proof", "buyers-proof.json");
+  await buyer.getByRole("button", { name: "Publish this answer" }).click();
+  await see(buyer, "[role=alert]", "That cannot be undone");
+  await buyer.getByRole("button", { name: "Keep it private" }).click();
+  await buyer.getByRole("button", { name: "Publish this answer" }).click();
+  assert.equal((await (await fetch(url.replace("/answers/", "/api/answers/"))).json()).is_public, false);
+  await buyer.getByRole("button", { name: "Yes, publish it" }).click();
+  await see(buyer, ".title .pill", "public");
   await buyer.close();
 
-  const publish = `${gateway}/answers/${url.split("/").at(-1)}/publish`;
-  const headers = { authorization: `Bearer ${api_key}` };
-  assert.ok((await fetch(publish, { method: "POST", headers })).ok);
-  const standing = url.replace("/answers/", "/api/answers/");
-  while (!(await (await fetch(standing)).json()).is_public) await sleep(100);
   const stranger = await context.newPage();
   await stranger.goto(url);
   await see(stranger, ".quote", MARKUP);

@@ -95,6 +95,28 @@ const SCENES = {
     await picture(page, "contradicted");
   },
 
+  async credits(page, { memo }) {
+    await page.setViewportSize({ width: 320, height: 800 });
+    await page.goto(`${explorer}/credits`);
+    await see(page, ".tile:has-text('Redeemed') strong", /^12$/);
+    await see(page, ".facts", /Least stake250,000 credits/);
+    await see(page, ".card:has-text('Latest redemptions')", "2 in all; open now");
+    assert.deepEqual(await page.locator(".memo").allTextContents(), ["second", memo]);
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+    await picture(page, "credits");
+  },
+
+  async "huge prompt"(page) {
+    await page.goto(`${explorer}/playground#key=${api_key}`);
+    await page.locator("textarea").evaluate((box) => {
+      box.hidden = true;
+      box.value = "word ".repeat(1_500_000);
+    });
+    await page.getByRole("button", { name: "Buy the answer" }).click();
+    await see(page, "main [role=alert]");
+    await see(page, "button[aria-disabled=false]", "Buy the answer");
+  },
+
   async fork(page) {
     await page.goto(`${explorer}/mirror`);
     await see(page, "#trouble", /The mirror has stopped\. Two different logs .* At fault: replicas/);
