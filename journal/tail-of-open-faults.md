@@ -1,6 +1,6 @@
 # The 70 s of `open-faults` are the deadlines of a cheater that never moves
 
-**Current.** Nothing was changed for it. The goal, a p99 within 5 s of the last fault's end, is missed, and no change to the parties could meet it.
+**Current.** The goal, a p99 within 5 s of the last fault's end, is missed, and no change to the parties could meet it. A backup that waited to be called is fixed.
 
 ## The trace
 
@@ -26,4 +26,10 @@ The judge cannot tell such a server from one that is cut off. Even the first dea
 In the second run 95% had ended when the last fault did, and the last at 44.3. In the first, the p99 was 6.4 s after the last fault.
 
 Two of the slowest were followed move by move. In both a false challenger led, had strayed with its first pick, and then stood still. The honest backups, whose process had been killed at 29, made their first move 5.5 s later, which is when the judge calls them. They should step in within about a second.
-**Why they did not is not traced.** By reading, there is one way. A watcher that challenges only after its restart is told that it is a backup, and nothing more. If the dispute was made public before, the feed has told its assertions already, so `steer_backups` finds no first dissection and returns. It should then ask the judge about that answer, once. It has not been tried on a build from before [backups waited](parties-in-a-storm.md).
+
+A watcher that challenges only after its restart is told that it is a backup, and nothing more. If the dispute was made public before, the feed has told its assertions already, so the backup had no first dissection to reply to. `a_watcher_that_starts_after_a_stalled_dispute_was_told_to_all_does_not_wait_to_be_called` shows that.
+
+| Option | |
+|---|---|
+| **Ask the judge once, if the answer is older than the watcher's feed** | Chosen. A feed that began before the claim brings the dissection, at the latest when the dispute is made public |
+| Ask whenever a backup wakes and has heard nothing | Most backups hear nothing of a young dispute, by design. A storm that lasted over a second would cause 400,000 reads, and then needless moves |
