@@ -16,10 +16,10 @@ use tollgate_vm::tokens_root;
 #[test]
 fn a_game_in_which_both_sides_dissect_has_at_most_half_as_many_moves_and_two() {
     for (shape, lengths, one_sided, moves) in [
-        (Shape::TINY, Lengths::plain(64, 64), 13, [8, 8]),
-        (Shape::LLAMA_2_7B, Lengths::plain(64, 64), 19, [11, 10]),
-        (Shape::LLAMA_2_7B, Lengths::plain(1020, 129), 21, [12, 10]),
-        (Shape::LLAMA_2_7B, Lengths::plain(6300, 250), 21, [12, 11]),
+        (Shape::TINY, Lengths::plain(64, 64), 13, [8, 7]),
+        (Shape::LLAMA_2_7B, Lengths::plain(64, 64), 19, [11, 9]),
+        (Shape::LLAMA_2_7B, Lengths::plain(1020, 129), 21, [12, 9]),
+        (Shape::LLAMA_2_7B, Lengths::plain(6300, 250), 21, [12, 9]),
     ] {
         let manifest = outline(&shape, "model").unwrap();
         let bisections =
@@ -32,15 +32,12 @@ fn a_game_in_which_both_sides_dissect_has_at_most_half_as_many_moves_and_two() {
 }
 
 #[test]
-fn eight_thousand_stalled_7b_answers_fall_within_18_hours_at_the_default_arity() {
+fn eight_thousand_stalled_7b_answers_fall_within_15_hours_at_the_default_arity() {
     let challenge_window_ms = 3_600_000;
     let horizon_ms = GameParams::usual_horizon_ms(challenge_window_ms);
     let params = GameParams { challenge_window_ms, horizon_ms, ..GameParams::default() };
     let manifest = outline(&Shape::LLAMA_2_7B, "model").unwrap();
     let outlook = Outlook::new(&params, &manifest, Lengths::plain(1020, 129), 8000, None).unwrap();
-    assert!(outlook.stalling_ms <= 18 * 3_600_000, "{outlook:?}");
-    let widest = GameParams { arity: GameParams::MAX_ARITY, ..params };
-    let outlook = Outlook::new(&widest, &manifest, Lengths::plain(1020, 129), 8000, None).unwrap();
     assert!(outlook.stalling_ms <= 15 * 3_600_000, "{outlook:?}");
 }
 

@@ -75,9 +75,9 @@ pub struct Bisection<'a> {
     arities: [u32; 3],
 }
 
-/// The arity of each stage of one answer's game.
+/// The arity of each stage of one answer's game: among positions, among the nodes of one, and among the steps of one.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Arities([u8; 3]);
+pub struct Arities(pub [u8; 3]);
 
 /// The stages that a game may widen, the cheapest choice first. Roots between positions cost least.
 const WIDENINGS: [&[usize]; 8] = [&[], &[0], &[2], &[1], &[0, 2], &[0, 1], &[1, 2], &[0, 1, 2]];

@@ -60,10 +60,7 @@ impl Default for GameParams {
     fn default() -> Self {
         const HOUR_MS: u64 = 3_600_000;
         Self {
-            // `MAX_ARITY` takes a turn from a staller: 14.9 hours for 17.6 at 7B, and two round trips less for
-            // a distant lie. It is not the default yet, since tests that play by hand assume these cuts.
-            // Found a cluster with it for a large model or distant replicas. See journal/arity.md.
-            arity: 64,
+            arity: Self::MAX_ARITY,
             challenge_window_ms: 7 * 24 * HOUR_MS,
             response_window_ms: 10_000,
             allowance_ms: 4 * HOUR_MS,
@@ -75,7 +72,8 @@ impl Default for GameParams {
 }
 
 impl GameParams {
-    /// The widest dissection that fits in a transaction.
+    /// The widest dissection that fits in a transaction. Under it, the judge [fits](crate::Bisection::fitted_to)
+    /// each game to its answer.
     pub const MAX_ARITY: u8 = 250;
 
     /// A horizon that no load reaches. It is the largest number that TOML can hold.

@@ -43,16 +43,16 @@ fn the_last_of_8000_verdicts_is_bounded_in_hours_at_the_least_speed() {
     let quote = quote(&format!("{TYPICAL} --challenged 8000 --challenge-window 1h")).unwrap();
     let hours = |name: &str| quote[name].as_f64().unwrap() / 3600.0;
     assert!((6.0..=7.0).contains(&hours("silent_verdict_s")), "{quote}");
-    // Each of a defender's five moves takes 624.2 s, and is given that again for a second and a third crash.
-    let for_crashes = 5.0 * 2.0 * 624.2 / 3600.0;
-    assert!((7.0..=17.0).contains(&(hours("stalling_verdict_s") - for_crashes)), "{quote}");
+    // Each of a defender's four moves takes 624.2 s, and is given that again for a second and a third crash.
+    let for_crashes = 4.0 * 2.0 * 624.2 / 3600.0;
+    assert!((7.0..=14.0).contains(&(hours("stalling_verdict_s") - for_crashes)), "{quote}");
     assert_eq!(hours("absent_seat_adds_s"), 4.0, "{quote}");
     assert!(
-        (5.0 * 64.0..6.0 * 64.0).contains(&hours("through_slowest_volunteer_verdict_s")),
+        (4.0 * 64.0..5.0 * 64.0).contains(&hours("through_slowest_volunteer_verdict_s")),
         "{quote}"
     );
     // A standby costs a cheater nothing, so this is the bound on what any cheater can do alone.
-    assert!(hours("through_standby_verdict_s") - 2.0 * for_crashes < 30.01, "{quote}");
+    assert!(hours("through_standby_verdict_s") - 2.0 * for_crashes < 25.01, "{quote}");
     let gain = hours("through_standby_verdict_s") - hours("stalling_verdict_s");
     // A second defender starts from the top: the same game again, with 2 hours of allowance for 4.
     assert!((gain - (hours("stalling_verdict_s") - 2.0)).abs() < 0.01, "{quote}");

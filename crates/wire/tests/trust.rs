@@ -145,7 +145,7 @@ fn a_cluster_file_is_refused_if_its_genesis_was_edited_but_not_if_its_addresses_
     };
     let other_key = new_identity().key().to_string();
     for (from, to) in [
-        ("arity = 64", "arity = 65"),
+        ("arity = 250", "arity = 249"),
         ("challenge_window_ms = 6", "challenge_window_ms = 2"),
         ("burn_percent = 50", "burn_percent = 51"),
         (&cluster.genesis.operator.to_string(), &other_key),

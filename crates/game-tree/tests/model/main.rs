@@ -178,3 +178,22 @@ fn crowds_keep_every_promise_in_long_games() {
         }
     }
 }
+
+/// At the narrow arity its steps would take a second round, and the defender a third move.
+fn fitted(scene: Scene) -> Scene {
+    let scene = scene.with_run(4, 3, 2);
+    assert_eq!([scene.reserve(), scene.clone().with_wider_steps(3).reserve()], [3, 2]);
+    scene.with_wider_steps(3)
+}
+
+#[test]
+fn a_game_with_one_wider_stage_keeps_every_promise() {
+    verify(fitted(lie(&[], &[Honest])).with_fouls(), &[FallByStep, FallByTimeout]);
+    verify(fitted(truth(Honest, &[], &[Hostile])).with_games(2).with_fouls(), &[SecondContest]);
+    let crowd = [Honest, Hostile, Lapsing];
+    let lie = lie(&[Hostile; 2], &crowd);
+    let truth = truth(Lapsing, &crowd, &[Hostile; 2]);
+    for (scene, sight) in [(lie, VolunteerLosesByStep), (truth, VolunteerWins)] {
+        walk(fitted(scene).with_games(2).with_races(usize::MAX), 200, &[sight]);
+    }
+}

@@ -1,6 +1,6 @@
 //! What one search covers: the run, the parties and the clocks.
 
-use tollgate_protocol::{Bisection, Fingerprint, Lengths, Side, Span};
+use tollgate_protocol::{Arities, Bisection, Fingerprint, Lengths, Side, Span};
 use tollgate_vm::{Graph, Stage, StepBound};
 
 /// The true state at any cut. A dissection states this or [`FALSE`] at each.
@@ -36,7 +36,7 @@ pub struct Clocks {
 #[derive(Clone, Debug)]
 pub struct Scene {
     pub graph: Graph,
-    pub arity: u8,
+    pub arities: Arities,
     pub is_lie: bool,
     /// The server first. The other defenders are volunteers.
     pub parties: Vec<(Side, Role)>,
@@ -61,7 +61,7 @@ impl Scene {
         let parties = [(Side::Server, server)].into_iter().chain(challengers).chain(volunteers);
         Self {
             graph: graph(2, 2),
-            arity: 2,
+            arities: Arities([2; 3]),
             is_lie,
             parties: parties.collect(),
             games: 1,
@@ -73,7 +73,13 @@ impl Scene {
     }
 
     pub fn with_run(self, nodes: u32, steps: u32, arity: u8) -> Self {
-        Self { graph: graph(nodes, steps), arity, ..self }
+        Self { graph: graph(nodes, steps), arities: Arities([arity; 3]), ..self }
+    }
+
+    /// A game that is fitted to its answer has one stage wider than the others.
+    pub fn with_wider_steps(self, arity: u8) -> Self {
+        let Arities([positions, nodes, _]) = self.arities;
+        Self { arities: Arities([positions, nodes, arity]), ..self }
     }
 
     pub fn with_games(self, games: u8) -> Self {
@@ -104,7 +110,7 @@ impl Scene {
     }
 
     pub fn bisection(&self) -> Bisection<'_> {
-        Bisection::new(&self.graph, self.arity)
+        Bisection::new(&self.graph, 2).with_arities(self.arities)
     }
 
     pub fn whole(&self) -> Span {

@@ -101,8 +101,10 @@ impl TestMarket {
         let first_step =
             Prover { machine: Machine::entering(NodeIndex(0)), ram }.prove(rom, &nothing).into();
 
-        let bisection = Bisection::new(&manifest.graph, GameParams::default().arity);
-        let whole = bisection.whole(Lengths::plain(prompt_len, max_tokens));
+        let lengths = Lengths::plain(prompt_len, max_tokens);
+        let bisection =
+            Bisection::new(&manifest.graph, GameParams::default().arity).fitted_to(lengths);
+        let whole = bisection.whole(lengths);
         let first_segment =
             |&at: &Interval| bisection.segment(at, 0).filter(|_| at.lone_step().is_none());
         let path = std::iter::successors(Some(whole), first_segment).collect();
@@ -165,7 +167,9 @@ impl TestMarket {
     /// The move that picks `path[number]`, in an answer's only game. The server makes the even ones.
     pub fn reply(&self, answer: AnswerNo, number: usize) -> Transaction {
         let interval = self.path[number];
-        let cuts = Bisection::new(&self.manifest.graph, GameParams::default().arity).cuts(interval);
+        let bisection = Bisection::new(&self.manifest.graph, GameParams::default().arity);
+        let cuts =
+            bisection.fitted_to(Lengths::of(&self.task, self.task.max_tokens)).cuts(interval);
         let cuts = cuts.filter(|_| interval.lone_step().is_none());
         let fingerprint =
             |cut| Fingerprint(*made_up(answer.0, cut).as_bytes().first_chunk().unwrap());

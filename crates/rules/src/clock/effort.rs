@@ -63,13 +63,15 @@ impl Effort {
         }
     }
 
-    /// No move of `side`'s on an answer of these lengths takes more.
-    pub fn worst(settings: &GameParams, manifest: &Manifest, lengths: Lengths, side: Side) -> Self {
+    /// No move of `side`'s on an answer of these lengths takes more, if no dissection has over `widest` segments.
+    pub fn worst(
+        settings: &GameParams,
+        manifest: &Manifest,
+        (lengths, widest): (Lengths, u8),
+        side: Side,
+    ) -> Self {
         let payload_bytes = match side {
-            Side::Server => {
-                let bisection = Bisection::new(&manifest.graph, settings.arity);
-                dissection_bytes(bisection.fitted_to(lengths).widest())
-            }
+            Side::Server => dissection_bytes(widest),
             Side::Challenger => MAX_PROOF_BYTES,
         };
         Self {

@@ -38,8 +38,9 @@ impl Outlook {
         answers: u64,
         speed: Option<Speed>,
     ) -> Result<Self, Refusal> {
+        let bisection = Bisection::new(&manifest.graph, settings.arity).fitted_to(lengths);
         let Effort { computing, delivery } =
-            Effort::worst(settings, manifest, lengths, Side::Server);
+            Effort::worst(settings, manifest, (lengths, bisection.widest()), Side::Server);
         let load = Work(computing.0.saturating_mul(answers));
         let needed = settings.least_speed(load);
         let speed = speed.unwrap_or(needed);
@@ -52,7 +53,7 @@ impl Outlook {
             largest: computing,
         };
         let round_ms = backlog.time_ms(settings, speed, manifest.longest_stretch());
-        let rounds = Bisection::new(&manifest.graph, settings.arity).defender_move_bound(lengths);
+        let rounds = bisection.defender_move_bound(lengths);
         // A move is missed in the first tick after its deadline.
         let once_ms = settings.allowance_ms.saturating_add(settings.max_tick_ms);
         let game_ms = round_ms.saturating_mul(rounds.into());

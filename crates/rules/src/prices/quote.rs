@@ -67,10 +67,12 @@ impl Quote {
         speed: Speed,
         least_move: Work,
     ) -> Self {
-        let moves =
-            Bisection::new(&manifest.graph, settings.arity).defender_move_bound(lengths).into();
+        let bisection = Bisection::new(&manifest.graph, settings.arity);
+        let moves = bisection.defender_move_bound(lengths).into();
+        // A move is priced at the usual width, though a wider one takes up to 3 ms more to deliver. Otherwise an answer
+        // could cost more than the longer one that its server has reserved for.
         let Effort { computing, delivery } =
-            Effort::worst(settings, manifest, lengths, Side::Server);
+            Effort::worst(settings, manifest, (lengths, bisection.widest()), Side::Server);
         let replay = audit_price(terms, manifest, lengths);
         let time_ms = speed.time_for(computing).max(least_move).ms().saturating_add(delivery.ms());
         let fee = replay + terms.fee_per_work_ms.times(time_ms);

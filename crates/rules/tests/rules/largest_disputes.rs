@@ -97,19 +97,20 @@ fn no_check_passes_a_millisecond_or_4_kib_at_7b_with_50_000_challengers() {
     let manifest = seven_b_shape();
     let (mut siege, mut charade) = Siege::new(&manifest);
     let top = Place::of_challenge(charade.bisection.whole(SEVEN_B_LENGTHS));
+    let mut steps = vec![];
     for (count, party) in (0..).zip(CHALLENGERS.map(Party)) {
         siege.is_cold = count % 50 == 0;
         siege.make(party, Transaction::challenge(ANSWER));
-        charade.stray(party, top, count % 25_000, &mut |party, made| {
+        steps.push(charade.stray(party, top, count % 25_000, &mut |party, made| {
             siege.make(party, if count < 25_000 { made } else { by_name(made) })
-        });
+        }));
     }
 
     siege.is_cold = true;
     let is_inside_its_node = |at: &&Place| {
         at.is_step() && matches!(at.interval, Interval::Steps { end, .. } if end.0 < 1 << 21)
     };
-    let at = *charade.replies.values().rfind(is_inside_its_node).unwrap();
+    let at = *steps.iter().rfind(is_inside_its_node).unwrap();
     let proof = Run::honest().prove(NodeIndex(0), StepIndex(1));
     siege.make(WATCHER, charade.prove(at, &proof));
     assert_eq!(siege.room.status(ANSWER), Status::Overturned(By::Step));

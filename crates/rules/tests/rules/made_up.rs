@@ -94,18 +94,18 @@ impl<'a> Charade<'a> {
         reply
     }
 
-    /// A challenger that backs `at` heads for a step, by picks that are the digits of `turns`.
+    /// A challenger that backs `at` heads for a step, by picks that are the digits of `turns`. Gives that step.
     pub fn stray(
         &mut self,
         party: Party,
         mut at: Place,
         mut turns: u32,
         make: &mut impl FnMut(Party, Transaction) -> Effect,
-    ) {
+    ) -> Place {
         loop {
             at = self.defend(at, make);
             if at.is_step() {
-                return;
+                return at;
             }
             let segments = u32::from(at.segments);
             at = self.pick(party, at, (turns % segments) as u8, make);

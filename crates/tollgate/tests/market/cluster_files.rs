@@ -37,7 +37,7 @@ fn found_as_before(dir: &Path, last_year: i32) {
 /// Starts `name` again, on an empty disk and with another arity in its cluster file.
 fn restart_with_another_arity(local: &mut Local, name: &str) {
     let mut cluster = Cluster::read(&Founding::cluster_path(local.dir)).unwrap();
-    cluster.genesis.settings.arity += 1;
+    cluster.genesis.settings.arity -= 1;
     let path = local.dir.join("other.toml");
     cluster.write(&path).unwrap();
     local.kill(name);
@@ -93,7 +93,7 @@ fn a_challenger_by_hand_stakes_nothing_on_a_cluster_file_with_other_settings() {
     let id = local.buy("cheater-0");
     let path = Founding::cluster_path(local.dir);
     let mut cluster = Cluster::read(&path).unwrap();
-    cluster.genesis.settings.arity += 1;
+    cluster.genesis.settings.arity -= 1;
     cluster.write(&path).unwrap();
     let said = String::from_utf8(local.run(&format!("verify {id} --challenge")).stderr).unwrap();
     assert!(said.contains("are not the judge's") && !said.contains("Playing"), "{said}");

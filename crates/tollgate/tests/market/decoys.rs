@@ -71,7 +71,8 @@ impl<'a> Siege<'a> {
         let Hand { party, model, .. } = &self.cheater;
         let bisection = Bisection::new(model.graph(), party.client().genesis().settings.arity);
         let transaction = |&answer: &AnswerNo| {
-            let cuts = bisection.cuts(bisection.whole(self.view(answer).lengths));
+            let lengths = self.view(answer).lengths;
+            let cuts = bisection.fitted_to(lengths).cuts(bisection.whole(lengths));
             let dissection = Dissection::Stated(cuts.map(|_| Fingerprint([9; 16])).collect());
             Transaction::Move(Move { answer, reply_to: AssertionNo(1), segment: 0, dissection })
         };

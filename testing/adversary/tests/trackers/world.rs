@@ -243,7 +243,8 @@ impl Side {
                 let transcript = &world.transcripts[pending_move.answer.0 as usize];
                 let trace = self.traces.entry(pending_move.answer);
                 let trace = trace.or_insert_with(|| self.strategy.trace(transcript)).as_mut();
-                let bisection = Bisection::new(TINY.graph(), world.arena.genesis.settings.arity);
+                let bisection = Bisection::new(TINY.graph(), world.arena.genesis.settings.arity)
+                    .fitted_to(transcript.lengths());
                 let made = match pending_move.turn {
                     Turn::Audit => self.strategy.audit(transcript, trace),
                     _ => self.strategy.respond(line, transcript, bisection, trace, &pending_move),

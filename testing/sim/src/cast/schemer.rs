@@ -219,7 +219,7 @@ impl Schemer {
             return contradiction(self.client.cluster(), self.server.identity(), &filed.receipt);
         }
         filed.dissections += 1;
-        let bisection = self.actor.world.scenario.bisection();
+        let bisection = self.actor.world.scenario.bisection().fitted_to(group.lengths);
         made_up_reply(bisection, pending_move, &mut Rng::new(self.rng.number(), &[]))
     }
 

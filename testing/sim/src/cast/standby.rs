@@ -6,7 +6,9 @@ use tollgate_adversary::{Rng, made_up_reply};
 use tollgate_client::{News, Party};
 use tollgate_player::{Honest, Vouching};
 use tollgate_player_runtime::PlayerRuntime;
-use tollgate_protocol::{AnswerNo, Event, PartyKey, Scope, Side, Topics, Transaction, Turn};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, Bisection, Event, PartyKey, Scope, Side, Topics, Transaction, Turn,
+};
 
 use super::Actor;
 use crate::scenario::{MODEL, Standby};
@@ -59,9 +61,15 @@ impl Actor {
 
     async fn lie_for(self, server: PartyKey, answer: AnswerNo, standby: Party) {
         let owed = standby.client().pending_moves(server, Scope::Only(vec![answer])).await;
+        let mut bisection = self.world.scenario.bisection();
+        if self.world.scenario.genesis.settings.arity > Bisection::HIGHEST_FIXED_ARITY
+            && let Some(view) = standby.client().answer(AnswerRef::No(answer)).await
+        {
+            bisection = bisection.fitted_to(view.lengths);
+        }
         let rng = &mut Rng::new(self.world.rng.number(), &[]);
         let replies = owed.iter().filter(|it| matches!(it.turn, Turn::Reply(_)));
-        let lies = replies.map(|it| made_up_reply(self.world.scenario.bisection(), it, rng));
+        let lies = replies.map(|it| made_up_reply(bisection, it, rng));
         let lies = Vec::from_iter(lies);
         self.world.history.lock().story.count_many("lies of a standby", lies.len() as u64);
         standby.transact_all(lies).await;

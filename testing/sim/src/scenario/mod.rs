@@ -401,7 +401,7 @@ pub fn steered_prompt(purchase: &Purchase) -> Vec<Token> {
 
 fn settings(rng: &SharedRng) -> GameParams {
     GameParams {
-        arity: rng.choose(&[2, 4, 8, 32, 32, 32, 32, Bisection::HIGHEST_FIXED_ARITY]),
+        arity: rng.choose(&[2, 4, 8, 32, 32, 32, 32, GameParams::MAX_ARITY]),
         // A watcher that is away for all its allowance still has a response window to challenge in.
         challenge_window_ms: ALLOWANCE_MS + RESPONSE_WINDOW_MS,
         response_window_ms: RESPONSE_WINDOW_MS,
