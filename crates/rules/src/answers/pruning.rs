@@ -32,7 +32,7 @@ impl<S: Store> Rules<S> {
     /// It only ever grows.
     pub(crate) fn prunable_before(&self) -> AnswerNo {
         let first_open = self.state.first_open();
-        self.dispute_cache.live(..first_open).next().unwrap_or(first_open)
+        self.dispute_cache.live(AnswerNo(0)).next().map_or(first_open, |it| it.min(first_open))
     }
 
     pub(crate) fn is_pruned(&self, no: AnswerNo) -> bool {

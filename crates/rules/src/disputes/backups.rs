@@ -126,15 +126,17 @@ impl Backups {
         has_leads_deposit
             && id.serial == 0
             && !challenge.is_backed_by_seat
-            && self.admits(account(id), challenge.rank)
+            && Self::takes_rank(challenge.rank)
+            && !self.contains(account(id))
     }
 
-    /// The same for a party's first game, with the lead's deposit and its own bond.
+    /// Whether a game after so many others can be kept here.
     #[inline]
-    pub fn admits(&self, challenger: AccountNo, rank: u32) -> bool {
-        rank < MOST_BACKUPS.into() && self.place(challenger).is_none()
+    pub fn takes_rank(rank: u32) -> bool {
+        rank < MOST_BACKUPS.into()
     }
 
+    #[inline]
     pub fn contains(&self, challenger: AccountNo) -> bool {
         self.place(challenger).is_some()
     }

@@ -21,7 +21,7 @@ use tollgate_protocol::{
 use crate::answers::answer::Answer;
 use crate::disputes::backups::Backups;
 use crate::disputes::dispute::{Dispute, Payout};
-use crate::disputes::players::{Deposit, Owed, Player, account};
+use crate::disputes::players::{Deposit, Owed, Player};
 use crate::rows::numbers::{AccountNo, ModelNo};
 use crate::rows::{Dissections, Item, MOST_HELD, NEVER, PagedList, prefetch, prefetch_bytes};
 
@@ -133,10 +133,9 @@ impl Duel {
         1 + self.backups.len()
     }
 
-    pub fn has_player(&self, party: AccountNo) -> bool {
-        party == self.answer.server
-            || party == account(self.lead.id)
-            || self.backups.contains(party)
+    #[inline]
+    pub fn has_challenger(&self, party: AccountNo) -> bool {
+        party == self.terms.lead || self.backups.contains(party)
     }
 
     /// The fees that all its games have paid.

@@ -34,7 +34,7 @@ const MOST_RELEASED: u32 = 64;
 /// The games that one challenger starts in duels, summed until they are [booked](State::book) to its account.
 /// No rule that reads the account's stake or load may run in between.
 pub(crate) struct Tab {
-    party: AccountNo,
+    pub party: AccountNo,
     /// Whether it offers to buy each purchase.
     refunds: bool,
     /// Its free stake before these games.
@@ -139,13 +139,12 @@ impl State {
         Some(duel)
     }
 
-    /// A further challenger becomes a backup. Most of a storm's checks are this.
+    /// A party that is no challenger yet becomes a backup. Most of a storm's checks are this.
     #[inline(always)]
     pub fn follow_in_duel(&mut self, duel: &mut Duel, tab: &mut Tab) -> Option<Effect> {
         let rank = duel.challengers();
         let is_plain = duel.terms.deposit.terms_version == self.head.terms_version
-            && tab.party != duel.terms.lead
-            && duel.backups.admits(tab.party, rank)
+            && Backups::takes_rank(rank)
             && !duel.is_due(self.head.now);
         let challenge = is_plain.then(|| self.take_on(tab, &duel.terms, rank))??;
 

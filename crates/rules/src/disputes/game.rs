@@ -48,10 +48,10 @@ impl<S: Store> Rules<S> {
                 observer.checked();
             }
             self.prefetch_challenges(answers, done);
-            if let Some(effect) =
+            if let Some(outcome) =
                 tab.as_mut().and_then(|tab| self.enter_duel(answer, tab, observer))
             {
-                tell(Ok(effect));
+                tell(outcome);
                 continue;
             }
             tab.iter_mut().for_each(|tab| self.state.book(tab));
@@ -61,18 +61,24 @@ impl<S: Store> Rules<S> {
         tab.iter_mut().for_each(|tab| self.state.book(tab));
     }
 
+    /// None if the challenge is for the long form. A repeat is refused here, since a party that hedges sends thousands.
     #[inline]
     fn enter_duel(
         &mut self,
         no: AnswerNo,
         tab: &mut Tab,
         observer: &mut impl Observer,
-    ) -> Option<Effect> {
-        let followed = self.duel(no, observer, |state, duel| state.follow_in_duel(duel, tab));
-        followed.or_else(|| {
-            self.open_duel(no, observer, |state, answer| state.open_duel(answer, tab))?;
-            Some(Effect::Backed { assertion: CHALLENGE, ahead: 0 })
-        })
+    ) -> Option<Result<Effect, Refusal>> {
+        let mut is_repeat = false;
+        let followed = self.duel(no, observer, |state, duel| {
+            is_repeat = duel.has_challenger(tab.party);
+            if is_repeat { None } else { state.follow_in_duel(duel, tab) }
+        });
+        if is_repeat || followed.is_some() {
+            return Some(followed.ok_or(Refusal::Repeated));
+        }
+        self.open_duel(no, observer, |state, answer| state.open_duel(answer, tab))?;
+        Some(Ok(Effect::Backed { assertion: CHALLENGE, ahead: 0 }))
     }
 
     pub(crate) fn make_move(

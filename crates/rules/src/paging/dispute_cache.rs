@@ -4,12 +4,11 @@
 //! So there is no such thing as a full judge, and nobody can fill one to keep a watcher out.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
-use std::ops::RangeBounds;
 
 use tollgate_meter::prepaid;
 use tollgate_protocol::{AnswerNo, Refusal, Status};
 
+use super::answer_set::AnswerSet;
 use super::by_answer::ByAnswer;
 use super::held::{Held, HeldDispute};
 use super::records::answer_key;
@@ -25,11 +24,11 @@ use crate::state::State;
 pub(crate) struct DisputeCache {
     /// The disputes that have an alarm: a game or an audit is open, or deferred steps are left.
     /// Others cost no memory.
-    live: BTreeSet<AnswerNo>,
+    live: AnswerSet,
     held: ByAnswer<Held>,
-    unsaved: BTreeSet<AnswerNo>,
+    unsaved: AnswerSet,
     /// Those of the unsaved that have stopped being live. Nothing is gained by saving them later.
-    ended: BTreeSet<AnswerNo>,
+    ended: AnswerSet,
     /// The weight of all disputes in memory. A query can add to it, by reading their pages.
     weight: Cell<Weight>,
     /// Saving and shedding go round from here, so that the busiest are not dealt with again and again.
@@ -40,7 +39,7 @@ pub(crate) struct DisputeCache {
 
 impl DisputeCache {
     pub(super) fn open(store: &impl Store, state: &mut State) -> Self {
-        let mut live = BTreeSet::new();
+        let mut live = AnswerSet::default();
         store.scan(Table::Disputes, |row| {
             let held = Held::decode(Table::Disputes, row);
             // The state may then lack the model or the account that the dispute names.
@@ -62,12 +61,13 @@ impl DisputeCache {
         self.weight.get() + Weight { held_bytes: self.held.bytes(), unsaved_bytes: 0 }
     }
 
-    pub fn live(&self, range: impl RangeBounds<AnswerNo>) -> impl Iterator<Item = AnswerNo> {
-        self.live.range(range).copied()
+    /// The live ones from `first` on, in order.
+    pub fn live(&self, first: AnswerNo) -> impl Iterator<Item = AnswerNo> {
+        self.live.iter_from(first)
     }
 
     pub fn is_live(&self, no: AnswerNo) -> bool {
-        self.live.contains(&no)
+        self.live.contains(no)
     }
 
     /// The dispute over answer `no`, if it is a duel and in memory. To find it touches none of it.
@@ -185,10 +185,12 @@ impl DisputeCache {
         }
         held.weigh(&self.weight);
         match (was_live, is_live) {
-            (false, true) => _ = self.live.insert(no),
+            (false, true) => self.live.insert(no),
             (true, false) => {
-                self.live.remove(&no);
-                self.ended.extend(held.is_unsaved.then_some(no));
+                self.live.remove(no);
+                if held.is_unsaved {
+                    self.ended.insert(no);
+                }
             }
             (false, false) if !held.is_unsaved => self.forget(no),
             _ => {}
@@ -238,7 +240,7 @@ impl DisputeCache {
 
     fn end_duel(&mut self, store: &mut impl Store, state: &mut State, no: AnswerNo) {
         state.rows.hand_over(store);
-        self.live.remove(&no);
+        self.live.remove(no);
         self.save_one(store, no, usize::MAX);
     }
 
@@ -269,8 +271,9 @@ impl DisputeCache {
     /// Saves disputes until no more than `left_bytes` are unsaved.
     pub(super) fn save(&mut self, store: &mut impl Store, left_bytes: usize) {
         while let bytes @ 1.. = self.weight().unsaved_bytes.saturating_sub(left_bytes) {
-            let next = self.unsaved.range(self.hand..).chain(&self.unsaved).next();
-            self.hand = *next.expect("only unsaved disputes have unsaved bytes");
+            let next =
+                self.unsaved.first_from(self.hand).or_else(|| self.unsaved.first_from(AnswerNo(0)));
+            self.hand = next.expect("only unsaved disputes have unsaved bytes");
             self.save_one(store, self.hand, bytes);
         }
     }
@@ -278,9 +281,9 @@ impl DisputeCache {
     /// Moves disputes out of memory: those that have ended, and others until no more than `most_bytes`
     /// are held. It stops early if one has been saved for `portion_bytes` and is still not done.
     pub(super) fn shed(&mut self, store: &mut impl Store, most_bytes: usize, portion_bytes: usize) {
-        while let Some(&no) = self.ended.first() {
+        while let Some(no) = self.ended.first_from(AnswerNo(0)) {
             self.save_one(store, no, portion_bytes);
-            if self.ended.contains(&no) {
+            if self.ended.contains(no) {
                 return;
             }
         }
@@ -289,7 +292,7 @@ impl DisputeCache {
                 self.held.first_from(self.hand).or_else(|| self.held.first_from(AnswerNo(0)));
             self.hand = next.expect("only held disputes have held bytes");
             self.save_one(store, self.hand, portion_bytes);
-            if self.unsaved.contains(&self.hand) {
+            if self.unsaved.contains(self.hand) {
                 return;
             }
             self.forget(self.hand);
@@ -311,12 +314,12 @@ impl DisputeCache {
                 if held.is_unsaved {
                     return;
                 }
-                self.ended.remove(&no);
+                self.ended.remove(no);
                 held.dispute.is_live()
             }
             Some(Held::Short(_) | Held::Long(_)) | None => return,
         };
-        self.unsaved.remove(&no);
+        self.unsaved.remove(no);
         if !is_live {
             self.forget(no);
         }

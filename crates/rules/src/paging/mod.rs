@@ -8,6 +8,7 @@
 //! What is resident differs between replicas. So an attempt that misses is free on the work meter,
 //! and the attempt that gets through pays for all that it uses, as if it had been read.
 
+mod answer_set;
 mod by_answer;
 mod dispute_cache;
 mod held;

@@ -106,7 +106,7 @@ impl<S: Store> Rules<S> {
                 (dispute.answer.no, self.state.ledger[dispute.answer.server].key);
             dispute.is_server_late.then_some(LateServer { answer, server, contest })
         };
-        page(self.dispute_cache.live(from..).map(|no| (no.0, no)), |no| {
+        page(self.dispute_cache.live(from).map(|no| (no.0, no)), |no| {
             (1, self.dispute_cache.read_if(&self.store, no, |_| false, late).flatten())
         })
     }
@@ -117,7 +117,9 @@ impl<S: Store> Rules<S> {
             let party = party.filter(|_| self.dispute_cache.is_live(no));
             let read = |party| {
                 let plays = |duel: &Duel| {
-                    duel.has_player(party) || self.state.is_standby(&duel.answer, party)
+                    party == duel.answer.server
+                        || duel.has_challenger(party)
+                        || self.state.is_standby(&duel.answer, party)
                 };
                 let moves = |it: &Dispute| self.pending_moves_in(it, party);
                 self.dispute_cache.read_if(&self.store, no, plays, moves)
@@ -128,7 +130,7 @@ impl<S: Store> Rules<S> {
         };
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
-            Scope::From(from) => page(self.dispute_cache.live(*from..).map(|no| (no.0, no)), read),
+            Scope::From(from) => page(self.dispute_cache.live(*from).map(|no| (no.0, no)), read),
         }
     }
 

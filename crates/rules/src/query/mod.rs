@@ -223,7 +223,8 @@ impl<S: Store> Rules<S> {
     /// The answers from `from` on that may need a check, each with its cursor.
     fn listed(&self, from: AnswerNo) -> impl Iterator<Item = (u64, AnswerNo)> {
         let kept = self.first_listed().max(from);
-        let disputed = self.dispute_cache.live(from..kept).map(|no| no.0);
+        let disputed =
+            self.dispute_cache.live(from).take_while(move |&no| no < kept).map(|no| no.0);
         disputed.chain(kept.0..self.state.head.counts.claimed).map(|no| (no, AnswerNo(no)))
     }
 
