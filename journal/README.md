@@ -101,6 +101,7 @@ and [rejoining](rejoining.md).
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
 | [storm-pipeline](storm-pipeline.md) | A wider pipeline, why receipts queued in a storm, and why the rules now bind |
 | [rules-thread](rules-thread.md) | Summed bonds, direct pages and fewer steps: what each saves a storm, and why the rest is flat |
+| [duels](duels.md) | A short form for a dispute between two players, and touched memory: half of the rules' thread in a storm |
 | [sets-of-answers](sets-of-answers.md) | One game for all of a server's lies: six times as quick, and why it is rejected |
 | [where-the-time-goes](where-the-time-goes.md) | The storm on 60 machines, phase by phase, beside its limit |
 | [real-traffic](real-traffic.md) | The goals at realistic sizes and rates, with every run |

@@ -1,8 +1,6 @@
 # A game is as wide as 64, unless more saves the server a move
 
-**Current.** An arity above 120 is only a limit, within which each game is fitted. **The default is still 64,** and the last section says why that is the usual width.
-
-250 should become the default. With it, the simulator and the tests of the players, the history check and the work meter pass. Six others failed. `cluster_files` adds 1 to the arity, which is then too high. `TestMarket` in the judge's tests must fit its cuts to the answer. `largest_disputes` looks for a step that its path no longer reaches, and the test of `quote` counts five turns. The fault tests, most of the market's and the black-box check were not run with it.
+**Current.** An arity above 120 is only a limit, within which each game is fitted. A new cluster has 250, and the last section says why 64 is the usual width within that. `--arity` stays, since clusters have been founded with it.
 
 ## The arity by the case
 
@@ -22,7 +20,7 @@ Each game therefore widens the cheapest choice of its three stages that gives th
 
 One run each, on a quiet 32-core machine: eight lone lies at 150 ms took 2.16 s in the median and 2.39 at most, where the last release was measured at 2.89. `storm-stalling` had a p99 of 106 s, where earlier builds had 104 and 109. **So it gained nothing,** against a calculated turn in four, and why is not traced. A wider move is allowed more time for its delivery, which is most of a deadline on `tiny`.
 
-In the storm it makes no difference that two runs each can show. On a quiet 32-core machine, verdict p99 was 1.17 and 1.51 s by the case, and 1.22 and 1.47 s at 64. On 1,500 of its answers the moves take 6.3 MB for 4.8, in 7,222 dissections for 8,076. The parties' time was the same within its noise.
+In the storm it leaves the p99 as it is, and may slow the median by a tenth. On a quiet 32-core machine, with [duels](duels.md), verdict p99 was 0.85 and 0.88 s by the case, and 0.93, 0.86 and 0.88 at 64. The medians were 0.65 and 0.62 s, against 0.57 to 0.60. On 1,500 of its answers the moves take 6.3 MB for 4.8, in 7,222 dissections for 8,076.
 
 | Option | Why not |
 |---|---|
@@ -30,11 +28,13 @@ In the storm it makes no difference that two runs each can show. On a quiet 32-c
 | One arity for all stages of a game | At 100, a node of 10,000 steps is cut 100 by 100. That is three times the roots, for a round that saves no turn |
 | Give old clusters the new cuts, with a mark on the games that were open | Every party would have to be told of the mark. Instead an arity of up to 120, which is all that earlier releases allow, means what it did. Their open games need no migration, and they gain nothing |
 
-A review by reading left three more things to settle before that:
+A review by reading raised three things before it became the default.
 
-- The simulator's schemer and lying standby do not fit their cuts, so their lies would be refused in a widened game. Its scenarios therefore draw 120, as before.
-- `floor.rs` times a move at 32 cuts. Nothing shows that 249 roots fit a model's `move_ns`.
-- The widest dissection does not grow with the lengths. So a shorter answer can have a higher fee than the longest one that a server has reserved for.
+- **The simulator's schemer and lying standby did not fit their cuts.** They do now, and its scenarios draw 250 where they drew 120.
+- **The widest dissection does not grow with the lengths,** so a shorter answer could have a higher fee than the longest that a server had reserved for. A fee now prices every move at the usual width. A widened move takes up to 3 ms more to deliver than it pays for, and deadlines still count that. To price every move at 250 would have doubled the fee on `tiny`.
+- **`floor.rs` times a move at 32 cuts.** That 249 roots fit a model's `move_ns` is still not measured. Each further root hashes only what has changed since the one before.
+
+The model check cannot list every false dissection of 65 cuts. It checks the same shape in small, in `a_game_with_one_wider_stage_keeps_every_promise`: two rounds of two among the nodes, and one of three among the steps.
 
 ## What a fifth less at 7B would take
 

@@ -1,6 +1,6 @@
 # The rules' thread in a storm: a quarter less, where two thirds were needed
 
-**Current.** Backups are booked and released in sums, a dispute's parts are reached directly and asked for ahead, and a fallen answer unwinds in fewer steps. No row's format, outcome or event changed.
+**Superseded by [duels](duels.md),** which keep the sums and the prefetching. A dispute in the long form no longer has those, nor the fewer steps in which a fallen answer unwound.
 
 **The goal is missed.** The thread that applies entries took 1,010 ms of a storm, and takes 740. The verdict p99 went from 1.57 s to 1.31, for a goal of 0.43. A prototype with no saving, paging or branches took 116 ms for what the rules alone did in 620.
 
