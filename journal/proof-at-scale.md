@@ -20,6 +20,28 @@ A quiet 32-core EPYC, with two cores for a replica and `--untimed`. Each figure 
 - Every distant link ran through the driver, at three open files each. 4,000 clients need 60,000, and a relay stopped without a word at the first failure. With only 400 clients on busy cores, their handshakes starved the replicas' own links, and no claim was acknowledged at all. So `far-4000` had never run with its clients distant. A surge now has a relay process for each replica, and the replicas' links have threads of their own.
 - A party may have four pages of reads under way at each replica, and a read takes a round trip. So the driver read back 155 answers a second, and needed ten minutes for `far-4000`. The delay now ends before that.
 
+## An hour
+
+`hour.json` at `0efbbdc5`, once, with the shipped roles: 108 claims a second, a window and a retention of five minutes, 1,260 lies, and a fault every minute. No process is restarted after minute 17, so that a leak can show. The machine was far overloaded by other work, so its times say nothing: log time kept 0.72 of its pace. No history was kept.
+
+All 389,519 answers were read back, every lie fell, no honest party forfeited, and the mirror verified every entry. Each cell is the largest of its role.
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|--:|--:|--:|--:|--:|--:|
+| A replica: MiB of its own memory, and open files | 357; 98 | 326; 102 | 452; 109 | 465; 117 | 499; 115 | 487; 136 |
+| The mirror: MiB of its own memory, and open files | 275; 35 | 358; 45 | 436; 46 | 446; 56 | 465; 57 | 474; 72 |
+| The gateway: MiB of its own memory, and open files | 197; 113 | 203; 98 | 184; 119 | 196; 111 | 211; 95 | 240; 97 |
+| A server: MiB of its own memory, and open files | 134; 26 | 179; 25 | 177; 25 | 162; 25 | 150; 39 | 147; 25 |
+| A cheater: MiB of its own memory, and open files | 305; 26 | 253; 25 | 251; 26 | 254; 26 | 246; 36 | 253; 26 |
+| A watcher: MiB of its own memory, and open files | 168; 20 | 189; 19 | 175; 20 | 172; 20 | 171; 37 | 218; 20 |
+| A replica's tokens, MiB | 787 | 1602 | 1427 | 1380 | 1479 | 1338 |
+| Its log, MiB | 33 | 69 | 104 | 135 | 138 | 142 |
+| Its state, MiB | 80 | 83 | 124 | 122 | 186 | 185 |
+| The mirror's folder, MiB | 190 | 236 | 341 | 373 | 499 | 656 |
+| The gateway's books, MiB | 9 | 12 | 15 | 18 | 20 | 23 |
+
+The parties, the tokens and the log level off. The state and the mirror's archive grow, as the manual says. **A replica's memory has not been shown to level off.** It grew by about 2 MiB a minute at the end, and its peak with mapped files was 587 MiB. By reading, its caches and write buffers were still filling, and its open files follow the state's. The mirror's does the same. A faster run would settle that.
+
 ## The questions for separate machines
 
 1. **Regions.** With replicas two, two and one in three regions 150 ms apart, does the judge keep 2,300 claims a second from 4,000 connections, and its clock, while the leader's region is cut off? One machine's relays share its cores, and delay no packet by itself. Five replicas, a driver and one machine for a few parties answer it.
