@@ -40,7 +40,7 @@ All 389,519 answers were read back, every lie fell, no honest party forfeited, a
 | The mirror's folder, MiB | 190 | 236 | 341 | 373 | 499 | 656 |
 | The gateway's books, MiB | 9 | 12 | 15 | 18 | 20 | 23 |
 
-The parties, the tokens and the log level off. The state and the mirror's archive grow, as the manual says. **A replica's memory has not been shown to level off.** It grew by about 2 MiB a minute at the end, and its peak with mapped files was 587 MiB. By reading, its caches and write buffers were still filling, and its open files follow the state's. The mirror's does the same. A faster run would settle that.
+The parties, the tokens and the log level off. The state and the mirror's archive grow, as the manual says. **A replica's memory has not been shown to level off.** It grew by about 1 MiB a minute in the second half, and its peak with mapped files was 587 MiB. By reading, its caches and write buffers were still filling, and its open files follow the state's. The mirror's does the same. A faster run would settle that.
 
 ## The questions for separate machines
 
