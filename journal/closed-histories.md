@@ -41,11 +41,11 @@ Closed ticks at first did nothing. Replicas then signed no heads, so a replica w
 - A restore serves nobody until the operator answers. A script needs `wait --reopen`.
 - A run that is under way at a salvage is not paid, even if the salvage lost nothing.
 - An order takes 8 bytes more once the judge has left epoch 0. A server reads the charter as it opens, so that it runs no order that the judge would refuse.
-- Reads do not wait for that command. So a replica withholds tokens and evidence as soon as it knows of the order.
+- Reads do not wait for that command. So a replica withholds tokens and evidence as soon as it knows of the order, and the charter until it has applied the command. Without that, `reopen` could find the market open a moment before it closed.
 
 ## What it does not cover
 
-Replicas that go back to images begin no epoch, and a false `vouch` with no `--accept-loss` begins the very next. Both are outside the fault model. Replicas remember a vouch that accepts a loss only while they run, so one that restarts before the first election, and then leads, closes nothing. And a stolen replica that leads can close the market, as it can stop it in other ways. `wait` and `vouch` still repeat removals then, and a listing of redemptions still finds those that are gone.
+Replicas that go back to images begin no epoch, and a false `vouch` with no `--accept-loss` begins the very next. Both are outside the fault model. Replicas remember a vouch that accepts a loss only while they run, so one that restarts before the first election, and then leads, closes nothing. Its peers then withhold tokens and the charter until one of them leads, or they restart. And a stolen replica that leads can close the market, as it can stop it in other ways. `wait` and `vouch` still repeat removals then, and a listing of redemptions still finds those that are gone.
 
 ## Tests
 

@@ -147,6 +147,10 @@ impl Reads {
             // A watcher would take a refusal for its removal.
             return Err(self.unavailable("waits for the operator to say who may read"));
         }
+        // The charter would still be the last history's, and say that the market is open.
+        if matches!(query, Query::Charter) && self.rejoin.unlogged_history(applied.term).is_some() {
+            return Err(self.unavailable("waits for the first entry of a new history"));
+        }
         let in_turn = async |queue: &ReadQueue, owner, query: Query| {
             let mut turn = queue.take(owner, query.weight()).await;
             self.machine.query(query, reader, move || turn.begin()).await

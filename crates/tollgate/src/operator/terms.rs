@@ -11,7 +11,7 @@ use crate::output::Output;
 use crate::patience::patiently;
 
 /// A seller that cannot back a prompt and an output of this length has all but stopped selling.
-const SHORT_TOKENS: u32 = 64;
+const SHORT_TOKENS: u32 = 256;
 
 /// Show the terms; with a flag, change them first. What is locked keeps its old terms
 #[derive(clap::Args)]
