@@ -202,8 +202,8 @@ and [rejoining](rejoining.md).
 | [storm-judge](storm-judge.md) | What timing on request, cheap backups and two lanes each gain the storm, and what still binds |
 | [storm-fourth-pass](storm-fourth-pass.md) | Why no change to the leader's pipeline helps, and what 0.4 would take |
 | [short-moves](short-moves.md) | The parties' share of a storm, and why cutting it gained little |
-| [parties-in-a-storm](parties-in-a-storm.md) | Backups that wait before they work, a proof with its pick, and what a game still costs |
-| [tail-of-open-faults](tail-of-open-faults.md) | Why that workload's verdict p99 is 70 s |
+| [parties-in-a-storm](parties-in-a-storm.md) | Backups that wait before they work, a proof with its pick, what a game still costs, and what binds the storm |
+| [tail-of-open-faults](tail-of-open-faults.md) | Why that workload's verdict p99 is 70 s, and a backup that waited to be called |
 | [cheap-moves](cheap-moves.md) | What a move costs once both sides dissect, backups in an overload, and a feed from a distant leader |
 | [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |
 | [three-signatures](three-signatures.md) | Five ways to put three signatures on a receipt, with their round trips |

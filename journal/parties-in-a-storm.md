@@ -1,6 +1,6 @@
 # Backups wait before they work, and a proof goes with its pick
 
-**Current.** The goal of halving the parties' processor time in the storm is missed. They use 11 processor-seconds, a sixth less than the 13.3 that the same machine showed before, and the goal is 6. They do not bind the storm: [the judge does](#what-binds-the-storm).
+**Current.** The goal of halving the parties' processor time in the storm is missed. They use 11 processor-seconds, and the goal is 6. The changes to the tracker took them there from about 13. The later ones, to the game and to a server's one task, have not shown in that total. They do not bind the storm: [the judge does](#what-binds-the-storm).
 
 ## The problem
 
@@ -87,7 +87,7 @@ A quiet 32-core EPYC with AVX2, and no link-time optimisation. The workload is `
 | And eight shards, and a quarter of the gathering in the client | 0.88 | 0.43 | 26 |
 | 2,048 answers in play at once, for 8,192 | 1.12 | 0.24 | 14 |
 
-The parties' changes gain a twelfth together, which is about the spread of their own runs. The yield gains nothing that one run shows, and the other three were not timed apart.
+The parties' changes gain a twelfth together, which is about the spread of their own runs. The yield gains nothing that one run shows, and the other three were not timed apart. The parties' own time was not taken by turns: it was 11.2 s in an earlier profile of a like storm, and 11.0 and 11.4 s here.
 
 The guess was that the windows bound the storm, since parties have a batch in flight 98% of the time. They do not: with more in flight each batch only waits longer. About 59,000 moves and proofs pass the judge at 70,000 a second, in some 1,100 batches. The five replicas use 6.0 processor-seconds, evenly from the first tenth of a second to the last verdict. So the judge's cost for each move is what is left, and not its cost for each batch.
 
@@ -121,3 +121,16 @@ One after another on a Zen 4 core, 1,000 such games take 0.5 ms each for both si
 | Challenges as bitmaps | They are two bytes each on the wire already. Their bookkeeping is 0.25 s over four threads, and a watcher with one key has a fiftieth of that |
 
 At 11 processor-seconds on 22 cores the parties need 0.5 s. So they will bind before the storm reaches its goal of 0.43 s, on a machine without AVX-512.
+
+## What was checked
+
+These runs had `--history`, at `c507aa0a`: with the rules' short form, and at arity 64. They shared a machine whose load was ten times its cores, so none of them passed as a whole. No honest party lost, no verdict was wrong, and the history check found nothing but slow readings of checks.
+
+| Workload | Games | Largest check: bytes, metered us | Why the driver failed it |
+|---|--:|---|---|
+| `every-play`, and again with 600 answers on a new seed | 261; 2,610 | 2,368, 728 | Checks read up to 2 ms at p99.99 |
+| `one-answer-crowd` | 86,359 | 2,368, 773 | The same, and log time paused for slow commits on the shared disk. The lie fell, and the right answer was cleared |
+| `7b-checks`, untimed | 304 | 2,944, 695 | Two of its eight orders expired on four crowded cores. All four lies that were sold fell |
+| `open-faults`, untimed, with 600 answers and no garbage | 23,432 | 2,368, 763 | Log time paused after the last verdict, at the same moments as in the crowd's run |
+
+A reading of the short form by someone who did not write it found one difference from the tree. If a server has spent its allowance, it can be late as soon as it is challenged. A duel then calls for volunteers at the next tick, where the tree may do so in the challenge itself. No test shows it, and no deadline depends on it.

@@ -33,3 +33,5 @@ A watcher that challenges only after its restart is told that it is a backup, an
 |---|---|
 | **Ask the judge once, if the answer is older than the watcher's feed** | Chosen. A feed that began before the claim brings the dissection, at the latest when the dispute is made public |
 | Ask whenever a backup wakes and has heard nothing | Most backups hear nothing of a young dispute, by design. A storm that lasted over a second would cause 400,000 reads, and then needless moves |
+
+With the fix, one smaller run on a crowded machine had the same faults, 600 answers and no server that sends garbage. Its last lie fell at 38.4 s, before the last fault had ended. That size was not run without the fix, and the full size has not been run with it.
