@@ -74,3 +74,26 @@ A claim waited for two beats in a row, the follower's and the leader's. Follower
 - **A bundle's payloads are one message,** even if one has to wait for its prefix to be read. A second message meant a second flush and a second entry.
 - **Clocks that disagree cost only time.** A late replica's claims get a flush and an entry of their own. The simulator's hosts have no wall clock, so its beats are
   never in step. Between regions the trips differ anyway. Neither case has been timed.
+
+On a paused clock, 3,000 claims a second make one entry and one flush of payloads on each replica in 8 ms, and a move waits for neither:
+`a_busy_judge_makes_one_entry_and_one_flush_a_beat_and_no_move_waits_for_that`.
+
+**The shared beat has not been timed on real processes.** The trace suggests that it takes about 6 ms off a receipt at 2,300 a second, and a sixth of the entries away.
+
+## What stands in the way of 0.8 cores, and of 12,400 claims a second
+
+These are of the first beat, from the kernel's counters on the same machine, in milliseconds a second. Each is one run. The first and the third had the trace on, and the last had `perf`.
+
+| | Leader at 2,300 | Busiest follower | That follower at its limit of 7,900 | At 9,400, with a window of 8 MiB for 2 |
+|---|--:|--:|--:|--:|
+| `checks` | 286 | 285 | 810 | 866 |
+| `consensus` | 406 | 267 | 327 | 327 |
+| `parties` | 75 | 348 | 314 | 324 |
+| `rules` | 63 | 73 | 136 | 138 |
+| Flushes of payloads and of the log | 108 | 91 | 145 | 154 |
+| **All threads** | **977** | **1,134** | **1,811** | **1,902** |
+
+- **At 2,300 the cost is still wake-ups.** A follower's threads are switched in 8,400 times a second, and the kernel's switching and waking has 16% of all replicas' samples.
+- **At the limit a claim costs about 200 us, and the goal allows 160.** With AVX2 the signatures' arithmetic has a fifth of the samples, BLAKE3 has 11% and copying 7%.
+  No other symbol has over 2%, but the kernel's switching. So no one change is left that would do it, while every replica checks everything.
+- **The narrow window may cost a sixth of the limit.** The last two columns differ in the trace, and in the rate that was offered too, so that is not shown. It may buy pace: log time kept 0.97 with it, and 0.88 without. Time it first.

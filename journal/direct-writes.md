@@ -44,4 +44,4 @@ So the threshold gains about 8 µs a claim, and direct writes 3 to 23 more. All 
 
 - A read of a payload that has left the ring goes to the disk. The ring holds about a second at the target's rate. The replicas read 13 MB a second each in those runs, where they had read nothing: the scrub, the bases of repeated prefixes, and the system's read-ahead.
 - A repeated prefix of under 32 KiB, or about 15,000 tokens, is stored again. 64 KiB would have left out an agent's first turns.
-- A segment ends in up to 4 KiB of zeros. Each write begins by writing the last block again, as the system's cache does, so a torn write changes no byte that was flushed.
+- A segment ends in up to 4 KiB of zeros. Each write begins by writing the last block again, as the system's cache does, so a torn write changes no byte that was flushed. `a_power_cut_while_the_last_block_is_written_again_loses_no_flushed_payload` tears the real files' bytes between two appends. Like the log, that supposes that a sector is left either old or new.

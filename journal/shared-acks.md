@@ -21,6 +21,7 @@ The model check of recovery does not have these messages. The argument above and
 
 ## What is left before it can be applied
 
+- Bring the patch up to date: it is older than [the beat](beat.md), which changed `read_index.rs` and `raft/network.rs`.
 - The judge's 25 tests of distance, failover and receipts were run with it, and 24 passed. The other met [a bug that is now fixed](bug-T14-two-tests-of-recovery-fail-by-chance.md). Run it a few hundred times with both.
 - It has been timed only on the paused clock. Run `far-4000` and `far-latch` with it and without.
 - The simulator draws no distance for its random runs, so it hardly runs this code. Let it draw one, and plant a bug that counts two followers.
