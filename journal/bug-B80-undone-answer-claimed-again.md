@@ -1,6 +1,6 @@
 # B80: an answer that a restore has undone could be claimed past its key's limit
 
-Closed: [an order now names its epoch](closed-histories.md), and no later history takes it.
+Closed: [an order now names its epoch](closed-histories.md), and no later history takes it. The books still reserve for such an order until it expires. They could free it at once if a row kept its epoch.
 
 **Found** by reading, after [the first fix](bug-B73-to-B82-after-the-books.md) had each undone answer reserve only its old price.
 

@@ -26,6 +26,8 @@ Readers had a mechanism of their own: the operator told each replica of its remo
 
 Closed ticks at first did nothing. Replicas then signed no heads, so a replica whose entries had been undone was not found out until the market reopened. An existing test of recovery showed that. A closed history now has an endless grace, the same as an upgrade's, in which heads go on.
 
+**Two more faults of the first version,** both found by existing tests of restores. A gateway's probe named epoch 0, so no server of a restored market passed it. And the leader's command waited for its first tick, so `reopen` could see an open market and leave it closed.
+
 ## Options
 
 | Option | Why not |
@@ -53,3 +55,5 @@ Replicas that go back to images begin no epoch, and a false `vouch` with no `--a
 - judge `a_reader_whose_removal_is_undone_neither_reads_nor_challenges_nor_is_drawn_meanwhile`, which was B263's expected failure.
 - tollgate `a_restored_market_stays_closed_until_the_operator_has_seen_who_would_read_and_issue` and `a_market_that_serves_again_with_no_last_vouch_is_closed_to_the_reader_that_it_admits`, which were B142's and B290's.
 - The simulator's operator reopens each history after up to a second, in which nothing may move. It then sends every redemption of the lost history again, as a dishonest replica could.
+
+The two tests of the rules failed with the epoch's comparison and the endless grace taken out. No test shows a replica sending a refused payment again within its 2 s, and the simulator has no planted bug for any of this.
