@@ -536,7 +536,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | No |
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
 | [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../KNOWN_ISSUES.md) |
-| [C40](bug-C40-a-crowds-last-turns.md) | Log time waits a little too long for a crowd's last turns | [Yes](../KNOWN_ISSUES.md) |
+| [C40](bug-C40-a-crowds-last-turns.md) | Log time waited for a crowd that had got in and left | No |
 | [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../KNOWN_ISSUES.md) |
 | [Y2](bug-Y2-shortfalls-are-underrated.md) | A server can underrate the work of its defence | No |
 | [Y4](bug-Y4-publishing-twice.md) | A second publication reported success after the tokens had expired | No |

@@ -1,9 +1,13 @@
-# C40: log time waits a little too long for a crowd's last turns (open)
+# C40: log time waited for a crowd that had got in and left (fixed)
 
-**How it shows.** `tollgate sim --kind crowd --seed 5092 --runs 1`, at `56cbedc6`. Log time gains under a second in 8,480 ms, of which 3,460 are excused, so the check fails at its limit of 5 s. The last reason logged is `port_crowded`. The crowd has left, and nobody is absent.
+**How it showed.** `tollgate sim --kind crowd --seed 5092 --runs 1`, at `56cbedc6`. Log time gained under a second in 8,480 ms, of which 3,460 were excused. The last reason logged was `port_crowded`. The crowd had left, and nobody was absent.
 
-**How often.** Once in 340 fresh seeds: 100 from 5000, 90 from 6000 and 150 from 7000. Before [lines](lines.md), at `76ff44b9`, the 100 from 5000 passed, which is too few to tell the rates apart.
+**How often.** Once in 340 fresh seeds there. Then once in about 250 from seed 8000, at `0efbbdc5` with the patch for a beat: seed 8246, with 5,020 ms and none excused.
 
-**The likely cause** was found only by reading. The check excuses 12 s from when a key last asked. The judge waits for 12 s from that key's *turn*, which may be 100 ms later for each key in the queue. The clock errs toward waiting, so no window closes early.
+**Cause,** traced on seed 8246. A key that found the slots full was noted as turned away before anything had been decided. All 37 keys were in disputes, so each then got in. They were heard for seconds, and left. The leader no longer heard them, and so waited for the rest of their 12 s.
 
-**No test shows it.** Any change of the schedule gives that seed another run, so the case must be staged.
+**Fix.** The note is dropped once the key has a slot there and is heard. To drop it with the slot alone would forget a key whose handshake then times out in a crowd.
+
+**Wrong guess.** The first reading blamed the 12 s that the judge gives each key's *turn*. But the pause ends 12 s after the last refusal, whatever turns are left.
+
+**Test.** judge `the_clock_does_not_wait_for_a_party_that_found_the_slots_full_got_in_and_has_left`. Neither seed was run again with this fix alone, and any other change gives it another run.

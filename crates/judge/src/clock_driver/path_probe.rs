@@ -29,7 +29,7 @@ use super::presence::Presence;
 use crate::ReplicaId;
 use crate::clock::budgets::OutageRecord;
 use crate::clock::followers::{Followers, Laggards, Probe};
-use crate::clock::presence::{Headcount, LastSeen, PresenceReport};
+use crate::clock::presence::{Headcount, LastSeen, MOST_LINES, PresenceReport};
 use crate::consensus::peer::{Peers, others, unexpected};
 use crate::consensus::raft::Leadership;
 use crate::position::Boot;
@@ -45,7 +45,7 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// connection, and so the probes behind it.
 static PADDING: [u8; 2 << 10] = [0; 2 << 10];
 /// Many times the connections that a replica has room for.
-const MOST_PARTIES: usize = 1 << 16;
+const MOST_PARTIES: usize = 8 * MOST_LINES;
 
 /// What a leader tells its followers of its clock.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -165,9 +165,11 @@ impl PathProbe {
         let is_bonded = |key: PartyKey| {
             hints.was_bonded(key) || copy.as_ref().is_some_and(|it| it.lists(key.short_id()))
         };
-        self.presence.sweep(self.latest_log_time(), is_bonded, has_stopped);
+        let log_time = self.latest_log_time();
+        self.presence.sweep(log_time, is_bonded, has_stopped);
         if self.log_time_as_leader().is_none() {
-            self.presence.last_seen.lock().note_departures(&before, &self.presence.report());
+            let after = self.presence.report();
+            self.presence.last_seen.lock().note_departures(&before, &after, log_time);
         }
     }
 
@@ -268,7 +270,7 @@ impl PathProbe {
         }
     }
 
-    /// Only with a copy can this replica note that a party has left which the next leader would miss.
+    /// A copy tells a replica that has restarted which parties are bonded, and by what to date their departures.
     async fn copy_last_seen(&self, peers: &Peers, peer: ReplicaId) {
         let echo = loop {
             let probe = ProbeMessage { wants_sightings: true, ..self.message(false, false) };

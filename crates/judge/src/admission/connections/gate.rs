@@ -59,7 +59,7 @@ impl Gate {
         }
     }
 
-    pub(super) fn slots(connections: usize) -> usize {
+    pub(super) const fn slots(connections: usize) -> usize {
         (connections * SLOTS_EIGHTHS).div_ceil(8)
     }
 

@@ -39,7 +39,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
-use tollgate_listener::{ByOwner, MemoryBudget, Rounds, Scheduler};
+use tollgate_listener::{ByOwner, CONNECTION_BYTES, MemoryBudget, Rounds, Scheduler};
 use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
 
 pub use self::gate::{Gate, HandshakePlace, MustWait, Slot};
@@ -47,13 +47,18 @@ use self::probe::Probes;
 use self::shares::Limits;
 use self::tickets::Tickets;
 use crate::Replica;
+use crate::clock::presence::MOST_LINES;
 
 /// Half of a replica's gibibyte.
 pub(crate) const PARTIES_MEMORY_BYTES: usize = 512 << 20;
 /// Strangers can count on an eighth of that, and may use whatever bonded parties leave.
 const STRANGERS_PART: usize = 8;
-/// A line holds a quarter of the memory that a gRPC connection does, so 8,192 fit.
+/// A line holds a quarter of the memory that a gRPC connection does.
 const LINES_PER_SLOT: usize = 4;
+const _: () = assert!(
+    Gate::slots(PARTIES_MEMORY_BYTES / CONNECTION_BYTES) * LINES_PER_SLOT == MOST_LINES,
+    "the clock must be able to remember every party that has a slot"
+);
 const HANDSHAKES_A_ROUND: usize = 8;
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 

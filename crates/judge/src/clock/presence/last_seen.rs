@@ -10,18 +10,20 @@
 //!   know what became of them.
 //! - Followers keep a copy of this record, and offer it to each new leader. So it outlives a leader.
 //! - A party may fail over and leave while there is no leader to tell. Its new replica notes the
-//!   departure in its copy, and the note overrides the copies of those who did not see it.
+//!   departure and its date. That strikes the party from every earlier sighting, in whichever copy.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::LogTime;
+use tollgate_wire::REPLICAS;
 
-use super::report::{GUESTS, PartyId, PresenceReport};
+use super::report::{GUESTS, MOST_LINES, PartyId, PresenceReport};
 use crate::position::Boot;
 
-/// Four times the target's parties. It bounds what a lying replica can add.
-const MOST_PARTIES: usize = 1 << 14;
+/// One for each slot of each replica. It bounds what a lying replica can add.
+const MOST_PARTIES: usize = REPLICAS * MOST_LINES;
 /// Two for each replica, and for each of many restarts.
 const MOST_SIGHTINGS: usize = 64;
 /// Followers that lose their leader together have copies whose dates differ by less than this.
@@ -32,6 +34,8 @@ const COPIES_DIFFER_MS: u64 = 1000;
 #[derive(Clone, Debug)]
 pub struct LastSeen {
     sightings: Vec<Sighting>,
+    /// When each party was seen to leave, unless it has been heard since.
+    departures: BTreeMap<PartyId, LogTime>,
     /// See [`missed_ms`](super::missed_ms).
     missed_ms: u64,
 }
@@ -45,13 +49,11 @@ struct Sighting {
     at: LogTime,
     is_lost: bool,
     parties: Vec<PartyId>,
-    /// Those that were listed, and have since been seen to leave.
-    departed: Vec<PartyId>,
 }
 
 impl LastSeen {
     pub fn new(missed_ms: u64) -> Self {
-        Self { sightings: vec![], missed_ms }
+        Self { sightings: vec![], departures: BTreeMap::new(), missed_ms }
     }
 
     /// The run `boot` of a replica has just made `report`.
@@ -62,14 +64,9 @@ impl LastSeen {
         for other in &mut self.sightings {
             strike(&mut other.parties, &present);
         }
-        let sighting = |were_silent, at, parties| Sighting {
-            boot,
-            were_silent,
-            at,
-            is_lost: false,
-            parties,
-            departed: vec![],
-        };
+        self.departures.retain(|party, _| present.binary_search(party).is_err());
+        let sighting =
+            |were_silent, at, parties| Sighting { boot, were_silent, at, is_lost: false, parties };
         self.sightings.push(sighting(false, log_time, present));
         self.sightings.push(sighting(true, log_time.min(report.missed_at), silent));
         self.trim(log_time);
@@ -77,31 +74,52 @@ impl LastSeen {
 
     /// Strikes off the parties that have left a follower between two of its reports. One that is still
     /// there stays listed, since nobody would miss it otherwise if the follower restarted.
-    pub fn note_departures(&mut self, before: &PresenceReport, after: &PresenceReport) {
+    pub fn note_departures(
+        &mut self,
+        before: &PresenceReport,
+        after: &PresenceReport,
+        log_time: LogTime,
+    ) {
+        if before.present == after.present {
+            return;
+        }
         let mut departed = sorted(&before.present);
         strike(&mut departed, &sorted(&after.present));
         strike(&mut departed, &sorted(&Vec::from_iter(after.silent())));
-        departed.retain(|&party| self.lists(party));
-        // A party with several connections may be listed under another replica in another copy.
-        for sighting in &mut self.sightings {
-            strike(&mut sighting.parties, &departed);
-            sighting.departed.extend(&departed);
-        }
+        // A replica that has restarted may know no later time than its copy's.
+        let at = self.sightings.iter().map(|it| it.at).fold(log_time, LogTime::max);
+        self.departures.extend(departed.into_iter().map(|party| (party, at)));
+        self.strike_departed();
+        self.trim(log_time);
     }
 
-    /// Adds whatever is new in a copy of an earlier leader's record.
+    /// Adds whatever is new in a copy of an earlier leader's record. Of two sightings by the same run, the later is kept.
     pub fn merge(&mut self, offered: Self, log_time: LogTime) {
-        for mut offer in offered.sightings.into_iter().take(MOST_SIGHTINGS) {
+        for mut offer in offered.sightings {
             // One that was dated ahead would never be forgotten.
             offer.at = offer.at.min(log_time);
             let is_same =
                 |it: &&mut Sighting| (it.boot, it.were_silent) == (offer.boot, offer.were_silent);
             match self.sightings.iter_mut().find(is_same) {
-                Some(known) => known.merge(offer),
+                Some(known) if offer.at > known.at => *known = offer,
+                Some(_) => {}
                 None => self.sightings.push(offer),
             }
         }
+        for (party, at) in offered.departures {
+            let known = self.departures.entry(party).or_default();
+            *known = at.min(log_time).max(*known);
+        }
+        self.strike_departed();
         self.trim(log_time);
+    }
+
+    /// A party that a copy merely lacks stays: while the clock is paused, different reports have the same date.
+    fn strike_departed(&mut self) {
+        for Sighting { at, parties, .. } in &mut self.sightings {
+            let has_come_back = |&left_at: &LogTime| at.since(left_at) > COPIES_DIFFER_MS;
+            parties.retain(|party| self.departures.get(party).is_none_or(has_come_back));
+        }
     }
 
     /// Marks every run as lost but those in `reporting`.
@@ -139,18 +157,22 @@ impl LastSeen {
 
     /// What is kept through a restart. The other parties' own replicas remember them.
     pub fn after_a_crash(&self, log_time: LogTime) -> Self {
-        let lists_anybody = |it: &&Sighting| !it.parties.is_empty() || !it.departed.is_empty();
-        let sightings = self.at_lost_replicas(log_time).filter(lists_anybody).cloned().collect();
-        Self { sightings, ..*self }
+        let stranding = self.at_lost_replicas(log_time).filter(|it| !it.parties.is_empty());
+        let sightings = Vec::from_iter(stranding.cloned());
+        Self { sightings, departures: self.departures.clone(), ..*self }
     }
 
     /// No bytes at all if there is nothing to tell.
     pub fn to_bytes(&self) -> Vec<u8> {
-        if self.sightings.is_empty() { vec![] } else { tollgate_protocol::encode(&self.sightings) }
+        if self.sightings.is_empty() && self.departures.is_empty() {
+            return vec![];
+        }
+        tollgate_protocol::encode(&(&self.sightings, &self.departures))
     }
 
     pub fn from_bytes(bytes: &[u8], missed_ms: u64) -> Option<Self> {
-        let mut record = Self { sightings: borsh::from_slice(bytes).ok()?, missed_ms };
+        let (sightings, departures) = borsh::from_slice(bytes).ok()?;
+        let mut record = Self { sightings, departures, missed_ms };
         record.trim(LogTime(0));
         Some(record)
     }
@@ -171,25 +193,11 @@ impl LastSeen {
             sighting.parties.truncate(room);
             room -= sighting.parties.len();
         }
-        for sighting in &mut self.sightings {
-            sighting.departed.truncate(room);
-            room -= sighting.departed.len();
-        }
-    }
-}
-
-impl Sighting {
-    /// Keeps the later of two copies, less the departures that either has noted. A party that one
-    /// merely lacks stays: while the clock is paused, different reports have the same date.
-    fn merge(&mut self, mut other: Self) {
-        if other.at > self.at {
-            std::mem::swap(self, &mut other);
-        }
-        if self.at.since(other.at) <= COPIES_DIFFER_MS {
-            self.departed.append(&mut other.departed);
-            self.departed.sort_unstable();
-            self.departed.dedup();
-            strike(&mut self.parties, &self.departed);
+        // A departure must outlast the sightings that it strikes from.
+        let kept_ms = self.missed_ms.saturating_add(COPIES_DIFFER_MS);
+        self.departures.retain(|_, &mut at| log_time.since(at) <= kept_ms);
+        while self.departures.len() > room {
+            self.departures.pop_last();
         }
     }
 }
@@ -249,8 +257,8 @@ mod tests {
     #[test]
     fn departures_outlast_a_restart_and_other_offers_in_any_order() {
         let mut copies = [0, 200, 400].map(|ms| copy(&[1, 2, 3], NOW.after(ms)));
-        copies[0].note_departures(&hearing([1]), &hearing([]));
-        copies[1].note_departures(&hearing([2]), &hearing([]));
+        copies[0].note_departures(&hearing([1]), &hearing([]), NOW);
+        copies[1].note_departures(&hearing([2]), &hearing([]), NOW);
         copies[1].mark_lost(&[]);
         copies[1] =
             LastSeen::from_bytes(&copies[1].after_a_crash(NOW).to_bytes(), MISSED_MS).unwrap();
@@ -266,22 +274,42 @@ mod tests {
             boots.into_iter().for_each(|boot| copy.handle_report(Boot(boot), &hearing([1]), NOW));
             copy
         });
-        copies[0].note_departures(&hearing([1]), &hearing([]));
+        copies[0].note_departures(&hearing([1]), &hearing([]), NOW);
         assert!(merged(&copies).is_empty() && merged(copies.iter().rev()).is_empty());
+    }
+
+    #[test]
+    fn a_departure_counts_though_its_replica_had_no_copy_that_listed_the_party() {
+        let mut restarted = LastSeen::new(MISSED_MS);
+        restarted.note_departures(&hearing([1]), &hearing([]), NOW);
+        let copies =
+            [LastSeen::from_bytes(&restarted.to_bytes(), MISSED_MS), Some(copy(&[1, 2], NOW))];
+        assert_eq!(merged(copies.iter().flatten()), [2]);
+        assert_eq!(merged(copies.iter().flatten().rev()), [2]);
+    }
+
+    #[test]
+    fn every_party_that_has_a_slot_anywhere_is_stranded_with_its_replica() {
+        let mut record = LastSeen::new(MISSED_MS);
+        for replica in 0..REPLICAS as u64 {
+            let parties = (1..=MOST_LINES as u64).map(|party| replica << 32 | party);
+            record.handle_report(Boot(replica), &hearing(parties), NOW);
+        }
+        assert_eq!(stranded(&mut record, NOW).len(), REPLICAS * MOST_LINES);
     }
 
     #[test]
     fn a_party_that_stays_or_falls_silent_has_not_departed_but_one_that_is_killed_has() {
         let mut copy = copy(&[1, 2, 3], NOW);
         let after = PresenceReport { absent: [2, 3].into(), gone: [3].into(), ..hearing([1]) };
-        copy.note_departures(&hearing([1, 2, 3]), &after);
+        copy.note_departures(&hearing([1, 2, 3]), &after, NOW);
         assert_eq!(merged([&copy]), [1, 2]);
     }
 
     #[test]
     fn an_old_offer_strikes_off_nobody_who_has_come_since() {
         let mut old = copy(&[1], NOW);
-        old.note_departures(&hearing([1]), &hearing([]));
+        old.note_departures(&hearing([1]), &hearing([]), NOW);
         assert_eq!(merged([&copy(&[1], NOW.after(COPIES_DIFFER_MS + 1)), &old]), [1]);
         assert_eq!(merged([&copy(&[2], NOW), &old]), [2]);
     }
@@ -314,7 +342,7 @@ mod tests {
             record.merge(offer, NOW);
             record.handle_report(Boot(100 + boot), &report, NOW);
         }
-        assert!(record.to_bytes().len() < 130 << 10);
+        assert!(record.to_bytes().len() < 8 * MOST_PARTIES + (2 << 10));
         assert!(stranded(&mut record, NOW.after(MISSED_MS + 1)).is_empty());
     }
 }

@@ -31,5 +31,5 @@ pub use self::headcount::{Headcount, Silence};
 pub use self::last_seen::LastSeen;
 #[cfg(test)]
 pub use self::report::MISSED_MS;
-pub use self::report::{PresenceReport, missed_ms};
+pub use self::report::{MOST_LINES, PresenceReport, missed_ms};
 pub use self::tracker::{ConnectionMonitor, MissedParties, PresenceTracker, SWEEP};

@@ -11,6 +11,8 @@ pub type PartyId = u64;
 
 /// The one id under which a report lists all guests.
 pub const GUESTS: PartyId = 0;
+/// The most connections of bonded parties for which one replica's port has slots.
+pub const MOST_LINES: usize = 8192;
 /// The least that [`missed_ms`] can be.
 pub const MISSED_MS: u64 = 3000;
 /// A silence is dated by a replica that may be two ticks behind, and one more may go out before the leader hears of

@@ -118,7 +118,9 @@ impl<T> Slots<T> {
         is_served: impl Fn(PartyKey) -> bool,
     ) -> SlotQueue {
         let is_recent = |at: &Instant| now < *at + RETURN;
-        self.turned_away_at.retain(|_, at| is_recent(at));
+        // A party that has got in and been heard is free to leave.
+        let has_got_in = |party| self.by_party.contains_key(&party) && is_served(party);
+        self.turned_away_at.retain(|&party, at| is_recent(at) && !has_got_in(party));
         self.had_turn_at.retain(|_, at| is_recent(at));
         let turns = self.turns.iter().filter(|&(&party, at)| is_recent(at) && !is_served(party));
         SlotQueue {

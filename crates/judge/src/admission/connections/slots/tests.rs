@@ -149,6 +149,17 @@ fn the_clock_waits_for_a_party_that_is_refused_or_evicted_only_while_nobody_serv
     }
 }
 
+#[test]
+fn the_clock_does_not_wait_for_a_party_that_found_the_slots_full_got_in_and_has_left() {
+    let mut port = Port::new(1);
+    port.take(0);
+    let slot = port.enter(2).expect("slots change hands");
+    assert!(!port.slots.queue(port.now, 0, |_| true).is_awaited);
+    port.slots.release(slot);
+    // The party that it evicted has found another replica.
+    assert!(!port.slots.queue(port.now, 0, |party| party.0[0] == 0).is_awaited);
+}
+
 /// The longest log time for which a key is outside in ten minutes, and how far the clock gets.
 /// Each key that is outside asks once a second. The first `disputing` are in disputes.
 fn run_crowd(params: &GameParams, disputing: u8) -> (u64, LogTime) {

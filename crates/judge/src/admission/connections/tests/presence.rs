@@ -11,6 +11,7 @@ in_either_speech!(
     log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_replica,
     a_replica_tells_a_party_whose_echo_is_lost_that_it_cannot_hear_it,
     log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_idle_party,
+    log_time_still_stands_still_after_all_five_have_restarted_during_an_outage,
 );
 
 /// Carries connections to `address`, and drops their packets while `is_cut`. Gives its own address.
@@ -281,12 +282,13 @@ async fn log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_
     bench.wait_for_clock().await;
 }
 
-#[tokio::test]
-async fn log_time_still_stands_still_after_all_five_have_restarted_during_an_outage() {
+async fn log_time_still_stands_still_after_all_five_have_restarted_during_an_outage(
+    speech: Speech,
+) {
     let (mut bench, party, path) = (Bench::new().await, new_identity(), NarrowPath::default());
     bench.bond(std::slice::from_ref(&party)).await;
     path.is_narrow_in.store(true, Relaxed);
-    let _connection = path.dial(&bench, &party, Speech::Lines).await;
+    let _connection = path.dial(&bench, &party, speech).await;
     bench.assert_clock_waits_within(5000).await;
     until(|| bench.judge.data(0).join("attendance").metadata().is_ok_and(|it| it.len() > 16)).await;
 
