@@ -52,6 +52,8 @@ Single runs on the paused clock again:
 
 No election followed in any of them. The pace beyond 200 ms is the clock's own limit on ticks in flight, and not a lapse. At 300 ms an election can take eight terms, since a candidate's timeout is still 200 to 400 ms. So 150 ms is what the guide supports.
 
+Candidates go by turns after a vote. They did so only beyond 200 ms, and in the simulator three survivors 150 ms apart then split their votes seven times, for 3.7 s. Turns now begin at 50 ms, and are 300 ms apart at 150.
+
 **Other limits that the distance met.**
 
 | Limit | Was | Is |

@@ -67,8 +67,9 @@ const MIN_SILENCE: Duration = Duration::from_millis(240);
 const ELECTION_FLUSHES: u32 = 8;
 /// Without this limit, one flush that hung would keep its replica from campaigning for hours.
 const MAX_ELECTION_DELAY: Duration = Duration::from_secs(15);
-/// Raft's random timeouts differ by this much. Over longer round trips they no longer keep candidates apart.
-const ELECTION_JITTER: Duration = Duration::from_millis(200);
+/// Raft's random timeouts differ by 200 ms, and two candidates split the vote if they begin within half a round
+/// trip of each other. Over longer round trips than this, three of them do so too often.
+const NEAR_CANDIDATES: Duration = Duration::from_millis(50);
 /// Candidates that are further apart go by turns, with at most this long between two.
 const MAX_CANDIDATE_GAP: Duration = Duration::from_millis(400);
 /// How many peers make a quorum with this replica.
@@ -547,7 +548,7 @@ struct ElectionDelay {
 impl ElectionDelay {
     /// One slow flush does not show that the disk is still slow, so a new timing may shorten the delay.
     fn check(&mut self, cx: &mut Context) {
-        self.gap = (3 * cx.links.farthest().saturating_sub(ELECTION_JITTER)).min(MAX_CANDIDATE_GAP);
+        self.gap = (3 * cx.links.farthest().saturating_sub(NEAR_CANDIDATES)).min(MAX_CANDIDATE_GAP);
         let reply = self.refused_at.and_then(|at| cx.ask(cx.id, Question::FlushTime, at));
         if let Some((at, &Answer::FlushTime(took))) = reply {
             self.until = self.until.min(Some(end_of_election(at, took)));
