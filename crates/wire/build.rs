@@ -9,7 +9,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let layouts = String::from_iter(messages.all_messages().map(|message| layout(&message)));
     std::fs::write(std::env::var("OUT_DIR")? + "/layouts.rs", layouts)?;
     let config = tonic_prost_build::configure().build_server(false).bytes(".");
-    let config = config.extern_path(".tollgate.v1.Bulletin", "crate::encoded::EncodedEventBatch");
     Ok(config.compile_fds(files)?)
 }
 

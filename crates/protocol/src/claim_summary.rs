@@ -6,12 +6,12 @@
 
 use std::fmt;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AnswerId, AnswerNo, Lengths, LogTime, PartyKey, PassLock, Root, encode};
 
 /// The public facts of an accepted claim. They never change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClaimSummary {
     /// The claim's place in the log.
     pub answer: AnswerNo,
@@ -63,7 +63,7 @@ impl ClaimSummary {
 }
 
 /// A claim in under 40 bytes on the wire.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClaimNote {
     /// The claim's place in the log.
     pub answer: AnswerNo,
@@ -85,7 +85,9 @@ pub struct ClaimNote {
 }
 
 /// The first eight bytes of a key, id or hash, as a big-endian number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Prefix(pub u64);
 
 impl Prefix {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AnswerId, AnswerNo, AssertionNo, AssertionView, AuditView, By, ClaimNote, ClaimSummary,
@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Something that an entry in the log brought about.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Event {
     /// A claim is complete, and its window is open.
     Claimed(Arc<ClaimSummary>),

@@ -78,7 +78,7 @@ fn read_all(reader: &mut impl io::Read) -> io::Result<Arc<[Fingerprint]>> {
 pub struct DissectionHash(pub Root);
 
 /// All that a player needs in order to reply to an assertion, or to tell whether it would back it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AssertionView {
     /// Its number.
     pub no: AssertionNo,
@@ -91,7 +91,7 @@ pub struct AssertionView {
     /// What that segment covers.
     pub interval: Interval,
     /// Its fingerprints at the cuts of that. A challenge and a single step have none.
-    #[borsh(serialize_with = "write_all")]
+    #[borsh(serialize_with = "write_all", deserialize_with = "read_all")]
     pub dissection: Arc<[Fingerprint]>,
 }
 

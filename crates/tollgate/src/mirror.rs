@@ -17,7 +17,7 @@ use tollgate_judge_state::{LocalHost, describe_footprint};
 use tollgate_mirror::{Config, History, Mirror, Status};
 use tollgate_protocol::Identity;
 use tollgate_service::{Probes, in_bulkhead};
-use tollgate_wire::{Directory, Encodings, Judge, MirrorUrl, REQUESTS};
+use tollgate_wire::{Directory, Judge, MirrorUrl, REQUESTS};
 
 use crate::link;
 
@@ -138,8 +138,7 @@ fn relay(
     let threads = std::thread::available_parallelism()?.get().div_ceil(2);
     Ok(async move {
         loop {
-            let service =
-                tollgate_wire::service(mirror.clone(), directory.clone(), Encodings::default());
+            let service = tollgate_wire::service(mirror.clone(), directory.clone());
             let serving = async move {
                 let (port, never) = (tollgate_service::listen(address)?, std::future::pending());
                 tollgate_listener::http2::serve(port, service, REQUESTS, never).await;

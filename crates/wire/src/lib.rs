@@ -11,7 +11,6 @@ mod calls;
 mod cluster;
 mod convert;
 mod directory;
-mod encoded;
 mod file;
 mod first_key_file;
 mod footprint;
@@ -41,7 +40,6 @@ mod version;
 pub use backoff::{Backoff, Jitter};
 pub use cluster::{BadCluster, Cluster};
 pub use directory::Directory;
-pub use encoded::Encodings;
 pub use file::{FileError, check_secret, decode_text, read_text};
 pub use founding::{Founding, found};
 pub use history::{History, Position};
@@ -68,8 +66,6 @@ pub use tollgate_protocol::REPLICAS;
 pub use version::other_release;
 
 mod proto {
-    pub use crate::encoded::EncodedEventBatch as Bulletin;
-
     tonic::include_proto!("tollgate.v1");
 }
 

@@ -27,7 +27,7 @@ use tower::Service;
 use crate::calls::{only, parse};
 use crate::convert::Convert;
 use crate::footprint::list_bytes;
-use crate::line::PartyEnd;
+use crate::line::{PartyEnd, feed};
 use crate::padding::{Echo, Received};
 use crate::service::Method;
 use crate::socket::{Connected, connect_party, tuned};
@@ -247,10 +247,17 @@ impl Remote {
 fn receive<T: Convert<P> + Send + 'static, P: Send + 'static>(
     replies: impl Stream<Item = Result<P, Status>> + Send + 'static,
 ) -> BoxStream<'static, T> {
-    let decode = |message: Result<P, Status>| {
+    receive_with(replies, T::from_proto)
+}
+
+fn receive_with<T: Send + 'static, P, E: Error>(
+    replies: impl Stream<Item = Result<P, Status>> + Send + 'static,
+    read: impl Fn(P) -> Result<T, E> + Send + 'static,
+) -> BoxStream<'static, T> {
+    let decode = move |message: Result<P, Status>| {
         let message =
             message.inspect_err(|error| tracing::debug!(%error, "a stream broke")).ok()?;
-        T::from_proto(message).inspect_err(|error| tracing::warn!(%error, "from the judge")).ok()
+        read(message).inspect_err(|error| tracing::warn!(%error, "from the judge")).ok()
     };
     replies.scan((), move |(), message| ready(decode(message))).boxed()
 }
@@ -281,7 +288,10 @@ impl Judge for Remote {
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, EventBatch> {
         let (after, after_seal) = (after.map(|it| it.index), after.map_or(0, |it| it.seal));
         let request = proto::FeedRequest { after, after_seal, topics: topics.to_proto() };
-        receive::<_, proto::Bulletin>(self.carrier.call(Method::Feed, request))
+        let Carrier::Line(line) = &self.carrier else {
+            return receive::<_, proto::Bulletin>(self.carrier.call(Method::Feed, request));
+        };
+        receive_with(line.call(Method::Feed, request.encode_to_vec()), |it| feed::decode(&it))
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {

@@ -25,7 +25,7 @@ use tonic::transport::Server;
 use crate::calls::{only, parse, respond_encoded, without_prefix};
 use crate::convert::{BadMessage, Convert, to_packed_proto};
 use crate::footprint::list_bytes;
-use crate::{Cursor, Directory, Encodings, Heartbeat, Judge, Pace, STREAM_WINDOW_BYTES, proto};
+use crate::{Cursor, Directory, Heartbeat, Judge, Pace, STREAM_WINDOW_BYTES, line, proto};
 
 /// The largest message that a replica reads; a larger one ends its stream.
 ///
@@ -119,8 +119,8 @@ pub fn http2_server<E>(executor: E) -> http2::Builder<E> {
 }
 
 /// `judge` as a service to add to a [`server`]. Its heartbeats pass on what `directory` knows.
-pub fn service(judge: Arc<dyn Judge>, directory: Directory, encodings: Encodings) -> Edge {
-    Edge { judge, directory, encodings, packs_tokens: false }
+pub fn service(judge: Arc<dyn Judge>, directory: Directory) -> Edge {
+    Edge { judge, directory, is_line: false }
 }
 
 /// Translates between protobuf and a [`Judge`].
@@ -128,9 +128,8 @@ pub fn service(judge: Arc<dyn Judge>, directory: Directory, encodings: Encodings
 pub struct Edge {
     judge: Arc<dyn Judge>,
     directory: Directory,
-    encodings: Encodings,
-    /// Only Tollgate's own parties can read transcripts in that form, which is far cheaper to make.
-    pub(crate) packs_tokens: bool,
+    /// A line's transcripts and events have forms that are far cheaper to make, and that only Tollgate reads.
+    pub(crate) is_line: bool,
 }
 
 impl From<BadMessage> for Status {
@@ -167,7 +166,7 @@ impl tower::Service<Request<Body>> for Edge {
 
 /// A call's requests, each in protobuf.
 type Incoming = BoxStream<'static, Result<Bytes, Status>>;
-/// Its replies, each in protobuf.
+/// Its replies, each encoded.
 type Outgoing = BoxStream<'static, Vec<u8>>;
 
 impl Edge {
@@ -189,8 +188,7 @@ impl Edge {
                 let query = Convert::from_proto(read::<proto::Query>(requests).await?)?;
                 let reply =
                     self.judge.query(query).await.map_err(|why| Status::unavailable(why.0))?;
-                let reply =
-                    if self.packs_tokens { to_packed_proto(&reply) } else { reply.to_proto() };
+                let reply = if self.is_line { to_packed_proto(&reply) } else { reply.to_proto() };
                 encode(stream::iter([reply]))
             }
             Method::Log => {
@@ -221,13 +219,11 @@ impl Edge {
     fn feed(&self, request: proto::FeedRequest) -> Result<Outgoing, Status> {
         let proto::FeedRequest { after, after_seal: seal, topics } = request;
         let topics: Topics = Convert::from_proto(topics)?;
-        let is_shared = topics.only_server().is_none();
         let event_batches = self.judge.feed(after.map(|index| Cursor { index, seal }), topics);
-        if !is_shared {
-            return Ok(send::<proto::Bulletin>(event_batches));
-        }
-        let encodings = self.encodings.clone();
-        Ok(encode(event_batches.map(move |event_batch| encodings.of(&event_batch))))
+        Ok(match self.is_line {
+            true => event_batches.map(|event_batch| line::feed::encode(&event_batch)).boxed(),
+            false => send::<proto::Bulletin>(event_batches),
+        })
     }
 }
 

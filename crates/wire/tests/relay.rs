@@ -56,7 +56,7 @@ fn canned_service(log: Vec<LogPart>) -> impl http2::Grpc {
     let at = || "127.0.0.1:1".to_owned();
     let addresses = vec![Addresses { parties: at(), peers: at(), http: at() }; REPLICAS];
     let cluster = found(addresses, GameParams::default(), Economics::default()).unwrap().cluster;
-    tollgate_wire::service(Arc::new(Canned(log)), cluster.into(), <_>::default())
+    tollgate_wire::service(Arc::new(Canned(log)), cluster.into())
 }
 
 /// Gives its address, and a way to read what its readers are charged.

@@ -170,7 +170,7 @@ fn serve(founding: &Founding, incoming: TcpIncoming, beacon: Beacon, knows: Dire
     let incoming = incoming.and_then(move |stream| tls.accept(stream));
     tokio::spawn(
         server()
-            .add_service(service(Arc::new(beacon), knows, <_>::default()))
+            .add_service(service(Arc::new(beacon), knows))
             .serve_with_incoming(incoming),
     );
 }

@@ -56,7 +56,7 @@ where
 async fn ask_at_parties_port(cluster: &Cluster, of: &ReplicaSecrets) -> Result<Reply, Unavailable> {
     let (tls, routes) = (
         of.party_tls().unwrap(),
-        server().add_service(service(Arc::new(Blank), cluster.clone().into(), <_>::default())),
+        server().add_service(service(Arc::new(Blank), cluster.clone().into())),
     );
     ask(cluster, |incoming| routes.serve_with_incoming(incoming.and_then(move |it| tls.accept(it))))
         .await
@@ -79,8 +79,7 @@ async fn a_party_believes_only_the_replica_that_it_dialled() {
 async fn a_party_is_not_let_in_at_the_peers_port() {
     let Founding { cluster, replicas, .. } = founding();
     let tls = replicas[0].peer_tls(&cluster).unwrap();
-    let routes =
-        server().add_service(service(Arc::new(Blank), cluster.clone().into(), <_>::default()));
+    let routes = server().add_service(service(Arc::new(Blank), cluster.clone().into()));
     let serve = |incoming: TcpIncoming| {
         routes.serve_with_incoming(incoming.and_then(move |it| tls.accept(it)))
     };

@@ -17,7 +17,7 @@ use libfuzzer_sys::fuzz_target;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::sleep;
 use tollgate_fuzz::{paused, split};
-use tollgate_protocol::{LogTime, Query, REPLICAS, Reply, Topics};
+use tollgate_protocol::{AnswerNo, Event, LogTime, Query, REPLICAS, Reply, Topics, encode};
 use tollgate_wire::frames::{self, Decoder};
 use tollgate_wire::fuzzing::Message;
 use tollgate_wire::{
@@ -64,7 +64,7 @@ async fn send(mut socket: DuplexStream, stream: &[u8]) {
 
 async fn to_replica(stream: &[u8]) {
     let (near, far) = duplex(SOCKET_BYTES);
-    let edge = service(Arc::new(Obliging), CLUSTER.clone().into(), <_>::default());
+    let edge = service(Arc::new(Obliging), CLUSTER.clone().into());
     let mut end = ReplicaEnd::new(far, edge, Some(Echo::default()), Duration::from_secs(1));
     let serving = async move {
         poll_fn(|context| {
@@ -133,12 +133,13 @@ fn seeds() -> [Vec<u8>; 2] {
         frame(0x13, 0, &[]),
         vec![0xf1, 0],
     ];
+    let called = Event::Called { answer: AnswerNo(1) };
     let from_replica = [
         with(0x10, 0, Message::Heartbeat(HEARTBEAT)),
         with(0x10, 1, Message::Ack(ack(1))),
         with(0x10, 2, Message::Reply(Reply::Models(vec![]))),
         frame(0x11, 2, &[]),
-        with(0x10, 3, Message::EventBatch(event_batch(Cursor::at(1)))),
+        frame(0x10, 3, &[&[1; 25][..], &encode(&called), &[0xff, 2, 0x0a, 0]].concat()),
         frame(0x11, 3, b"why"),
         vec![0xf0, 0],
         vec![0x20],

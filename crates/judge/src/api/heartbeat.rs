@@ -19,7 +19,7 @@ use crate::state::Machine;
 /// How soon parties hear that this replica has rejoined, or is not heard by its leader.
 const POLL: Duration = Duration::from_millis(50);
 /// Heartbeats fall due in batches this far apart. Waking the thread for each would double its cost.
-const GRID_MS: u128 = 20;
+const GRID_MS: u128 = 50;
 
 #[derive(Clone)]
 pub(crate) struct Heartbeats {

@@ -10,8 +10,8 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 use tollgate_protocol::{By, ClaimSummary, Event, LogTime, Query, Reply, Status, Topics};
 use tollgate_wire::{
-    Ack, Cluster, Cursor, Dial, Encodings, EventBatch, Founding, Heartbeat, Judge, Pace,
-    Submission, Unavailable,
+    Ack, Cluster, Cursor, Dial, EventBatch, Founding, Heartbeat, Judge, Pace, Submission,
+    Unavailable,
 };
 use tonic::transport::server::TcpIncoming;
 
@@ -75,7 +75,7 @@ impl Judge for Liar {
 
 async fn start_liar(cluster: Cluster, lie: Lie) -> SocketAddr {
     let liar = Arc::new(Liar(cluster.dial(0).await.unwrap(), lie));
-    let service = tollgate_wire::service(liar, cluster.into(), Encodings::default());
+    let service = tollgate_wire::service(liar, cluster.into());
     let port = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = port.local_addr().unwrap();
     tokio::spawn(tollgate_wire::server().add_service(service).serve_with_incoming(port));

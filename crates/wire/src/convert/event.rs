@@ -10,7 +10,7 @@ use tollgate_protocol::{
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::event::Kind;
-use crate::{Heartbeat, History, Position, proto};
+use crate::{Cursor, EventBatch, Heartbeat, History, Position, proto};
 
 messages! {
     Topics => Topics { claims, claim_notes, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, late_servers, resting }
@@ -64,6 +64,18 @@ impl Convert<proto::ClaimNotes> for Vec<ClaimNote> {
 }
 
 required!(Vec<ClaimNote> => ClaimNotes);
+
+impl Convert<proto::Bulletin> for EventBatch {
+    fn to_proto(&self) -> proto::Bulletin {
+        let Self { cursor: Cursor { index, seal }, now, gap, ref events } = *self;
+        proto::Bulletin { cursor: index, seal, now: now.0, gap, events: events.to_proto() }
+    }
+
+    fn from_proto(bulletin: proto::Bulletin) -> Converted<Self> {
+        let proto::Bulletin { cursor: index, seal, now, gap, events } = bulletin;
+        Ok(Self { cursor: Cursor { index, seal }, now: LogTime(now), gap, events: get(events)? })
+    }
+}
 
 /// Relocations only ride on a heartbeat. The two ends of the service put them on and take them off.
 impl Convert<proto::Pulse> for Heartbeat {

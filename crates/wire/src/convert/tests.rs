@@ -74,6 +74,9 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     };
     let events = vec![
         Event::Asserted { answer, server: KEY, assertion },
+        Event::Noted(
+            [7, 8, 0].map(|no| ClaimNote { answer: AnswerNo(no), ..<_>::default() }).into(),
+        ),
         Event::ServerLate { answer, server: KEY, contest: first },
         Event::Demanded {
             answer,
@@ -87,6 +90,9 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
         },
     ];
     let event_batch = EventBatch { cursor: Cursor::at(0), now: LogTime(0), gap: false, events };
+    let on_a_line = crate::line::feed::encode(&event_batch);
+    assert_eq!(crate::line::feed::decode(&on_a_line).unwrap(), event_batch);
+    assert!(crate::line::feed::decode(&on_a_line[..on_a_line.len() - 1]).is_err());
     survives::<proto::Bulletin, _>(event_batch);
     survives::<proto::Query, _>(Query::Transcripts(Scope::Only(vec![])));
     survives::<proto::Query, _>(Query::PendingMoves {

@@ -1,7 +1,7 @@
 //! A **line**: the judge's calls in plain [frames](crate::frames), without HTTP/2.
 //!
-//! A line carries the same calls and the same protobuf messages as the gRPC service. It costs both ends far
-//! less, and the replica's end is no task, so one loop can serve thousands. Both ends agree to it by naming
+//! A line carries the same calls as the gRPC service, and but for the [`feed`] the same messages. It costs both
+//! ends far less, and the replica's end is no task, so one loop can serve thousands. Both ends agree to it by naming
 //! [`LINE_PROTOCOL`] in their TLS handshake. It is private to Tollgate's own programs, and a party that finds it
 //! unknown speaks gRPC. So any change to the frames needs a new name there.
 //!
@@ -17,6 +17,7 @@
 //!
 //! A [`PING`] and the [signs](crate::Sign) belong to no call.
 
+pub(crate) mod feed;
 mod party;
 mod replica;
 #[cfg(test)]
@@ -36,7 +37,11 @@ use crate::service::Method;
 use crate::{Sign, frames};
 
 /// The protocol's name in a TLS handshake.
-pub const LINE_PROTOCOL: &[u8] = b"tollgate-line-1";
+pub const LINE_PROTOCOL: &[u8] = b"tollgate-line-40";
+const _: () = assert!(
+    tollgate_protocol::RULES_VERSION == 40,
+    "events travel as these rules encode them, so other rules need another name"
+);
 
 const MESSAGE: u8 = 0x10;
 const END: u8 = 0x11;

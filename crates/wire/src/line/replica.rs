@@ -108,7 +108,7 @@ impl Pinger {
 impl<S: AsyncRead + AsyncWrite + Unpin, E: End> ReplicaEnd<S, E> {
     /// Serves `edge` on `socket`, and pings the party whenever it has been quiet for `ping_period`.
     pub fn new(socket: S, mut edge: Edge, end: Option<E>, ping_period: Duration) -> Self {
-        edge.packs_tokens = true;
+        edge.is_line = true;
         let timer = Box::pin(sleep(ping_period));
         Self {
             socket,

@@ -19,9 +19,8 @@ use crate::convert::Convert;
 use crate::frames::Decoder;
 use crate::service::Method;
 use crate::{
-    Ack, Addresses, Cursor, Encodings, End, EventBatch, Heartbeat, Judge, MAX_REQUEST_BYTES,
-    PING_TIMEOUT, Pace, REPLICAS, Response, Submission, Unavailable, found, over_line, proto,
-    service,
+    Ack, Addresses, Cursor, End, EventBatch, Heartbeat, Judge, MAX_REQUEST_BYTES, PING_TIMEOUT,
+    Pace, REPLICAS, Response, Submission, Unavailable, found, over_line, proto, service,
 };
 
 const PING_PERIOD: Duration = Duration::from_secs(1);
@@ -115,7 +114,7 @@ fn serve(judge: Fountain, socket_bytes: usize) -> (Replica, DuplexStream) {
     let judge = Arc::new(judge);
     let recorder = Recorder::default();
     let signs = recorder.signs.clone();
-    let edge = service(Arc::new(judge.clone()), cluster.into(), Encodings::default());
+    let edge = service(Arc::new(judge.clone()), cluster.into());
     let mut end = ReplicaEnd::new(far, edge, Some(recorder), PING_PERIOD);
     let [most_held_bytes, most_spent_bytes] = [(); 2].map(|()| Arc::<AtomicUsize>::default());
     let (held, spent) = (most_held_bytes.clone(), most_spent_bytes.clone());

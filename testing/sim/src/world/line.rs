@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tollgate_judge::{Padder, Replica};
 use tollgate_listener::Served;
 use tollgate_protocol::PartyKey;
-use tollgate_wire::{Cluster, Encodings, Judge, PING_INTERVAL, ReplicaEnd, over_line, service};
+use tollgate_wire::{Cluster, Judge, PING_INTERVAL, ReplicaEnd, over_line, service};
 
 use super::attendance::{OpenVisit, Visit};
 use super::served::ServedJudge;
@@ -59,7 +59,7 @@ pub(super) fn serve(
         let cluster =
             Cluster { authority: String::new(), genesis, replicas: vec![], relocations: vec![] };
         let judge = ServedJudge::new(&world, ends, &replica, Some(owner));
-        let edge = service(Arc::new(judge), cluster.into(), Encodings::default());
+        let edge = service(Arc::new(judge), cluster.into());
         let (socket, wire) = duplex(SOCKET_BYTES);
         let ping_period = monitor.as_ref().map_or(PING_INTERVAL, |it| it.ping_period);
         let end = ReplicaEnd::new(socket, edge, monitor.map(Padder::new), ping_period);

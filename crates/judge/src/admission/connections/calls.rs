@@ -62,9 +62,8 @@ pub(super) fn answer(
 /// The replica's calls, as `caller` may make them on either kind of connection.
 pub(super) fn edge(caller: Arc<Caller>) -> Edge {
     let directory = caller.port.directory.clone();
-    let encodings = caller.port.encodings.clone();
     let handler = CallHandler { replica: caller.replica().clone(), caller };
-    tollgate_wire::service(Arc::new(handler), directory, encodings)
+    tollgate_wire::service(Arc::new(handler), directory)
 }
 
 /// Reads frames as they arrive, since HTTP/2 does not say how much it is buffering. A session that

@@ -40,7 +40,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tollgate_listener::{ByOwner, CONNECTION_BYTES, MemoryBudget, Rounds, Scheduler};
-use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
+use tollgate_wire::{Directory, ReplicaSecrets};
 
 pub use self::gate::{Gate, HandshakePlace, MustWait, Slot};
 use self::probe::Probes;
@@ -66,7 +66,6 @@ const REPORT_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) struct PartyPort {
     replica: Replica,
     directory: Directory,
-    encodings: Encodings,
     tls: TlsAcceptor,
     memory: MemoryBudget,
     gate: Gate,
@@ -101,7 +100,6 @@ impl PartyPort {
         Ok(Arc::new(Self {
             replica: replica.clone(),
             directory,
-            encodings: Encodings::default(),
             tls: secrets.party_tls()?,
             gate: Gate::new(replica, memory.capacity(), lines_per_slot),
             rounds,

@@ -32,6 +32,9 @@ const CATCHING_UP_SWEEPS: u32 = 20;
 /// A party says that it is deaf only long after its last echo. If fewer sweeps than this lie between, this
 /// replica has stalled, though its clock does not show it, as a suspended machine's does not.
 const SWEEPS_TO_GROW_DEAF: u32 = 20;
+/// A party that was bonded is looked up again only once in so many sweeps. Thousands of lookups cost more than
+/// the rest of a sweep.
+const SWEEPS_PER_LOOKUP: u32 = 20;
 
 pub struct PresenceTracker {
     pub missed: MissedParties,
@@ -57,6 +60,8 @@ pub struct MissedParties {
 
 struct Watched {
     party: Option<PartyKey>,
+    /// Under which the last report listed it.
+    id: PartyId,
     monitor: Arc<ConnectionMonitor>,
     /// How many quiet sweeps in a row make it silent.
     silent_after: u32,
@@ -162,6 +167,7 @@ impl PresenceTracker {
         });
         self.connections.push(Watched {
             party,
+            id: GUESTS,
             monitor: monitor.clone(),
             silent_after: silence.div_duration_f32(SWEEP).round() as u32,
             quiet_sweeps: 0,
@@ -191,7 +197,10 @@ impl PresenceTracker {
             let has_ended = Arc::get_mut(&mut it.monitor).is_some();
             let has_spoken = it.monitor.has_spoken.swap(false, Relaxed);
             let state = *it.monitor.state.lock();
-            let party = it.party.filter(|&key| is_bonded(key)).map_or(GUESTS, PartyKey::short_id);
+            if it.id == GUESTS || has_ended || it.sweeps.is_multiple_of(SWEEPS_PER_LOOKUP) {
+                it.id = it.party.filter(|&key| is_bonded(key)).map_or(GUESTS, PartyKey::short_id);
+            }
+            let party = it.id;
             let process = it.monitor.process.load(Relaxed);
             if has_ended {
                 let was_in = it.is_settled || (it.has_echoed && state == State::GivingUp);
