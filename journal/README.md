@@ -116,6 +116,7 @@ and [rejoining](rejoining.md).
 | [connections](connections.md) | Whom to hang up on |
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
 | [lines](lines.md) | Plain frames for the shipped parties, and one loop that serves the bonded ones by quotas |
+| [what-the-port-costs](what-the-port-costs.md) | A profile of the port, events in Borsh, runs with cores taken, replicas lost and overload, and a window of claims that is not in |
 | [one-fair-queue](one-fair-queue.md) | One queue for batches, queries and connections, and connection slots in the simulator |
 | [one-decision-on-leadership](one-decision-on-leadership.md) | One pure decision on whether the leader is fit, and the slow leader that it had let stay |
 | [too-many-parties](too-many-parties.md) | Who waits when there are more parties than fit, or more busy ones than a thread can serve |

@@ -43,7 +43,7 @@ that the port lets in.
 ## The feed
 
 A subscriber that names one server is woken only by that server's events, and skips to them. One that follows only games is not woken by claims.
-The rest read several entries at a time, the more the more of them there are. Each event is encoded once for all of them, which [had been dropped](feed.md#cost) when there were 50.
+The rest read several entries at a time, the more the more of them there are. Each event is encoded once for all of them, which [had been dropped](feed.md#cost) when there were 50. That cache is [gone again](what-the-port-costs.md#the-storm-events-in-borsh).
 
 ## Measured
 

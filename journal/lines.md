@@ -1,6 +1,6 @@
 # Lines: plain frames for parties, served by one loop
 
-Current. It misses its goals for processor time, and may have slowed the storm.
+Current, but that events now travel in Borsh. [A later entry](what-the-port-costs.md) has that, and some of the runs that are missing here. It misses its goals for processor time, and may have slowed the storm.
 
 ## The problem
 
@@ -86,9 +86,9 @@ Three parties in four dial lines, and the seed says which. Both ends and the loo
 
 **What that found.** One crowd run in 16 froze log time for 5.6 s. Two replicas had lost power, and the crowd's idle lines to them never spoke, so they never learned of the restart. The crowd then left, and the judge waited for it, as in [X44](bug-X44-clock-waits-for-a-crowd-that-left.md). The older model had hidden this, since it drove every connection twice a second, which real HTTP/2 does not. A line's party now has a timer, and says by itself that it is deaf after 1.5 s.
 
-The trace also showed a wider case of X44, which is not fixed. A key that comes and goes at a restarted replica, while there is no leader, stays stranded: that replica's copy of the record lacks the sighting from which to strike it. The error is on the safe side, and an allowance bounds it.
+The trace also showed a wider case of X44, which has since been fixed. A key that comes and goes at a restarted replica, while there is no leader, stays stranded: that replica's copy of the record lacks the sighting from which to strike it. The error is on the safe side, and an allowance bounds it.
 
-One fresh crowd seed in 340 still breaks the pace, in another way. That is [C40](bug-C40-a-crowds-last-turns.md).
+One fresh crowd seed in 340 still broke the pace, in another way. That was [C40](bug-C40-a-crowds-last-turns.md).
 
 ## Wrong guesses
 

@@ -169,9 +169,7 @@ fn serve(founding: &Founding, incoming: TcpIncoming, beacon: Beacon, knows: Dire
     let tls = founding.replicas[0].party_tls().unwrap();
     let incoming = incoming.and_then(move |stream| tls.accept(stream));
     tokio::spawn(
-        server()
-            .add_service(service(Arc::new(beacon), knows))
-            .serve_with_incoming(incoming),
+        server().add_service(service(Arc::new(beacon), knows)).serve_with_incoming(incoming),
     );
 }
 
