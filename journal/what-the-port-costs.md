@@ -70,6 +70,16 @@ A distant follower may have 8 MiB of claims at the leader. That suits a fast jud
 
 The goal is 0.95. **The patch is not in.** The ranges overlap, its unit test has not been run, and it must slow the start of a burst between regions. The one run of `far-4000` that could have shown that cost never ended, as runs without the patch did not either.
 
+## Hostile parties on lines
+
+**No flood or siege has been shown to hold on lines.** `flood` ran once with `--history`, on an optimised debug build without this entry's changes, on six cores of a machine at a load of 380. It **failed**: log time froze for 54 s, the run met its limit, and one right answer of 480 fell by a timeout.
+
+The busiest replica had 0.12 cores, and all the parties together 0.16, with a response window of 2 s. Parties that are starved so are outside the promise. But that forfeit was not traced, and the history was not kept. `siege` and the benchmark `hogs` were not run.
+
+Of the clock's planted bugs only `clock-gives-no-grace` was hunted, and its first run caught it. Four more hunts were ended after a few minutes on that machine, with no result. The loop still has no planted bug.
+
+`of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_a_move` timed out in both speeches at a load of 260, and passed alone at 170. It waits for a second pause for its crowd. One thread has its five ports and its crowd, which dials thousands of times a second. So the leader's dial of its own port probably times out, and log time stands for that reason. That was found only by reading.
+
 ## Fuzzing
 
 `lines` ran 165,000 inputs and `signatures` 1,800, in ten minutes each on a crowded machine. Neither found anything. The second is far too few: one input has up to 80 signatures, and checks each five times or more.
