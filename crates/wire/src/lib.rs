@@ -21,6 +21,7 @@ pub mod fuzzing;
 mod history;
 mod judge;
 mod line;
+mod line_feed;
 mod log;
 pub mod market;
 mod mirror;

@@ -27,14 +27,14 @@ use tower::Service;
 use crate::calls::{only, parse};
 use crate::convert::Convert;
 use crate::footprint::list_bytes;
-use crate::line::{PartyEnd, feed};
+use crate::line::PartyEnd;
 use crate::padding::{Echo, Received};
 use crate::service::Method;
 use crate::socket::{Connected, connect_party, tuned};
 use crate::unread::Unread;
 use crate::{
     Ack, Cluster, Cursor, Dial, Directory, EventBatch, Heartbeat, Judge, LogPart, LogRequest, Pace,
-    ReplicaId, Submission, TicketKey, Unavailable, proto,
+    ReplicaId, Submission, TicketKey, Unavailable, line_feed, proto,
 };
 
 /// Far above any reply. It stops a false length from exhausting memory.
@@ -291,7 +291,7 @@ impl Judge for Remote {
         let Carrier::Line(line) = &self.carrier else {
             return receive::<_, proto::Bulletin>(self.carrier.call(Method::Feed, request));
         };
-        receive_with(line.call(Method::Feed, request.encode_to_vec()), |it| feed::decode(&it))
+        receive_with(line.call(Method::Feed, request.encode_to_vec()), |it| line_feed::decode(&it))
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {

@@ -25,7 +25,7 @@ use tonic::transport::Server;
 use crate::calls::{only, parse, respond_encoded, without_prefix};
 use crate::convert::{BadMessage, Convert, to_packed_proto};
 use crate::footprint::list_bytes;
-use crate::{Cursor, Directory, Heartbeat, Judge, Pace, STREAM_WINDOW_BYTES, line, proto};
+use crate::{Cursor, Directory, Heartbeat, Judge, Pace, STREAM_WINDOW_BYTES, line_feed, proto};
 
 /// The largest message that a replica reads; a larger one ends its stream.
 ///
@@ -221,7 +221,7 @@ impl Edge {
         let topics: Topics = Convert::from_proto(topics)?;
         let event_batches = self.judge.feed(after.map(|index| Cursor { index, seal }), topics);
         Ok(match self.is_line {
-            true => event_batches.map(|event_batch| line::feed::encode(&event_batch)).boxed(),
+            true => event_batches.map(|event_batch| line_feed::encode(&event_batch)).boxed(),
             false => send::<proto::Bulletin>(event_batches),
         })
     }

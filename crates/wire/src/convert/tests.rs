@@ -90,9 +90,9 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
         },
     ];
     let event_batch = EventBatch { cursor: Cursor::at(0), now: LogTime(0), gap: false, events };
-    let on_a_line = crate::line::feed::encode(&event_batch);
-    assert_eq!(crate::line::feed::decode(&on_a_line).unwrap(), event_batch);
-    assert!(crate::line::feed::decode(&on_a_line[..on_a_line.len() - 1]).is_err());
+    let on_a_line = crate::line_feed::encode(&event_batch);
+    assert_eq!(crate::line_feed::decode(&on_a_line).unwrap(), event_batch);
+    assert!(crate::line_feed::decode(&on_a_line[..on_a_line.len() - 1]).is_err());
     survives::<proto::Bulletin, _>(event_batch);
     survives::<proto::Query, _>(Query::Transcripts(Scope::Only(vec![])));
     survives::<proto::Query, _>(Query::PendingMoves {

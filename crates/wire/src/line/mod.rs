@@ -1,6 +1,6 @@
 //! A **line**: the judge's calls in plain [frames](crate::frames), without HTTP/2.
 //!
-//! A line carries the same calls as the gRPC service, and but for the [`feed`] the same messages. It costs both
+//! A line carries the same calls as the gRPC service, and but for the [feed](crate::line_feed) the same messages. It costs both
 //! ends far less, and the replica's end is no task, so one loop can serve thousands. Both ends agree to it by naming
 //! [`LINE_PROTOCOL`] in their TLS handshake. It is private to Tollgate's own programs, and a party that finds it
 //! unknown speaks gRPC. So any change to the frames needs a new name there.
@@ -17,7 +17,6 @@
 //!
 //! A [`PING`] and the [signs](crate::Sign) belong to no call.
 
-pub(crate) mod feed;
 mod party;
 mod replica;
 #[cfg(test)]
