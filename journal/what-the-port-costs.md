@@ -4,7 +4,7 @@
 
 ## Where the `parties` thread's time goes
 
-These are shares of its samples at all five replicas, or at the fullest follower for `watchers-4000`. The build was the optimised debug one, on a crowded machine where the runtime had four workers. That inflates the first row.
+These are shares of its samples at all five replicas, or at the fullest follower for `watchers-4000`. The build was the optimised debug one, on a crowded machine where the runtime had four workers. That inflates the first row, and `watchers-4000` got only about half of its claims through.
 
 | % | The storm | A quarter of it, with 50 separate watchers | `watchers-4000` | The same, idle |
 |---|--:|--:|--:|--:|
@@ -42,7 +42,7 @@ Release builds without LTO had the first form of the beat, and two cores for a r
 
 The other work was a process on each core that computed for 1 ms in every 3.
 
-Under overload the judge took 7,200 to 7,900 claims a second while they were still being made, but for 2 s at 5,000. It took 9,600 to 10,200 as the backlog drained. So goodput is a quarter below the limit, where a fifth is allowed. The driver shared 13 cores, so it may have been the one that was short. None was refused or lost, the largest replica had 706 MiB, and the run had no moves.
+Under overload the judge took 7,200 to 7,900 claims a second for 10 s, 5,000 for the next 2, and then 9,600 to 10,200 as the backlog drained. So goodput is a quarter below that limit, where a fifth is allowed. The driver shared 13 cores, so it may have been the one that was short. None was refused or lost, the largest replica had 706 MiB, and the run had no moves.
 
 ## An idle follower
 
@@ -82,7 +82,7 @@ Of the clock's planted bugs only `clock-gives-no-grace` was hunted, and its firs
 
 ## Fuzzing
 
-`lines` ran 165,000 inputs and `signatures` 1,800, in ten minutes each on a crowded machine. Neither found anything. The second is far too few: one input has up to 80 signatures, and checks each five times or more.
+`lines` ran 165,000 inputs and `signatures` 1,800, in ten minutes each on a crowded machine. Neither found anything. The second is far too few: one input has up to 80 signatures, and checks each several times.
 
 ## The size of the source
 
