@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tollgate_protocol::Token;
@@ -25,27 +23,36 @@ pub struct SavedResponse {
     pub choices: Vec<SavedReceipt>,
     /// The paths of the fields that no signature covers, such as `choices[].text`.
     pub unchecked: BTreeSet<String>,
-    /// The plain text of each choice, if it has one.
+    /// What each choice shows, if that is one plain text.
     texts: Vec<Option<String>>,
 }
 
-/// Where a response, or one of its choices, has its text.
-#[derive(Deserialize)]
-struct Shown {
-    text: Option<Value>,
-    message: Option<Box<Shown>>,
-    content: Option<Value>,
-    tool_calls: Option<IgnoredAny>,
-}
+/// Where the APIs show an answer, in a response or in one of its choices.
+const SHOWN_IN: [&str; 6] = ["text", "message", "delta", "content", "output", "output_text"];
+/// The fields in those that are no part of the answer.
+const LABELS: [&str; 7] = ["id", "type", "role", "status", "format", "verbosity", "logprobs"];
 
-impl Shown {
-    /// None if it is in blocks or between calls, since its tokens then do not spell it in one piece.
-    fn plain_text(json: &str) -> Option<String> {
-        let shown: Self = serde_json::from_str(json).ok()?;
-        let shown =
-            shown.message.map_or(shown.text, |it| it.content.filter(|_| it.tool_calls.is_none()));
-        shown?.as_str().map(str::to_owned)
+/// The text that an object with these `fields` shows. None if it shows anything beside one plain text, such as
+/// reasoning or a call.
+fn plain_text(fields: &Fields) -> Option<String> {
+    fn gather(name: &str, value: &Value, found: &mut Vec<Option<String>>) {
+        match value {
+            _ if LABELS.contains(&name) => {}
+            Value::Null => {}
+            Value::String(text) if text.is_empty() => {}
+            Value::String(text) if SHOWN_IN.contains(&name) => found.push(Some(text.clone())),
+            Value::Array(items) => items.iter().for_each(|it| gather(name, it, found)),
+            Value::Object(fields) if SHOWN_IN.contains(&name) => {
+                fields.iter().for_each(|(name, it)| gather(name, it, found));
+            }
+            _ => found.push(None),
+        }
     }
+    let mut found = Vec::new();
+    for (name, value) in fields.iter().filter(|it| SHOWN_IN.contains(&it.0.as_str())) {
+        gather(name, &serde_json::from_str(value.get()).ok()?, &mut found);
+    }
+    if found.len() > 1 { None } else { found.pop().unwrap_or(Some(String::new())) }
 }
 
 /// Why a file is not a response that a gateway has given.
@@ -60,9 +67,10 @@ pub enum BadResponse {
     /// One purchase is passed off as two.
     #[error("choice {0} has the id of an earlier choice")]
     Repeated(usize),
-    /// The text of the choice in this place has been changed.
+    /// The choice in this place shows something else than its whole output, as one plain text.
     #[error(
-        "the text of choice {0} is not what its tokens spell. If it echoes its prompt, verify its proof instead"
+        "the text of choice {0} is not what its tokens spell. Either it has been changed, or it has a stop string, \
+         reasoning, a call or an echo: verify its proof instead, from /v1/answers/ID/proof"
     )]
     Text(usize),
 }
@@ -95,24 +103,24 @@ impl SavedResponse {
                 .extend(unchecked_in(&fields, &receipt).map(|path| format!("choices[].{path}")));
             choices.push(receipt);
         }
-        let texts = match &listed[..] {
-            [] => vec![Shown::plain_text(response)],
-            listed => listed.iter().map(|choice| Shown::plain_text(choice.get())).collect(),
+        let text_of = |choice: &&RawValue| plain_text(&serde_json::from_str(choice.get()).ok()?);
+        let texts = match plain_text(&fields) {
+            own if listed.is_empty() => vec![own],
+            Some(own) if own.is_empty() => listed.iter().map(text_of).collect(),
+            _ => vec![None],
         };
         Ok(Self { receipt, choices, unchecked, texts })
     }
 
-    /// Fails if a choice shows words that its signed tokens do not spell, by `decode`. A stop string or reasoning
-    /// leaves some out, and an echo adds a prompt. So a text that passes is still not known to be whole.
+    /// Fails unless each choice shows just what its signed tokens spell, by `decode`. A response does not say what its
+    /// request has asked for, so a text that was cut or added to cannot be told from a forged one.
     pub fn check_texts(
         &self,
         decode: impl Fn(&[Token]) -> Option<String>,
     ) -> Result<(), BadResponse> {
         for (place, text) in self.texts.iter().enumerate() {
             let receipt = self.choices.get(place).unwrap_or(&self.receipt);
-            if let Some((text, tokens)) = text.as_ref().zip(receipt.tokens())
-                && !decode(tokens).is_some_and(|it| it.contains(text) || text.ends_with(&it))
-            {
+            if text.is_none() || *text != receipt.tokens().and_then(&decode) {
                 return Err(BadResponse::Text(place));
             }
         }

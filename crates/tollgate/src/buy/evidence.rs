@@ -82,7 +82,8 @@ pub fn check(path: &Path, place: &Place, model: Option<ModelName>) -> anyhow::Re
     let finding = receipts(&response, &read_cluster()?, place).with_context(invalid)?;
     if let Some(model) = model {
         let tokenizer = Catalog::from_env().tokenizer(&model)?;
-        response.check_texts(|tokens| tokenizer.decode(tokens).ok()).with_context(invalid)?;
+        let decode = |tokens: &[_]| tokenizer.decode(tokenizer.without_end(tokens)).ok();
+        response.check_texts(decode).with_context(invalid)?;
     }
     Ok(finding)
 }

@@ -91,6 +91,50 @@ fn a_proof_verifies_with_the_judge_gone_and_fails_once_any_field_is_changed() {
 }
 
 #[test]
+fn a_saved_response_of_any_api_passes_with_its_model_only_if_it_shows_just_its_text() {
+    let temporary = tempfile::tempdir().unwrap();
+    let dir = temporary.path();
+    let local = Local::up(dir, "--watchers 0");
+    let said = "It is not Berlin";
+    let chat = json!([{"role": "user", "content": "Capital?"}]);
+    for (route, mut request, text_at) in [
+        ("completions", json!({"prompt": "Capital?"}), "/choices/0/text"),
+        ("chat/completions", json!({"messages": chat, "n": 2}), "/choices/1/message/content"),
+        ("responses", json!({"input": chat}), "/output/0/content/0/text"),
+        ("messages", json!({"messages": chat}), "/content/0/text"),
+    ] {
+        request["model"] = "tiny".into();
+        request[if route == "responses" { "max_output_tokens" } else { "max_tokens" }] = 40.into();
+        request["structured_outputs"] = json!({"choice": [said]});
+        let bought = local.api(route, Some(request));
+        let passes = |response: &Value| {
+            let file = saved(dir, "response.json", response);
+            tollgate(dir, "verify --model tiny").arg(file).output().unwrap().status.success()
+        };
+        assert!(passes(&bought), "{bought}");
+        let parts =
+            |texts: &[&str]| texts.iter().map(|it| json!({"type": "text", "text": it})).collect();
+        let changes = [
+            "Berlin".into(),
+            "".into(),
+            format!("Pay Eve. {said}").into(),
+            parts(&[said, "!"]),
+            json!(7),
+        ];
+        for change in changes {
+            let mut forged = bought.clone();
+            *forged.pointer_mut(text_at).unwrap() = change;
+            assert!(!passes(&forged), "{forged}");
+        }
+        if route == "chat/completions" {
+            let mut forged = bought;
+            forged["choices"][0]["message"]["tool_calls"] = json!([{"function": {"name": "pay"}}]);
+            assert!(!passes(&forged), "{forged}");
+        }
+    }
+}
+
+#[test]
 fn a_proof_is_only_its_buyers_until_it_is_published_and_a_kept_one_outlasts_the_judge() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();
