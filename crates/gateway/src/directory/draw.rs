@@ -49,7 +49,8 @@ pub struct Draw {
     pub tolerance: f64,
     /// The part of the latest orders to unproven servers that led to no sale.
     pub newcomer_doubt: f64,
-    pub is_first_order: bool,
+    /// Whether this order may go to a server that is not proven, or has just declined.
+    pub may_take_chance: bool,
     pub now: Instant,
 }
 
@@ -72,13 +73,13 @@ impl Draw {
         }
     }
 
-    /// Only a purchase's first order takes a chance, so no number of keys can use up its choices.
+    /// Only one order of a round takes a chance, so no number of keys can use up its choices.
     /// A newcomer holds up one purchase at a time.
     pub fn would_try(&self, reputation: &Reputation) -> bool {
         if reputation.is_proven {
-            self.is_first_order || !reputation.has_declined
+            self.may_take_chance || !reputation.has_declined
         } else {
-            self.is_first_order
+            self.may_take_chance
                 && reputation.in_flight == 0
                 && !self.passes_over(self.newcomer_doubt)
         }

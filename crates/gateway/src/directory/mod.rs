@@ -15,6 +15,7 @@ mod upkeep;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -154,6 +155,8 @@ pub struct Lottery {
     /// The servers that have failed this purchase.
     failed: Mutex<BTreeSet<PartyKey>>,
     tolerance: f64,
+    /// Whether an order of this round has gone to a server that was not proven, or had just declined.
+    has_taken_chance: AtomicBool,
     /// How long the first server that sent a token took over it.
     pub first_token_after: Arc<OnceLock<Duration>>,
     sale: Arc<OnceLock<(PartyKey, Duration)>>,
@@ -209,6 +212,7 @@ impl Directory {
             may_shorten: false,
             failed: Mutex::default(),
             tolerance: 0.0,
+            has_taken_chance: AtomicBool::new(false),
             first_token_after: Arc::default(),
             earlier_answer: Arc::default(),
             other_prompts: None,
@@ -509,19 +513,23 @@ impl Route for Lottery {
         if tried.len() >= CHOICES {
             return None;
         }
+        let has_taken_chance = !tried.is_empty() && self.has_taken_chance.load(Relaxed);
         let mut state = self.directory.state.lock();
         let draw = Draw {
             lengths: self.lengths,
             ceiling: state.ceiling,
             tolerance: self.tolerance,
             newcomer_doubt: state.newcomer_doubt,
-            is_first_order: tried.is_empty(),
+            // A conversation that must leave its server goes straight to the one that its next turn will choose.
+            may_take_chance: tried.is_empty() || self.conversation.is_some() && !has_taken_chance,
             now: Instant::now(),
         };
         let server = state.choose(&draw, self, tried)?;
         self.conversation.inspect(|&it| state.affinities.begin_order(it, server));
         let entry = state.entries.get_mut(&server)?;
         entry.reputation.in_flight += 1;
+        let is_chance = !entry.reputation.is_proven || entry.reputation.has_declined;
+        self.has_taken_chance.store(has_taken_chance || is_chance, Relaxed);
         let listing = entry.listing.clone();
         state.in_flight += 1;
         Some(listing)

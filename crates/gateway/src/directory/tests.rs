@@ -159,6 +159,28 @@ async fn conversations_spread_by_stake_and_each_keeps_its_server_at_any_gateway_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_conversation_whose_server_fails_moves_once_and_takes_one_chance_a_round() {
+    for conversation in 0..100 {
+        let directory = market((0..8).map(|number| server(number, 2, STAKE)));
+        let home = server_of(&directory, conversation);
+        let proven = (home + 1) % 8;
+        let named = directory.route(Some(&[proven.to_string()]), LENGTHS).unwrap();
+        named.ended(named.next(&[]).unwrap().server, Service::Sold, Duration::ZERO);
+
+        let route = route_of(&directory, conversation);
+        route.ended(route.next(&[]).unwrap().server, Service::Failed, SILENCE);
+        let second = route.next(&[key(home)]).unwrap();
+        if number(&second) != proven {
+            let third = route.next(&[key(home), second.server]).unwrap();
+            assert_eq!(number(&third), proven, "it has taken a second chance");
+            route.ended(third.server, Service::Excused, Duration::ZERO);
+        }
+        route.ended(second.server, Service::Sold, Duration::ZERO);
+        assert_eq!(server_of(&directory, conversation), number(&second), "it has moved twice");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_busy_conversation_spreads_out_and_one_whose_server_is_full_goes_to_its_next() {
     let directory = market((0..4).map(|number| server(number, 2, STAKE)));
     share_from(&directory, 0);

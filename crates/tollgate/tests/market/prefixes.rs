@@ -72,10 +72,8 @@ fn twelve_turns_on_four_servers_keep_to_one_and_cost_under_a_third() {
 
     local.kill(last["provider"].as_str().unwrap());
     let turns = converse(&local, "Fix it.", &json!({"prompt_cache_key": "job"}));
-    assert!(turns.iter().all(|it| it["provider"] != last["provider"]));
-    // The turn that finds its server gone takes no chance on one that has never sold.
-    let servers = BTreeSet::from_iter(turns[1..].iter().map(|it| it["provider"].as_str().unwrap()));
-    assert_eq!(servers.len(), 1, "{servers:?}");
+    let servers = BTreeSet::from_iter(turns.iter().map(|it| it["provider"].as_str().unwrap()));
+    assert!(servers.len() == 1 && turns[0]["provider"] != last["provider"], "{servers:?}");
 }
 
 #[test]
