@@ -1,10 +1,12 @@
 //! What the requests under way have set aside, where every gateway with these books sees it.
 //!
 //! A hold keeps a part of a limit or of a balance, or a nonce, for a purchase until that has ended. So the choices of a
-//! request are ordered all or none. Its gateway renews it, and it lapses soon after that has died.
+//! request are ordered all or none. Its gateway renews it, and it lapses soon after that has died. Once one choice is
+//! ordered, the others are *owed*: their holds outlast a pause, and if they fail they are left for a retry.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -15,7 +17,7 @@ use super::{Books, Result, Sql, Unavailable, params};
 
 /// How long a hold outlasts its last renewal.
 const LEASE_S: i64 = 20;
-/// How long it lasts once another choice of its request has been ordered. That order has then expired.
+/// How long it lasts once a choice of its request has been ordered, or it has been left for a retry.
 const OWED_FOR_S: i64 = 90;
 
 /// One process's holds.
@@ -30,6 +32,15 @@ pub struct Holds {
 pub struct PurchaseHold {
     holds: Arc<Holds>,
     name: i64,
+    is_left: bool,
+}
+
+/// What the choices of one request that are funded together share.
+#[derive(Default)]
+pub struct Company {
+    is_any_bought: AtomicBool,
+    /// The holds of those that have failed, and that a retry may buy.
+    unbought: Mutex<Vec<PurchaseHold>>,
 }
 
 /// A row of the table, without its name.
@@ -49,7 +60,7 @@ impl Holds {
     pub fn begin(self: &Arc<Self>) -> PurchaseHold {
         let name = i64::from_le_bytes(tollgate_wire::random());
         self.live.lock().insert(name);
-        PurchaseHold { holds: self.clone(), name }
+        PurchaseHold { holds: self.clone(), name, is_left: false }
     }
 
     /// Keeps each nonce for the answer beside it. None if any has been kept for another, or ordered for one
@@ -93,7 +104,7 @@ impl Holds {
                 db.execute(update, params![db.now_s(), name, LEASE_S / 4])?;
             }
             let delete = "DELETE FROM holds WHERE abs(?1 - renewed_s) > ?2
-                AND (coalesce(owed_since_s, 0) = 0 OR abs(?1 - owed_since_s) > ?3)";
+                AND (owed_since_s IS NULL OR abs(?1 - owed_since_s) > ?3)";
             db.execute(delete, params![db.now_s(), LEASE_S, OWED_FOR_S])
         };
         self.db.write_unflushed(renew).await
@@ -110,10 +121,34 @@ impl Drop for PurchaseHold {
     fn drop(&mut self) {
         let name = self.name;
         self.holds.live.lock().remove(&name);
-        let end =
-            move |db: &dyn Sql| db.execute("DELETE FROM holds WHERE name = ?1", params![name]);
+        let is_left = self.is_left;
+        let leave = "UPDATE holds SET renewed_s = 0, owed_since_s = ?2 WHERE name = ?1";
+        let end = move |db: &dyn Sql| match is_left {
+            true => db.execute(leave, params![name, db.now_s()]),
+            false => db.execute("DELETE FROM holds WHERE name = ?1", params![name]),
+        };
         drop(self.holds.db.write_unflushed(end));
         self.holds.released.notify_waiters();
+    }
+}
+
+impl Company {
+    pub fn note_bought(&self) {
+        self.is_any_bought.store(true, Relaxed);
+    }
+
+    /// Keeps the holds of a choice that has failed, until all the choices have ended.
+    pub fn keep_for_retry(&self, holds: impl IntoIterator<Item = PurchaseHold>) {
+        self.unbought.lock().extend(holds);
+    }
+}
+
+impl Drop for Company {
+    /// What has been bought is of use only if a retry can buy the rest, so other requests must not take its credits.
+    fn drop(&mut self) {
+        for hold in self.unbought.get_mut() {
+            hold.is_left = *self.is_any_bought.get_mut();
+        }
     }
 }
 
@@ -138,12 +173,24 @@ pub fn has_any_lapsed(db: &dyn Sql, names: &[i64]) -> Result<bool> {
     Ok(false)
 }
 
-/// The choice with this hold is being ordered. The others' holds then last as long as that order, even if their gateway stands still.
+/// The choice with this hold is being ordered. All the holds of its request then last as long as that order, even if
+/// their gateway stands still.
 pub fn note_order(db: &dyn Sql, name: i64) -> Result<()> {
-    let update = "UPDATE holds SET owed_since_s = ?2 WHERE owed_since_s IS NULL
-        AND batch = (SELECT batch FROM holds WHERE name = ?1 AND owed_since_s IS NULL)";
-    db.execute(update, params![name, db.now_s()])?;
-    db.execute("UPDATE holds SET owed_since_s = 0 WHERE name = ?1", params![name])
+    let update = "UPDATE holds SET owed_since_s = ?2
+        WHERE batch = (SELECT batch FROM holds WHERE name = ?1 AND owed_since_s IS NULL)";
+    db.execute(update, params![name, db.now_s()])
+}
+
+/// Whether a part of a balance has been left for a retry of the purchase with this `nonce`.
+pub fn is_left(db: &dyn Sql, nonce: Nonce) -> Result<bool> {
+    let select = "SELECT 1 FROM holds WHERE nonce = ?1 AND renewed_s = 0 AND key_name IS NULL";
+    db.exists(select, params![nonce])
+}
+
+/// Answer `id` has been claimed, so nothing need be left for a retry of its purchase.
+pub fn note_claim(db: &dyn Sql, id: AnswerId) -> Result<()> {
+    let delete = "DELETE FROM holds WHERE renewed_s = 0 AND nonce = (SELECT nonce FROM purchases WHERE id = ?1)";
+    db.execute(delete, params![id.0])
 }
 
 /// Whether a request has kept the purchase that `id` is for, whose first nonce this is, for another answer.

@@ -29,6 +29,8 @@ pub const REPEATED_FOR_S: i64 = 15 * 60;
 const SILENT_AFTER_S: i64 = 3;
 /// How long a request waits for a living peer to find out that the client of a like request has left.
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a marked retry waits for a silent peer to say whether it has sent the sample that it has marked as sent.
+const DOUBT_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a retry waits for a closed stream to be claimed, and audited. OpenAI's SDKs give up then.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(600);
 /// The most purchases that one request asks the judge about, or waits for.
@@ -77,6 +79,8 @@ pub struct Search {
 pub struct Awaited {
     nonces: Vec<Nonce>,
     since_s: i64,
+    /// How long the request had searched when it last found a sending in doubt.
+    doubted_for: Duration,
 }
 
 /// A request's hold on its purchase. It must be [released](release).
@@ -134,7 +138,7 @@ pub enum Standing {
 pub fn take(db: &dyn Sql, request: &Request, search: &Search, new_nonce: Nonce) -> Result<Finding> {
     let retry_count = request.retry_count.filter(|_| !search.has_lost_race);
     let request = &Request { retry_count, ..*request };
-    let holders = living_holders(db, request)?;
+    let Holders { living: holders, in_doubt } = holders(db, request, search)?;
     let free = free_purchases(db, request)?;
     if let Some(&(best, is_paid)) = free.first() {
         if !is_paid && free.len() > 1 && !search.has_asked {
@@ -145,7 +149,7 @@ pub fn take(db: &dyn Sql, request: &Request, search: &Search, new_nonce: Nonce) 
     if let Some(nonce) = repeatable(db, request)? {
         return hold(db, request, nonce);
     }
-    let awaited = awaited(db, request, search, &holders)?;
+    let awaited = awaited(db, request, search, &holders, in_doubt)?;
     if !awaited.nonces.is_empty() {
         return Ok(Finding::Wait(awaited));
     }
@@ -159,14 +163,25 @@ pub fn take(db: &dyn Sql, request: &Request, search: &Search, new_nonce: Nonce) 
     hold(db, request, new_nonce)
 }
 
-/// The gateways at which like requests hold purchases, each with the time of its lease. It frees those of silent gateways.
-fn living_holders(db: &dyn Sql, request: &Request) -> Result<Vec<(GatewayId, i64)>> {
+/// Where like requests hold purchases.
+#[derive(Default)]
+struct Holders {
+    /// Each such gateway that is heard from, with the time of its lease.
+    living: Vec<(GatewayId, i64)>,
+    /// The samples that silent gateways have marked as sent. One that was only paused, or cut off from the books,
+    /// takes that back if its client had left.
+    in_doubt: Vec<Nonce>,
+}
+
+/// Also frees the purchases of silent gateways, but for those in doubt.
+fn holders(db: &dyn Sql, request: &Request, search: &Search) -> Result<Holders> {
     let next = "SELECT gateway FROM keyless WHERE fingerprint = ?1 AND gateway > ?2 ORDER BY gateway LIMIT 1";
     let lease = "SELECT renewed_s FROM gateways WHERE gateway = ?1";
-    let free =
-        "UPDATE keyless SET gateway = ?3, holders = 0 WHERE fingerprint = ?1 AND gateway = ?2";
+    let free = "UPDATE keyless SET gateway = ?3, holders = 0
+        WHERE fingerprint = ?1 AND gateway = ?2 AND NOT (?4 AND sendings = 1 AND NOT is_closed)";
+    let kept = "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND gateway = ?2 LIMIT ?3";
     leases::renew_often(db, request.gateway)?;
-    let mut living = Vec::new();
+    let mut holders = Holders::default();
     let mut last = GatewayId::MIN;
     while let Some(gateway) = db.row(next, params![request.fingerprint, last], first)? {
         last = gateway;
@@ -174,14 +189,23 @@ fn living_holders(db: &dyn Sql, request: &Request) -> Result<Vec<(GatewayId, i64
             continue;
         }
         let renewed_s = db.row(lease, params![gateway], first)?.unwrap_or(0);
-        let is_heard = (db.now_s() - renewed_s).abs() < SILENT_AFTER_S;
-        if gateway == request.gateway || is_heard && !leases::is_replaced(db, gateway)? {
-            living.push((gateway, renewed_s));
-        } else {
-            db.execute(free, params![request.fingerprint, gateway, NOBODY])?;
+        let silence_s = (db.now_s() - renewed_s).abs();
+        let is_gone = gateway != request.gateway && leases::is_replaced(db, gateway)?;
+        if gateway == request.gateway || silence_s < SILENT_AFTER_S && !is_gone {
+            holders.living.push((gateway, renewed_s));
+            continue;
+        }
+        let may_unsend = !request.is_text_fixed
+            && !is_gone
+            && silence_s < REPEATED_FOR_S
+            && search.elapsed < DOUBT_PATIENCE;
+        db.execute(free, params![request.fingerprint, gateway, NOBODY, may_unsend])?;
+        if may_unsend && request.retry_count > Some(0) {
+            let values = params![request.fingerprint, gateway, MOST_CONSIDERED];
+            holders.in_doubt.extend(db.rows(kept, values, first::<Nonce>)?);
         }
     }
-    Ok(living)
+    Ok(holders)
 }
 
 /// The best two that nobody holds and no client can have seen, each with whether it is paid for.
@@ -229,14 +253,22 @@ fn awaited(
     request: &Request,
     search: &Search,
     holders: &[(GatewayId, i64)],
+    in_doubt: Vec<Nonce>,
 ) -> Result<Awaited> {
     let held = "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND gateway = ?2 ORDER BY sendings LIMIT ?3";
     let since_s = search.awaited.as_ref().map_or(db.now_s(), |it| it.since_s);
-    let mut nonces = Vec::new();
+    // A peer that wakes needs a moment to find that its client has left.
+    let doubted_for = match &search.awaited {
+        Some(earlier) if in_doubt.is_empty() => earlier.doubted_for,
+        _ if in_doubt.is_empty() => Duration::ZERO,
+        _ => search.elapsed,
+    };
+    let mut nonces = in_doubt;
     for &(gateway, renewed_s) in holders {
         // A peer that has not renewed its lease meanwhile will soon count as dead, which frees its purchases.
         let silence_s = if renewed_s > since_s { 0 } else { SILENT_AFTER_S as u64 };
-        let is_patient = search.elapsed < PEER_PATIENCE + Duration::from_secs(silence_s);
+        let is_patient =
+            search.elapsed < doubted_for + PEER_PATIENCE + Duration::from_secs(silence_s);
         if is_patient && gateway != request.gateway && request.retry_count != Some(0) {
             nonces.extend(db.rows(
                 held,
@@ -256,7 +288,7 @@ fn awaited(
         }
     }
     nonces.retain(|nonce| search.awaited.as_ref().is_none_or(|it| it.nonces.contains(nonce)));
-    Ok(Awaited { nonces, since_s })
+    Ok(Awaited { nonces, since_s, doubted_for })
 }
 
 /// The purchase of a try whose client has given up behind a proxy that keeps the connection open. With several

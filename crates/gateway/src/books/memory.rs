@@ -30,6 +30,8 @@ struct State {
     db: Connection,
     clock: Box<dyn Fn() -> i64 + Send>,
     faults: VecDeque<Fault>,
+    /// The [owed writes](Access::OwedWrite) that have been refused.
+    owed: Vec<Job>,
 }
 
 impl Memory {
@@ -37,7 +39,7 @@ impl Memory {
     pub fn new(clock: impl Fn() -> i64 + Send + 'static) -> Self {
         let db = Connection::open_in_memory().expect("there is memory");
         sql::equip(&db).and_then(|()| schema::create(&db)).expect("the schema is sound");
-        let state = State { db, clock: Box::new(clock), faults: VecDeque::new() };
+        let state = State { db, clock: Box::new(clock), faults: VecDeque::new(), owed: Vec::new() };
         state.control("BEGIN");
         Self(Arc::new(state.into()))
     }
@@ -71,7 +73,13 @@ impl Database for Memory {
         let mut state = self.0.lock();
         let fault = if access == Access::Read { None } else { state.faults.pop_front() };
         if fault == Some(Fault::Refuse) {
+            state.owed.extend((access == Access::OwedWrite).then_some(job));
             return Box::pin(ready(Err(Unavailable)));
+        }
+        if access != Access::Read {
+            for owed in std::mem::take(&mut state.owed) {
+                owed(&*state).expect("the job is sound");
+            }
         }
         // No disk can fail here, so an error is a mistake in a statement.
         let output = job(&*state).expect("the job is sound");

@@ -39,13 +39,13 @@ use futures::future::BoxFuture;
 use tollgate_protocol::ClusterId;
 
 pub(crate) use self::balances::BalanceLine;
-pub(crate) use self::holds::PurchaseHold;
+pub(crate) use self::holds::{Company, PurchaseHold};
 pub use self::leases::GatewayId;
 pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
 pub use self::memory::{Fault, Memory};
 pub use self::postgres::DatabaseUrl;
 use self::postgres::Postgres;
-pub(crate) use self::purchases::PurchaseLog;
+pub(crate) use self::purchases::{Backing, PurchaseLog};
 pub use self::rows::Nonce;
 pub(crate) use self::rows::{Answer, Claim, Order, Origin, Spender};
 pub use self::schema::is_first_import;
@@ -79,6 +79,8 @@ enum Access {
     Read,
     UnflushedWrite,
     Write,
+    /// Unflushed too. If it fails, it is tried again ahead of every later write, and those fail while it does.
+    OwedWrite,
 }
 
 /// Runs each job as one serializable transaction. Several writes may share a commit, and then fail together.
@@ -155,6 +157,14 @@ impl Books {
         J: FnOnce(&dyn Sql) -> Result<T> + Clone + Send + 'static,
     {
         self.run(Access::UnflushedWrite, job)
+    }
+
+    /// Has `job` take effect at least once, and before any later write of this gateway, however long the books fail.
+    pub fn write_eventually<J>(&self, job: J)
+    where
+        J: FnOnce(&dyn Sql) -> Result<()> + Clone + Send + 'static,
+    {
+        drop(self.run(Access::OwedWrite, job));
     }
 
     fn run<T, J>(&self, access: Access, job: J) -> BoxFuture<'static, Result<T, Unavailable>>

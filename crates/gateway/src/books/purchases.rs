@@ -20,11 +20,22 @@ use super::holds::{self, Holds, PurchaseHold};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
 use super::shared::Shared;
-use super::{BalanceLine, Books, Sql, Unavailable, Webhook, follow, notices, proofs};
+use super::{BalanceLine, Books, Sql, Unavailable, Webhook, balances, follow, notices, proofs};
 use crate::buyer::Unrecorded;
 
 /// How long after an order the judge is first asked about it, if its purchase has not ended.
 const FIRST_LOOK_S: i64 = 10;
+
+/// What must hold for an order to be recorded.
+#[derive(Clone, Default)]
+pub struct Backing {
+    /// It cannot take its API key past this.
+    pub limit: Option<Credits>,
+    /// These holds, which were made together with those of other choices, still stand.
+    pub with_others: Vec<i64>,
+    /// The [line](BalanceLine) that it has skipped holds no more than this.
+    pub most_in_line: Option<Credits>,
+}
 
 /// One gateway's log. It follows the judge until it is dropped.
 pub(crate) struct PurchaseLog {
@@ -99,14 +110,13 @@ impl PurchaseLog {
         self.shared.holds.keep_nonces(spender, answers, request_hash).await
     }
 
-    /// Records and flushes an order, unless it could take its key past `limit`. Only then may it be signed.
-    /// One choice of several names its holds, which were made `with_others`, and must still stand.
+    /// Records and flushes an order that has its backing. Only then may it be signed.
+    /// [`LimitHeld`](Unrecorded::LimitHeld) means that it must join the line.
     pub async fn record(
         &self,
         order: Order,
         origin: Origin,
-        limit: Option<Credits>,
-        with_others: Vec<i64>,
+        Backing { limit, with_others, most_in_line }: Backing,
     ) -> Result<Result<(), Unrecorded>, Unavailable> {
         let add = self.adding(order.id, origin.clone());
         let record = move |db: &dyn Sql| {
@@ -115,6 +125,11 @@ impl PurchaseLog {
             }
             if holds::has_any_lapsed(db, &with_others)? {
                 return Ok(Err(Unrecorded::Lapsed));
+            }
+            if let Some(most) = most_in_line
+                && balances::total(db, origin.spender.user)? > most
+            {
+                return Ok(Err(Unrecorded::LimitHeld));
             }
             if let Some(limit) = limit
                 && Room::read(db, &origin.spender, limit, &[order.nonce])?.free < order.most

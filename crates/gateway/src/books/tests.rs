@@ -297,12 +297,140 @@ async fn the_holds_of_choices_lapse_together_and_not_while_an_order_for_one_can_
     let have_lapsed = async |after_s| {
         now.fetch_add(after_s, SeqCst);
         peer.renew().await.unwrap();
-        let names = [&unordered[0], &unordered[1], &ordered[1]].map(PurchaseHold::name);
+        let names =
+            [&unordered[0], &unordered[1], &ordered[0], &ordered[1]].map(PurchaseHold::name);
         let read =
             move |db: &dyn Sql| Ok(names.map(|it| holds::has_any_lapsed(db, &[it]).unwrap()));
         peer.db.read(read).await.unwrap()
     };
-    assert_eq!(have_lapsed(10).await, [false; 3]);
-    assert_eq!(have_lapsed(50).await, [true, true, false]);
-    assert_eq!(have_lapsed(50).await, [true; 3]);
+    assert_eq!(have_lapsed(10).await, [false; 4]);
+    assert_eq!(have_lapsed(50).await, [true, true, false, false]);
+    assert_eq!(have_lapsed(50).await, [true; 4]);
+}
+
+/// Nothing tells this gateway from one that has died, whose credits must come free some time.
+#[tokio::test]
+#[should_panic(expected = "a long pause divides a request")]
+async fn a_gateway_that_stands_still_for_minutes_after_one_order_can_make_the_others() {
+    static NOW_S: AtomicI64 = AtomicI64::new(1000);
+    let memory = Memory::new(|| NOW_S.load(SeqCst));
+    let [paused, peer] = [1, 2].map(|gateway| Holds::new(memory.books(gateway)));
+    let line = BalanceLine::join(&paused, USER, vec![[1; 16], [2; 16]], Credits(60)).await.unwrap();
+    let [first, second] = [0, 1].map(|choice| line.own[choice].name());
+    paused.db.write(move |db| holds::note_order(db, first)).await.unwrap();
+    NOW_S.fetch_add(300, SeqCst);
+    peer.renew().await.unwrap();
+    let has_lapsed = peer.db.read(move |db| holds::has_any_lapsed(db, &[second])).await.unwrap();
+    assert!(!has_lapsed, "a long pause divides a request");
+}
+
+/// A gateway has marked a sample as sent, and stands still for so long before it finds that its client has left.
+/// Says whether the client's retry at a peer gets that sample.
+async fn is_resumed_after_a_pause_of(pause_s: i64) -> bool {
+    use keyless::{Finding, Request, Search};
+    let now = Arc::new(AtomicI64::new(1 << 30));
+    let clock = now.clone();
+    let memory = Memory::new(move || clock.load(SeqCst));
+    let [paused, peer] = [1, 2].map(|gateway| memory.books(gateway));
+    let take = async |books: &Books, count: u8, search: Search| {
+        let request = Request {
+            fingerprint: [1; 32],
+            gateway: books.gateway(),
+            token: count.into(),
+            retry_count: Some(count.into()),
+            is_text_fixed: false,
+            is_stream: false,
+        };
+        books.write(move |db| keyless::take(db, &request, &search, [count; 16])).await.unwrap()
+    };
+    let Finding::Taken(first) = take(&paused, 0, Search::default()).await else { panic!() };
+    paused.write(move |db| keyless::send(db, &[first])).await.unwrap();
+    let mut search = Search::default();
+    for quarter in 0.. {
+        now.fetch_add((quarter % 4 == 0).into(), SeqCst);
+        if quarter == 4 * pause_s {
+            paused.write(|db| leases::renew_often(db, 1)).await.unwrap();
+        } else if quarter == 4 * pause_s + 2 {
+            paused.write_eventually(move |db| keyless::unsend(db, &first));
+            paused.write_eventually(move |db| keyless::release(db, &first, true));
+        }
+        match take(&peer, 1, search.clone()).await {
+            Finding::Taken(retry) => return retry.nonce == first.nonce,
+            Finding::Wait(awaited) => search.awaited = Some(awaited),
+            Finding::AskJudge(_) => search.has_asked = true,
+        }
+        search.elapsed += std::time::Duration::from_millis(250);
+    }
+    unreachable!()
+}
+
+#[tokio::test]
+async fn a_marked_retry_waits_for_a_peer_that_was_paused_just_before_its_first_byte() {
+    for pause_s in [0, 2, 8, 29] {
+        assert!(is_resumed_after_a_pause_of(pause_s).await, "{pause_s} s cost a second payment");
+    }
+}
+
+/// Only that gateway can know whether the byte has left, and it may be dead.
+#[tokio::test]
+#[should_panic(expected = "a long pause costs a second payment")]
+async fn a_marked_retry_pays_once_though_a_peer_stands_still_for_minutes_before_its_first_byte() {
+    assert!(is_resumed_after_a_pause_of(300).await, "a long pause costs a second payment");
+}
+
+/// Books whose writes fail while they are away. The first of those takes effect all the same.
+struct Unreachable {
+    db: Connection,
+    is_away: Arc<std::sync::atomic::AtomicBool>,
+    has_lost_reply: bool,
+}
+
+impl worker::Store for Unreachable {
+    fn read<T>(&mut self, work: impl Fn(&dyn Sql) -> Result<T>) -> Result<T> {
+        work(&self.db)
+    }
+
+    fn write<T>(&mut self, _: bool, work: impl Fn(&dyn Sql) -> Result<T>) -> Result<(T, bool)> {
+        let is_away = self.is_away.load(SeqCst);
+        if is_away && !std::mem::replace(&mut self.has_lost_reply, true) {
+            work(&self.db)?;
+        }
+        anyhow::ensure!(!is_away, "the database is away");
+        Ok((work(&self.db)?, true))
+    }
+
+    fn place(&self) -> String {
+        String::new()
+    }
+
+    fn close(self) {}
+}
+
+#[tokio::test]
+async fn a_mark_whose_reply_was_lost_is_taken_back_before_the_first_retry_that_reaches_the_books() {
+    use keyless::{Finding, Request, Search};
+    let is_away = Arc::<std::sync::atomic::AtomicBool>::default();
+    let store = Unreachable { db: empty(), is_away: is_away.clone(), has_lost_reply: false };
+    let books = Books::start(StoreThread::start(|| store), 1).await;
+    let take = async |token: u8| {
+        let request = Request {
+            fingerprint: [1; 32],
+            gateway: 1,
+            token: token.into(),
+            retry_count: None,
+            is_text_fixed: false,
+            is_stream: false,
+        };
+        let take = move |db: &dyn Sql| keyless::take(db, &request, &Search::default(), [token; 16]);
+        let Finding::Taken(tenure) = books.write(take).await.unwrap() else { panic!() };
+        tenure
+    };
+    let first = take(1).await;
+    is_away.store(true, SeqCst);
+    assert_eq!(books.write(move |db| keyless::send(db, &[first])).await, Err(Unavailable));
+    books.write_eventually(move |db| keyless::unsend(db, &first));
+    books.write_eventually(move |db| keyless::release(db, &first, true));
+    assert_eq!(books.write(|_| Ok(())).await, Err(Unavailable));
+    is_away.store(false, SeqCst);
+    assert_eq!(take(2).await.nonce, first.nonce, "the retry pays again");
 }

@@ -1,5 +1,6 @@
 //! The thread that runs a gateway's jobs on a [`Store`]. Those that wait together share a commit.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -74,7 +75,7 @@ impl StoreThread {
         let shared_health = health.clone();
         let (is_open, closed) = mpsc::channel();
         thread::spawn(move || {
-            Worker { store: open(), health: shared_health }.serve(waiting);
+            Worker { store: open(), health: shared_health, owed: VecDeque::new() }.serve(waiting);
             drop(is_open);
         });
         Self { jobs: Some(jobs).into(), health, closed: closed.into() }
@@ -123,6 +124,8 @@ impl Drop for StoreThread {
 struct Worker<S> {
     store: S,
     health: Arc<Mutex<Health>>,
+    /// The [owed writes](Access::OwedWrite) that have failed, the oldest first.
+    owed: VecDeque<Job>,
 }
 
 impl<S: Store> Worker<S> {
@@ -142,6 +145,7 @@ impl<S: Store> Worker<S> {
             }
             self.health.lock().busy_since = None;
         }
+        _ = self.make_owed_writes();
         self.store.close();
     }
 
@@ -149,14 +153,28 @@ impl<S: Store> Worker<S> {
     fn commit(&mut self, writes: Vec<Queued>) {
         let must_flush = writes.iter().any(|it| it.access == Access::Write);
         let work = |db: &dyn Sql| writes.iter().map(|it| (it.job)(db)).collect::<Result<Vec<_>>>();
-        let (outputs, has_written) = match self.store.write(must_flush, work) {
+        let committed = self.make_owed_writes().and_then(|()| self.store.write(must_flush, work));
+        let (outputs, has_written) = match committed {
             Ok(committed) => committed,
-            Err(error) => return self.note_failure(&error),
+            Err(error) => {
+                let owed = writes.into_iter().filter(|it| it.access == Access::OwedWrite);
+                self.owed.extend(owed.map(|it| it.job).take(WAITING_JOBS - self.owed.len()));
+                return self.note_failure(&error);
+            }
         };
         if has_written && must_flush && self.health.lock().fault.take().is_some() {
             tracing::info!("the books can be used again");
         }
         writes.into_iter().zip(outputs).for_each(|(write, output)| _ = write.reply.send(output));
+    }
+
+    fn make_owed_writes(&mut self) -> Result<()> {
+        while let count @ 1.. = self.owed.len().min(BATCH) {
+            let jobs = self.owed.range(..count);
+            self.store.write(false, |db| jobs.clone().try_for_each(|job| job(db).map(drop)))?;
+            self.owed.drain(..count);
+        }
+        Ok(())
     }
 
     fn note_failure(&self, error: &anyhow::Error) {

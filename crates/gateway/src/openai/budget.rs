@@ -80,7 +80,7 @@ pub struct Need {
 pub struct Hold {
     budget: Arc<Budget>,
     purchases: Vec<Nonce>,
-    need: Need,
+    pub need: Need,
     credits: Mutex<Credits>,
     /// How many of them each claim has taken.
     claims: Mutex<BTreeMap<AnswerId, Credits>>,
@@ -317,7 +317,19 @@ impl Ledger {
     }
 }
 
+impl Need {
+    /// What it asks for in the line of all gateways.
+    pub fn wanted(&self) -> Credits {
+        self.first + self.headroom
+    }
+}
+
 impl Hold {
+    /// The most that is next to nothing of the balance, if that is known.
+    pub fn trifle(&self) -> Option<Credits> {
+        self.budget.ledger.lock().reading.map(|it| Credits(it.balance.0 / VAST))
+    }
+
     /// A purchase that has failed may yet cost all that is held for it.
     pub fn note_failure(&self) {
         let credits = *self.credits.lock();

@@ -17,7 +17,7 @@ use tollgate_listener::Usage;
 
 use super::Gateway;
 use super::error::ApiError;
-use super::idempotency::{RequestTurn, Ticket, keep_trying};
+use super::idempotency::{RequestTurn, Ticket};
 use crate::books::Books;
 use crate::books::keyless::{self, Tenure};
 
@@ -122,8 +122,7 @@ impl Dispatch {
 impl Sending {
     fn unsend(&self) {
         for tenure in std::mem::take(&mut *self.marked.lock()) {
-            let books = self.books.clone();
-            keep_trying(move || books.write(move |db| keyless::unsend(db, &tenure)));
+            self.books.write_eventually(move |db| keyless::unsend(db, &tenure));
         }
     }
 }

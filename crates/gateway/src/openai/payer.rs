@@ -21,12 +21,12 @@ use super::idempotency::{Call, Ticket};
 use super::input::Prepared;
 use super::models::Model;
 use super::request::Request;
-use super::{Gateway, LONGEST_QUEUE_WAIT};
+use super::{Gateway, LONGEST_QUEUE_WAIT, funding};
 use crate::api_keys::ApiKey;
 use crate::books::Nonce;
 use crate::books::{
-    Claim, Demand, Order, Origin, OverLimit, PurchaseHold, PurchaseLog, Reservation, Spender,
-    Unavailable, unix_s,
+    Backing, Claim, Company, Demand, Order, Origin, OverLimit, PurchaseHold, PurchaseLog,
+    Reservation, Spender, Unavailable, unix_s,
 };
 use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded, audit_price};
 use crate::directory::Conversation;
@@ -50,8 +50,8 @@ pub struct Payer {
     pub place_in_line: Option<PurchaseHold>,
     /// Whether its answer is marked as sent, with a flush, before any of it goes out.
     pub is_marked: bool,
-    /// Whether it was funded together with other choices.
-    pub has_company: bool,
+    /// Set if it was funded together with other choices.
+    pub company: Option<Arc<Company>>,
     /// The most that it may cost, if the balance or the key's limit is short.
     pub share: Option<Credits>,
 }
@@ -83,7 +83,7 @@ impl Payer {
             reservation: None,
             hold: None,
             place_in_line: None,
-            has_company: false,
+            company: None,
             is_marked: false,
             share: None,
         }
@@ -99,7 +99,7 @@ impl Payer {
             reservation: None,
             hold: None,
             place_in_line: None,
-            has_company: false,
+            company: None,
             is_marked: false,
             share: self.share,
         }
@@ -179,6 +179,8 @@ pub struct LoggedPurchase {
     pub payer: Payer,
     /// The payer's, until an order needs more.
     reservation: Mutex<Option<Reservation>>,
+    /// The payer's, or one that it has had to take since.
+    place_in_line: Mutex<Option<PurchaseHold>>,
     nonce: Nonce,
     stop_tokens: Vec<Token>,
     stop_rule: Option<Arc<StopRule>>,
@@ -192,6 +194,7 @@ impl LoggedPurchase {
         Arc::new(Self {
             gateway,
             reservation: payer.reservation.take().into(),
+            place_in_line: payer.place_in_line.take().into(),
             payer,
             nonce: purchase.nonce,
             stop_tokens: purchase.stop.clone(),
@@ -210,6 +213,7 @@ impl LoggedPurchase {
         prompt_tokens: u32,
     ) {
         let log = &self.gateway.purchase_log;
+        self.tell_company(result);
         let is_ordered = *self.ordered.lock() == Some(id);
         let id = match &*result {
             Ok(bought) if is_ordered => {
@@ -237,16 +241,38 @@ impl LoggedPurchase {
             || self.stop_rule.as_ref().is_some_and(|it| it.stop_in(output) == Some(output.len()))
     }
 
-    /// The names of the holds that it has beside other choices, until its first order.
-    fn holds_with_others(&self) -> Vec<i64> {
-        if !self.payer.has_company || self.ordered.lock().is_some() {
-            return Vec::new();
+    fn tell_company(&self, result: &Result<Bought, Failure>) {
+        use Failure::{AuditOverdue, Declined, Diverged, JudgeAway, Unrecorded, Unserved};
+        let Some(company) = &self.payer.company else { return };
+        match result {
+            Ok(_) | Err(Diverged | AuditOverdue { .. }) => company.note_bought(),
+            Err(Declined(_) | Unserved | JudgeAway | Unrecorded(_)) => {
+                let of_limit = self.reservation.lock().take().map(|it| it.hold);
+                company
+                    .keep_for_retry(of_limit.into_iter().chain(self.place_in_line.lock().take()));
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// What its next order needs. Once one stands, only the `limit` can stop another.
+    fn backing(&self, limit: Option<Credits>) -> Backing {
+        if self.ordered.lock().is_some() {
+            return Backing { limit, ..Backing::default() };
         }
         let of_limit = self.reservation.lock().as_ref().map(|it| it.hold.name());
-        of_limit
-            .into_iter()
-            .chain(self.payer.place_in_line.as_ref().map(PurchaseHold::name))
-            .collect()
+        let in_line = self.place_in_line.lock().as_ref().map(PurchaseHold::name);
+        let holds = of_limit.into_iter().chain(in_line);
+        Backing {
+            limit,
+            with_others: holds.filter(|_| self.payer.company.is_some()).collect(),
+            most_in_line: self
+                .payer
+                .hold
+                .as_ref()
+                .filter(|_| in_line.is_none())
+                .and_then(|it| it.trifle()),
+        }
     }
 
     async fn record_order(&self, order: Order) -> Result<(), Unrecorded> {
@@ -257,7 +283,14 @@ impl LoggedPurchase {
             _ = timeout(REFRESH_PATIENCE, log.refresh(refunded)).await;
         }
         let limit = self.gateway.api_keys.current_limit(key).await.map_err(Unrecorded::Denied)?;
-        let recorded = log.record(order, origin.clone(), limit, self.holds_with_others()).await;
+        let recorded = log.record(order, origin.clone(), self.backing(limit)).await;
+        if let (Ok(Err(Unrecorded::LimitHeld)), Some(hold)) = (&recorded, &self.payer.hold) {
+            let waiting =
+                funding::wait_in_line(&self.gateway, key.user.key(), vec![self.nonce], hold.need);
+            let places = timeout(LONGEST_QUEUE_WAIT, waiting).await.unwrap_or(Ok(Vec::new()));
+            // The order has aged meanwhile, so it is made anew.
+            *self.place_in_line.lock() = places.map_err(|_| Unrecorded::Unavailable)?.pop();
+        }
         if let (Ok(Err(Unrecorded::OverLimit)), Some(limit)) = (&recorded, limit)
             && log.spent(origin.spender.clone()).await.is_ok_and(|it| it + order.most <= limit)
         {

@@ -1,13 +1,17 @@
 //! A request with several choices pays for all of them, or for none.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::Request;
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
+use tollgate_gateway::books::params;
+use tollgate_gateway::openai::Gateway;
 use tollgate_protocol::{BusyCause, Credits, Decline, Delivery, Equivocation};
 use tower::ServiceExt;
 
@@ -109,6 +113,85 @@ async fn gateways_that_share_their_books_do_not_divide_a_balance_among_two_reque
     assert_eq!(square.funds(&user).await.balance, Credits(2));
 }
 
+/// Two choices of three are bought, and other requests would like the credits for the third.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_credits_for_a_choice_that_has_failed_are_kept_for_its_retry() {
+    let square = Square::open().await;
+    let (is_mended, gate) = watch::channel(false);
+    let fussy = square.rogue("fussy", move |deal| {
+        let must_fail = !*gate.borrow() && deal.order.body.task.sampling.seed == 2;
+        async move {
+            if must_fail {
+                return vec![];
+            }
+            vec![deal.says(&deal.truth), Delivery::Receipt(deal.claim(&deal.truth).await.unwrap())]
+        }
+    });
+    fussy.await;
+    let user = square.party(PRICE.times(3)).await;
+    let gateway = start(&square, &user).await;
+    let ask = || post(gateway.clone().router(), "free", Some("key"), json!({"n": 3, "seed": 1}));
+    assert_eq!(ask().await.0, 503);
+    let peer = start(&square, &user).await;
+    let rival = tokio::spawn(post(peer.router(), "free", None, json!({"seed": 9})));
+    until_in_line(&gateway, 2, &rival).await;
+    is_mended.send_replace(true);
+    assert_eq!(ask().await.0, 200, "two choices are paid for in vain");
+    assert_eq!(rival.await.unwrap().0, 402);
+}
+
+/// Waits until so many purchases have a place in line for a balance, or the `rival` has not waited for its turn.
+async fn until_in_line<T>(gateway: &Gateway, count: usize, rival: &JoinHandle<T>) {
+    let select = "SELECT 1 FROM holds WHERE key_name IS NULL AND credits > 0";
+    eventually("the rival is in line", async || {
+        let places = gateway.books().read(|db| db.query(select, params![]).map(|it| it.len()));
+        places.await == Ok(count) || rival.is_finished()
+    })
+    .await;
+}
+
+/// Two long choices cost the whole balance, of which a short answer at a peer is next to nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_purchase_at_a_peer_does_not_take_the_last_credits_of_several_choices() {
+    for is_small_first in [false, true] {
+        let square = Square::open().await;
+        let (is_open, gate) = watch::channel(false);
+        let (note, mut orders) = mpsc::unbounded_channel();
+        let slow = square.rogue("slow", move |deal| {
+            _ = note.send(());
+            let mut gate = gate.clone();
+            async move {
+                gate.wait_for(|it| *it).await.unwrap();
+                let claimed = deal.claim(&deal.truth).await;
+                let end =
+                    claimed.map_or_else(|it| Delivery::Declined(it.into()), Delivery::Receipt);
+                vec![deal.says(&deal.truth), end]
+            }
+        });
+        slow.await;
+        square.plain_server("quick").await;
+        let long = json!({"prompt": vec![1; 400], "max_tokens": 1, "n": 2});
+        let small = json!({"prompt": [1], "max_tokens": 1});
+        let user = square.party(Credits(2 * 402 + 3)).await;
+        let [first, peer] = [start(&square, &user).await, start(&square, &user).await];
+        let ask = |gateway: &Arc<Gateway>, mut request: Value, server| {
+            request["provider"] = json!({"only": [server]});
+            tokio::spawn(post(gateway.clone().router(), "free", None, request))
+        };
+        // The peer learns the balance.
+        assert_eq!(ask(&peer, small.clone(), "quick").await.unwrap().0, 200);
+        let mut requests = [(&first, long), (&peer, small)];
+        requests.rotate_left(is_small_first.into());
+        let [earlier, later] = requests;
+        let earlier = ask(earlier.0, earlier.1, "slow");
+        orders.recv().await;
+        let later = ask(later.0, later.1, "slow");
+        until_in_line(&first, if is_small_first { 2 } else { 3 }, &later).await;
+        is_open.send_replace(true);
+        assert_eq!([earlier.await.unwrap().0, later.await.unwrap().0], [200, 402]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_audited_retry_does_not_wait_for_what_its_own_choices_have_set_aside() {
     let square = Square::open().await;
@@ -134,7 +217,7 @@ async fn an_audited_retry_does_not_wait_for_what_its_own_choices_have_set_aside(
     assert_eq!(retry.await.expect("it has waited for itself").0, 504);
 }
 
-async fn reuse_key_with(change: serde_json::Value, has_other_books: bool) -> u16 {
+async fn reuse_key_with(change: Value, has_other_books: bool) -> u16 {
     let square = Square::open().await;
     square.plain_server("server").await;
     let user = square.party(PLENTY).await;

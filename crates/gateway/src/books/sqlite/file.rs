@@ -92,7 +92,7 @@ impl OpenFile {
         drop(self.db);
         // Only the last connection removes the write-ahead log.
         if !log_of(&self.path).try_exists()? && books.latest()? == Some(self.generation) {
-            progress::note(books, revision, true)?;
+            progress::note(books, revision, progress::Occasion::Closing)?;
         }
         Ok(())
     }

@@ -3,11 +3,15 @@
 //! SQLite takes a damaged frame for the end of its write-ahead log, and opens an older state that is sound. An old
 //! copy that is put in the file's place is sound too. Either would lift a limit. The note is written after each
 //! flush and is not flushed itself, so it may be behind the books, and is never ahead of them.
+//!
+//! The note also names its own file, by inode and time of birth, so a copy of the whole folder is known for one. That
+//! file is made anew now and then, so an old note that is written over it is known too. `chown` changes neither.
 
-use std::fs::File;
+use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +23,17 @@ use crate::disk;
 
 /// A file whose last change is this much later than the time in it was written by something else.
 const WRITE_MS: i64 = 1000;
+/// The file is made anew at this age, and whenever a gateway opens or closes the books.
+const RENEWED_AFTER: Duration = Duration::from_secs(10);
+
+/// What a gateway is doing with the books when it writes the note.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    Opening,
+    Flush,
+    /// It is the last to stop, and leaves the books in one file.
+    Closing,
+}
 
 /// What was found beside the books.
 pub struct Progress {
@@ -34,6 +49,8 @@ struct Note {
     /// Whether the last gateway has stopped, and left the books in one file.
     is_closed: bool,
     inode: u64,
+    /// None on a file system that does not record it.
+    born_ns: Option<u128>,
     written_ms: i64,
 }
 
@@ -44,11 +61,39 @@ pub fn revision(db: &Connection) -> Result<i64> {
 }
 
 /// The books have flushed this `revision`.
-pub fn note(books: &Generations, revision: i64, is_closed: bool) -> io::Result<()> {
-    let file = disk::open(&books.beside("progress"))?;
-    let written_ms = jiff::Timestamp::now().as_millisecond();
-    let note = Note { revision, is_closed, inode: file.metadata()?.ino(), written_ms };
-    file.write_all_at(&encode(&(note, checksum(&note))), 0)
+pub fn note(books: &Generations, revision: i64, occasion: Occasion) -> io::Result<()> {
+    let write = |file: &File, found: &Metadata| {
+        let note = Note {
+            revision,
+            is_closed: occasion == Occasion::Closing,
+            inode: found.ino(),
+            born_ns: born_ns(found),
+            written_ms: jiff::Timestamp::now().as_millisecond(),
+        };
+        file.write_all_at(&encode(&(note, checksum(&note))), 0)
+    };
+    let path = books.beside("progress");
+    let file = disk::open(&path)?;
+    let found = file.metadata()?;
+    write(&file, &found)?;
+    let is_old = |born: SystemTime| born.elapsed().map_or(true, |age| age >= RENEWED_AFTER);
+    if born_ns(&found).is_none() || occasion == Occasion::Flush && !is_old(found.created()?) {
+        return Ok(());
+    }
+    let draft =
+        books.beside(&format!("progress-{:x}", u64::from_le_bytes(tollgate_wire::random())));
+    let file = disk::open(&draft)?;
+    let renew = || {
+        write(&file, &file.metadata()?)?;
+        file.sync_data()?;
+        fs::rename(&draft, path)
+    };
+    renew().inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+fn born_ns(file: &Metadata) -> Option<u128> {
+    let born = file.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+    Some(born.as_nanos()).filter(|&it| it > 0)
 }
 
 impl Progress {
@@ -59,14 +104,20 @@ impl Progress {
             return Ok(Self { path, note: None, is_original: false });
         };
         let found = file.metadata()?;
-        let changed_ms = found.ctime() * 1000 + found.ctime_nsec() / 1_000_000;
+        // With no time of birth, any later change must count, even one of owner.
+        let changed_ms = match born_ns(&found) {
+            Some(_) => found.mtime() * 1000 + found.mtime_nsec() / 1_000_000,
+            None => found.ctime() * 1000 + found.ctime_nsec() / 1_000_000,
+        };
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         let of_format_2 = checked::<(Option<[u8; 8]>, i64)>(&bytes);
         let note = checked::<Note>(&bytes)
             .or(of_format_2.map(|(_, revision)| Note { revision, ..Note::default() }));
-        let is_original =
-            note.is_some_and(|it| it.inode == found.ino() && changed_ms - it.written_ms < WRITE_MS);
+        let is_original = note.is_some_and(|it| {
+            (it.inode, it.born_ns) == (found.ino(), born_ns(&found))
+                && changed_ms - it.written_ms < WRITE_MS
+        });
         Ok(Self { path, note, is_original })
     }
 

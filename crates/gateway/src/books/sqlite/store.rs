@@ -7,7 +7,7 @@ use tollgate_protocol::ClusterId;
 
 use super::file::OpenFile;
 use super::generations::{self, Generations, log_of};
-use super::progress::{self, Progress};
+use super::progress::{self, Occasion, Progress};
 use super::{Folders, damage, format_1, sources};
 use crate::books::worker::Store;
 use crate::books::{GatewayId, Sql, leases, rows, schema};
@@ -62,7 +62,7 @@ impl Store for Sqlite {
         if let Some(commit) = commit.filter(|_| must_flush) {
             self.reported = commit.revision;
             // The commit stands, with or without room for the note.
-            _ = progress::note(&self.books, commit.revision, false);
+            _ = progress::note(&self.books, commit.revision, Occasion::Flush);
         }
         if let Some(file) = &mut self.file
             && commit.is_some_and(|it| it.revision % COMMITS_PER_LOOK == 0)
@@ -196,7 +196,7 @@ impl Sqlite {
         if !stands(&self.books, &file)? {
             return Ok(None);
         }
-        _ = commit.map(|it| progress::note(&self.books, it.revision, false));
+        _ = commit.map(|it| progress::note(&self.books, it.revision, Occasion::Opening));
         _ = self.books.remove_before(generation);
         Ok(Some(file))
     }

@@ -369,6 +369,33 @@ fn books_that_are_swapped_under_their_gateway_lose_nothing() {
 }
 
 #[test]
+fn a_change_of_owner_makes_no_copy_but_an_old_folder_that_is_written_over_the_books_does() {
+    let (folder, location) = location();
+    let (data, old) = (&location.0.data, folder.path().join("old"));
+    let run = |script: &str| {
+        let status = Command::new("sh").args(["-c", script, "sh"]).arg(data).arg(&old).status();
+        assert!(status.unwrap().success());
+        let progress = progress::Progress::read(&location.generations()).unwrap();
+        progress.is_copy(&damage::connect(&location.path()).unwrap()).unwrap()
+    };
+    let sell_and_stop = |byte| {
+        let mut store = location.store();
+        sell(&mut store, byte);
+        store.close();
+    };
+    sell_and_stop(1);
+    if !location.path().metadata().unwrap().created().is_ok_and(|it| it > std::time::UNIX_EPOCH) {
+        return eprintln!("SKIPPED: this file system records no times of birth");
+    }
+    // A change counts only once the note is a second old.
+    assert!(!run(
+        r#"cp -a "$1" "$2" && sleep 1.1 && chown -R "$(id -u)" "$1" && chmod -R u+r "$1""#
+    ));
+    sell_and_stop(2);
+    assert!(run(r#"cp -a "$2"/. "$1""#));
+}
+
+#[test]
 fn a_copy_of_the_books_is_known_for_one_and_the_original_is_not() {
     let (folder, location) = location();
     let is_copy = |location: &Location| {

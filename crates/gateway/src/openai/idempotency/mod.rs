@@ -19,7 +19,7 @@ use tollgate_protocol::{Identity, encode};
 use tollgate_wire::random;
 
 pub use self::earlier::{earlier_keyed_nonce, import};
-pub use self::ticket::{Ticket, keep_trying};
+pub use self::ticket::Ticket;
 pub use self::turns::RequestTurn;
 use self::turns::Turns;
 use super::Gateway;

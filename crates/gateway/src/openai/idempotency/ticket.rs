@@ -5,9 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use tollgate_protocol::Identity;
 use tollgate_wire::random;
 
@@ -19,7 +17,6 @@ use crate::openai::error::ApiError;
 
 /// A closed stream's run goes on, at its user's cost, while the close waits for the books.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-const BETWEEN_WRITES: Duration = Duration::from_millis(500);
 
 /// When it is dropped, a like request can take up a purchase with no key whose answer has not been sent.
 pub struct Ticket {
@@ -57,7 +54,8 @@ impl Ticket {
         let nonce = random();
         let taking = books.write_unflushed(move |db| keyless::take(db, &request, &search, nonce));
         let failing = books.clone();
-        let undo = move || failing.write_unflushed(move |db| keyless::undo_take(db, &request));
+        let undo =
+            move |_: &_| failing.write_eventually(move |db| keyless::undo_take(db, &request));
         let hold = move |tenure: Tenure| Self {
             nonce: tenure.nonce,
             is_retry: tenure.is_resumed,
@@ -70,9 +68,8 @@ impl Ticket {
                 _holding,
             }),
         };
-        let task = tokio::spawn(async {
-            taking.await.inspect_err(|_| keep_trying(undo)).map(|finding| finding.map(hold))
-        });
+        let task =
+            tokio::spawn(async { taking.await.inspect_err(undo).map(|finding| finding.map(hold)) });
         Ok(task.await.unwrap_or(Err(Unavailable))?)
     }
 
@@ -147,24 +144,6 @@ impl Drop for Held {
         let mut tenure = self.tenure;
         tenure.has_closed = *self.has_closed.get_mut();
         let may_be_ordered = *self.may_be_ordered.get_mut();
-        let books = self.books.clone();
-        keep_trying(move || {
-            books.write_unflushed(move |db| keyless::release(db, &tenure, may_be_ordered))
-        });
+        self.books.write_eventually(move |db| keyless::release(db, &tenure, may_be_ordered));
     }
-}
-
-/// Queues a `write` at once, and again while the books fail. Without it, a paid answer would go to no retry once they recover.
-pub fn keep_trying(
-    write: impl Fn() -> BoxFuture<'static, Result<(), Unavailable>> + Send + 'static,
-) {
-    let mut writing = write();
-    let Ok(runtime) = Handle::try_current() else { return };
-    runtime.spawn(async move {
-        let began = Instant::now();
-        while writing.await.is_err() && began.elapsed().as_secs() < keyless::OFFERED_FOR_S as u64 {
-            sleep(BETWEEN_WRITES).await;
-            writing = write();
-        }
-    });
 }
