@@ -111,6 +111,7 @@ struct Source {
     looks_begun: AtomicU64,
     looks_ended: watch::Sender<u64>,
     waited_until: Mutex<Instant>,
+    woken_at: Mutex<Instant>,
     wake: std::sync::OnceLock<mpsc::Sender<()>>,
     is_reload_due: AtomicBool,
     has_problems: AtomicBool,
@@ -137,6 +138,7 @@ impl ApiKeys {
             looks_begun: 0.into(),
             looks_ended: watch::Sender::new(0),
             waited_until: Instant::now().into(),
+            woken_at: Instant::now().into(),
             wake: <_>::default(),
             is_reload_due: false.into(),
             has_problems: false.into(),
@@ -149,11 +151,28 @@ impl ApiKeys {
     /// Waits until the keys are those of the file as it is now.
     pub async fn refresh(&self) {
         let Some(source) = &self.0.source else { return };
-        self.look(source).await;
+        let stamp = source.last_read.try_lock().and_then(|it| it.stamp);
+        if stamp.is_none() || stamp != cached_stamp(&source.path) {
+            return self.look(source).await;
+        }
+        // On a network's file system, only a real look renews the cache.
+        let now = Instant::now();
+        *source.waited_until.lock() = now;
+        if now - *source.woken_at.lock() > LOOK_TIMEOUT {
+            self.wake(source);
+        }
     }
 
     async fn look(&self, source: &Source) {
         let begun = source.looks_begun.load(SeqCst);
+        self.wake(source);
+        let mut ended = source.looks_ended.subscribe();
+        _ = timeout(LOOK_TIMEOUT, ended.wait_for(|&ended| ended > begun)).await;
+        *source.waited_until.lock() = Instant::now();
+    }
+
+    fn wake(&self, source: &Source) {
+        *source.woken_at.lock() = Instant::now();
         let wake = source.wake.get_or_init(|| {
             let (wake, woken) = mpsc::channel(1);
             tokio::spawn(look_when_woken(Arc::downgrade(&self.0), woken));
@@ -161,9 +180,6 @@ impl ApiKeys {
         });
         // If the channel is full, a look is about to begin.
         _ = wake.try_send(());
-        let mut ended = source.looks_ended.subscribe();
-        _ = timeout(LOOK_TIMEOUT, ended.wait_for(|&ended| ended > begun)).await;
-        *source.waited_until.lock() = Instant::now();
     }
 
     /// The limit that a request's `key` has by now, if it may still order. One that has been renamed, or given to
@@ -387,6 +403,22 @@ impl KeySet {
 
 fn stamp(path: &Path) -> Option<Stamp> {
     fs::metadata(path).ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
+}
+
+/// The same if the kernel has it in memory. That never waits for a disk, and so needs no other thread.
+#[cfg(target_os = "linux")]
+fn cached_stamp(path: &Path) -> Option<Stamp> {
+    use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let file = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+    let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let it = statx(file, "", cached, StatxFlags::BASIC_STATS).ok()?;
+    Some((it.stx_ino, it.stx_size, it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn cached_stamp(_: &Path) -> Option<Stamp> {
+    None
 }
 
 pub(crate) fn hash(api_key: &str) -> KeyHash {

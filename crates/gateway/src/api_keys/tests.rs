@@ -241,3 +241,22 @@ fn a_stale_reading_does_not_bring_back_a_customers_key_that_has_ended() {
         assert_eq!(keys.find("ann").err(), Some(Denial::Unknown));
     }
 }
+
+#[tokio::test]
+async fn a_change_to_a_file_that_had_settled_applies_to_the_next_request() {
+    use std::io::Write;
+    let folder = tempfile::tempdir().unwrap();
+    let user = tollgate_wire::new_identity();
+    tollgate_wire::write_key(&folder.path().join("user.key"), &user).unwrap();
+    let path = folder.path().join("keys.json");
+    let write = |text: &str| disk::open(&path).unwrap().write_all(text.as_bytes()).unwrap();
+    write(r#"{"old": "user.key"}"#);
+    let keys = ApiKeys::open(&path).unwrap();
+    while keys.0.source.as_ref().unwrap().last_read.lock().stamp.is_none() {
+        tokio::time::sleep(RECENT).await;
+        keys.refresh().await;
+    }
+    write(r#"{"new": "user.key"}"#);
+    keys.refresh().await;
+    assert!(keys.find("old").is_err() && keys.find("new").is_ok());
+}

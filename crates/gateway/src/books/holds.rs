@@ -122,12 +122,12 @@ impl Drop for PurchaseHold {
         let name = self.name;
         self.holds.live.lock().remove(&name);
         let is_left = self.is_left;
-        let leave = "UPDATE holds SET renewed_s = 0, owed_since_s = ?2 WHERE name = ?1";
+        let leave = "UPDATE holds SET renewed_s = -1, owed_since_s = ?2 WHERE name = ?1";
         let end = move |db: &dyn Sql| match is_left {
             true => db.execute(leave, params![name, db.now_s()]),
             false => db.execute("DELETE FROM holds WHERE name = ?1", params![name]),
         };
-        drop(self.holds.db.write_unflushed(end));
+        self.holds.db.write_eventually(end);
         self.holds.released.notify_waiters();
     }
 }
@@ -183,13 +183,13 @@ pub fn note_order(db: &dyn Sql, name: i64) -> Result<()> {
 
 /// Whether a part of a balance has been left for a retry of the purchase with this `nonce`.
 pub fn is_left(db: &dyn Sql, nonce: Nonce) -> Result<bool> {
-    let select = "SELECT 1 FROM holds WHERE nonce = ?1 AND renewed_s = 0 AND key_name IS NULL";
+    let select = "SELECT 1 FROM holds WHERE nonce = ?1 AND renewed_s = -1 AND key_name IS NULL";
     db.exists(select, params![nonce])
 }
 
 /// Answer `id` has been claimed, so nothing need be left for a retry of its purchase.
 pub fn note_claim(db: &dyn Sql, id: AnswerId) -> Result<()> {
-    let delete = "DELETE FROM holds WHERE renewed_s = 0 AND nonce = (SELECT nonce FROM purchases WHERE id = ?1)";
+    let delete = "DELETE FROM holds WHERE renewed_s = -1 AND nonce = (SELECT nonce FROM purchases WHERE id = ?1)";
     db.execute(delete, params![id.0])
 }
 

@@ -79,7 +79,7 @@ pub struct Search {
 pub struct Awaited {
     nonces: Vec<Nonce>,
     since_s: i64,
-    /// How long the request had searched when it last found a sending in doubt.
+    /// How long the request had searched when it last found that a peer may be paused.
     doubted_for: Duration,
 }
 
@@ -258,17 +258,20 @@ fn awaited(
     let held = "SELECT nonce FROM keyless WHERE fingerprint = ?1 AND gateway = ?2 ORDER BY sendings LIMIT ?3";
     let since_s = search.awaited.as_ref().map_or(db.now_s(), |it| it.since_s);
     // A peer that wakes needs a moment to find that its client has left.
-    let doubted_for = match &search.awaited {
-        Some(earlier) if in_doubt.is_empty() => earlier.doubted_for,
-        _ if in_doubt.is_empty() => Duration::ZERO,
-        _ => search.elapsed,
+    let unheard_for = PEER_PATIENCE..PEER_PATIENCE + Duration::from_secs(SILENT_AFTER_S as u64);
+    let is_peer_late = request.retry_count > Some(0)
+        && unheard_for.contains(&search.elapsed)
+        && holders.iter().any(|it| it.0 != request.gateway && it.1 <= since_s);
+    let doubted_for = match is_peer_late || !in_doubt.is_empty() {
+        true => search.elapsed,
+        false => search.awaited.as_ref().map_or(Duration::ZERO, |it| it.doubted_for),
     };
     let mut nonces = in_doubt;
     for &(gateway, renewed_s) in holders {
         // A peer that has not renewed its lease meanwhile will soon count as dead, which frees its purchases.
         let silence_s = if renewed_s > since_s { 0 } else { SILENT_AFTER_S as u64 };
         let is_patient =
-            search.elapsed < doubted_for + PEER_PATIENCE + Duration::from_secs(silence_s);
+            search.elapsed < PEER_PATIENCE + doubted_for.max(Duration::from_secs(silence_s));
         if is_patient && gateway != request.gateway && request.retry_count != Some(0) {
             nonces.extend(db.rows(
                 held,

@@ -27,7 +27,6 @@ use crate::buyer::Unrecorded;
 const FIRST_LOOK_S: i64 = 10;
 
 /// What must hold for an order to be recorded.
-#[derive(Clone, Default)]
 pub struct Backing {
     /// It cannot take its API key past this.
     pub limit: Option<Credits>,
@@ -111,7 +110,6 @@ impl PurchaseLog {
     }
 
     /// Records and flushes an order that has its backing. Only then may it be signed.
-    /// [`LimitHeld`](Unrecorded::LimitHeld) means that it must join the line.
     pub async fn record(
         &self,
         order: Order,
@@ -129,7 +127,7 @@ impl PurchaseLog {
             if let Some(most) = most_in_line
                 && balances::total(db, origin.spender.user)? > most
             {
-                return Ok(Err(Unrecorded::LimitHeld));
+                return Ok(Err(Unrecorded::Lapsed));
             }
             if let Some(limit) = limit
                 && Room::read(db, &origin.spender, limit, &[order.nonce])?.free < order.most
@@ -161,14 +159,14 @@ impl PurchaseLog {
     /// The judge has signed a receipt for a recorded order. If this write is lost, the next look at the order makes up for it.
     /// An answer `has_one_price` if the judge would take no dearer claim of it.
     pub fn note_receipt(&self, claim: Claim, has_one_price: bool) {
-        drop(self.shared.db.write_unflushed(move |db| {
+        self.shared.db.write_eventually(move |db| {
             // A row that has a claim may know more than the receipt does, and is looked at in any case.
             let known = rows::claim(db, claim.id)?.flatten();
             if known.is_none_or(|it| (it.number, it.server) != (claim.number, claim.server)) {
                 rows::set_claim(db, &claim)?;
             }
             rows::set_whole_price(db, claim.id, has_one_price.then_some(claim.price))
-        }));
+        });
         self.shared.holds.released.notify_waiters();
     }
 

@@ -72,7 +72,7 @@ CREATE TABLE IF NOT EXISTS holds (
     -- Falls by what the purchase pays, and rises by what comes back, so that a refund can buy the answer again.
     credits INTEGER NOT NULL,
     id BLOB,
-    -- It is 0 once its request has failed, and left it for a retry.
+    -- It is -1 once its request has failed, and left it for a retry.
     renewed_s INTEGER NOT NULL,
     -- The first of the holds that were made together, for the choices of one request.
     batch INTEGER NOT NULL,

@@ -40,16 +40,15 @@ impl OrderStore for SignedTokensTable {
         excerpts: &[Signed<SignedTokens>],
     ) -> Stored<()> {
         let excerpts = excerpts.to_vec();
-        stored(self.books.write_unflushed(move |db| insert(db, attempt, from, &excerpts)))
+        self.books.write_eventually(move |db| insert(db, attempt, from, &excerpts));
+        Box::pin(std::future::ready(Ok(())))
     }
 
     /// If a power cut undoes this, the next gateway only examines the claim again.
     fn forget(&self, attempt: Attempt, count: usize) {
         let delete = "DELETE FROM signed_tokens WHERE attempt = ?1 AND position < ?2";
-        drop(
-            self.books
-                .write_unflushed(move |db| db.execute(delete, params![attempt.tag, count as i64])),
-        );
+        self.books
+            .write_eventually(move |db| db.execute(delete, params![attempt.tag, count as i64]));
     }
 
     fn attempts_of_others(&self) -> Stored<Vec<(Attempt, usize)>> {

@@ -65,7 +65,7 @@ impl fmt::Display for Location {
 }
 
 fn in_folder(data: PathBuf, cluster: ClusterId) -> Sqlite {
-    Sqlite::new(Folders { data, ..Folders::default() }, cluster, leases::new_id())
+    Sqlite::new(Folders { data, ..Folders::default() }, cluster, leases::new_id()).even_if_moved()
 }
 
 /// Adds the books of the market `cluster` in `from` to those in `to`, and says how many purchases the former have.
@@ -84,9 +84,22 @@ pub fn transfer(from: Location, to: Location, cluster: ClusterId) -> Result<i64>
         ensure!(sqlite::has_books(data.clone(), cluster)?, "{from} has no books of this market");
     }
     match to {
-        Location::Folder(data) => into(from, in_folder(data, cluster), cluster),
+        Location::Folder(data) => {
+            let is_back = matches!(from, Location::Database(_));
+            let purchases = into(from, in_folder(data.clone(), cluster), cluster)?;
+            if is_back {
+                sqlite::note_move(data, cluster, None)?;
+            }
+            Ok(purchases)
+        }
         Location::Database(url) => {
-            into(from, Postgres::new(url, cluster, leases::new_id()), cluster)
+            let place = url.to_string();
+            let purchases =
+                into(from.clone(), Postgres::new(url, cluster, leases::new_id()), cluster)?;
+            if let Location::Folder(data) = from {
+                sqlite::note_move(data, cluster, Some(place))?;
+            }
+            Ok(purchases)
         }
     }
 }
@@ -107,6 +120,8 @@ impl<S: Store> Successor<S> {
             if sqlite::has_books(folder.clone(), self.cluster).with_context(failed)? {
                 let source = in_folder(folder.clone(), self.cluster);
                 let purchases = take_all(source, &mut self.store, false).with_context(failed)?;
+                sqlite::note_move(folder.clone(), self.cluster, Some(self.store.place()))
+                    .with_context(failed)?;
                 tracing::info!(purchases, from = %folder.display(), "the database has the books of this folder, which may be removed");
                 break;
             }

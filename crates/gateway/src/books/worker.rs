@@ -15,6 +15,8 @@ use super::{Access, Database, Job, Output, Result, Sql, Unavailable};
 const WAITING_JOBS: usize = 1 << 16;
 /// The most jobs that share a flush.
 const BATCH: usize = 1024;
+/// How long writes that nobody waits for may wait for one whose commit they can share.
+const LINGER: Duration = Duration::from_millis(2);
 /// A disk that takes longer over one batch counts as hung.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
 /// How long a stop waits for a slow disk.
@@ -131,9 +133,18 @@ struct Worker<S> {
 impl<S: Store> Worker<S> {
     fn serve(mut self, jobs: mpsc::Receiver<Queued>) {
         while let Ok(first) = jobs.recv() {
+            let mut batch = vec![first];
+            let due = Instant::now() + LINGER;
+            while batch.len() < BATCH
+                && batch.last().is_some_and(|it| it.access == Access::OwedWrite)
+                && let Ok(next) = jobs.recv_timeout(due.saturating_duration_since(Instant::now()))
+            {
+                batch.push(next);
+            }
+            batch.extend(jobs.try_iter().take(BATCH - batch.len()));
             self.health.lock().busy_since = Some(Instant::now());
-            let batch = std::iter::once(first).chain(jobs.try_iter()).take(BATCH);
-            let (reads, writes): (Vec<_>, Vec<_>) = batch.partition(|it| it.access == Access::Read);
+            let (reads, writes): (Vec<_>, Vec<_>) =
+                batch.into_iter().partition(|it| it.access == Access::Read);
             if !writes.is_empty() {
                 self.commit(writes);
             }

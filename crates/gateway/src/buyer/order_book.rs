@@ -39,7 +39,7 @@ pub trait OrderStore: Send + Sync {
     /// Durably adds `excerpts`, of which the first has the position `from` among those of its attempt.
     fn keep(&self, attempt: Attempt, from: usize, excerpts: &[Signed<SignedTokens>]) -> Stored<()>;
 
-    /// The same, but they need outlast a power cut only once the store is next flushed.
+    /// The same, but they need be kept only once the store is next flushed.
     fn keep_unflushed(
         &self,
         attempt: Attempt,
@@ -99,8 +99,9 @@ pub enum Unrecorded {
     /// The same, but it would fit if the key's other purchases cost nothing. So it is worth waiting for them.
     #[error("{}", Self::OverLimit)]
     LimitHeld,
-    /// The gateway has stood still, and others may have spent what it had set aside for a request's choices.
-    #[error("what was set aside for this request's choices has lapsed; try again")]
+    /// What was set aside for it is not sure, since the gateway has stood still or the balance has other takers.
+    /// It must be funded anew.
+    #[error("what was set aside for this request has lapsed; try again")]
     Lapsed,
     /// A different request has the same nonce, and may be paying for other choices beside it.
     #[error(

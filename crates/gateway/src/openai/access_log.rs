@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Request};
 use axum::http::{HeaderMap, Method};
-use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
@@ -95,18 +94,14 @@ struct Facts {
     credits: u64,
 }
 
-/// Gives each request its [`Entry`].
-pub async fn begin(
-    State(histograms): State<Histograms>,
-    mut request: Request,
-    next: Next,
-) -> Response {
+/// Gives a request its [`Entry`], unless it is a probe.
+pub fn begin(histograms: &Histograms, request: &mut Request) -> Option<Arc<Entry>> {
     if request.uri().path() == "/health" {
-        return next.run(request).await;
+        return None;
     }
     let headers = request.headers();
     let entry = Arc::new(Entry {
-        histograms,
+        histograms: histograms.clone(),
         arrived: Instant::now(),
         method: request.method().clone(),
         route: request.extensions().get().cloned(),
@@ -115,10 +110,7 @@ pub async fn begin(
         facts: Mutex::default(),
     });
     request.extensions_mut().insert(entry.clone());
-    let response = next.run(request).await;
-    entry.facts.lock().status = Some(response.status().as_u16());
-    response.extensions().get::<ErrorCode>().inspect(|code| entry.note_error(code.0));
-    response
+    Some(entry)
 }
 
 fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
@@ -134,6 +126,11 @@ fn trace_id(parent: &str) -> Option<&str> {
 }
 
 impl Entry {
+    pub fn note_response(&self, response: &Response) {
+        self.facts.lock().status = Some(response.status().as_u16());
+        response.extensions().get::<ErrorCode>().inspect(|code| self.note_error(code.0));
+    }
+
     pub fn note_key(&self, name: &str) {
         self.facts.lock().key_name = Some(name.to_owned());
     }

@@ -26,8 +26,15 @@ pub async fn answer(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    let user = gateway.user(&headers)?.key();
-    Ok(Json(describe(&own_answer(&gateway, user, &id).await?)))
+    let key = auth::api_key(&gateway.api_keys, &headers)?;
+    let view = own_answer(&gateway, key.user.key(), &id).await?;
+    // Customers share a user, and are strangers to each other.
+    if key.issue.is_some()
+        && gateway.purchase_log.buyer(view.receipt.id).await?.as_ref() != Some(&key.name)
+    {
+        return Err(unknown());
+    }
+    Ok(Json(describe(&view)))
 }
 
 fn describe(view: &AnswerView) -> Value {

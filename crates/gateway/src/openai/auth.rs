@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::{HeaderMap, Method};
-use axum::middleware::Next;
-use axum::response::Response;
 use tollgate_listener::{Owner, Usage};
 
 use super::Gateway;
@@ -17,11 +15,7 @@ use crate::books::customers;
 pub const CUSTOMER_PREFIX: &str = "sk-tg-";
 
 /// Holds a request until the keys are those of their file, and its own is as the books have it.
-pub async fn refresh_keys(
-    State(gateway): State<Arc<Gateway>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
+pub async fn refresh_keys(gateway: &Gateway, request: &mut Request) -> Result<(), ApiError> {
     // A look at the file would be most of what a refusal costs.
     if request.method() == Method::POST
         && let Ok(key) = api_key(&gateway.api_keys, request.headers())
@@ -35,9 +29,9 @@ pub async fn refresh_keys(
         gateway.api_keys.refresh().await;
     }
     for secret in secrets {
-        look_up(&gateway, &secret).await?;
+        look_up(gateway, &secret).await?;
     }
-    Ok(next.run(request).await)
+    Ok(())
 }
 
 /// Has the gateway's keys know `secret` as the books do now, if it may be a customer's.

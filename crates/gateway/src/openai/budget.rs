@@ -5,7 +5,8 @@
 //! and is refused only if the balance itself is short.
 //!
 //! Only a reading from after a request's arrival shows what was spent elsewhere before it. So it waits for one
-//! from a judge that is near. It waits for no other if the last reading, however old, was ample.
+//! from a judge that is near. It waits for no other if the last reading, however old, was ample. If that was vast, its
+//! order is recorded meanwhile, and is not signed until its hold has been [confirmed](Hold::confirm).
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -80,7 +81,7 @@ pub struct Need {
 pub struct Hold {
     budget: Arc<Budget>,
     purchases: Vec<Nonce>,
-    pub need: Need,
+    need: Need,
     credits: Mutex<Credits>,
     /// How many of them each claim has taken.
     claims: Mutex<BTreeMap<AnswerId, Credits>>,
@@ -157,7 +158,31 @@ impl Budget {
 
     /// Waits until the other purchases leave enough. It holds nothing if the balance is under the least needed.
     pub async fn hold(self: Arc<Self>, purchases: Vec<Nonce>, need: Need) -> Arc<Hold> {
-        self.hold_since(Instant::now(), purchases, need).await
+        let mut since = Instant::now();
+        // Those in the line may be waiting for the earlier try to end. Or that try may be among them.
+        if let Some(shared) = self.of_earlier_try(&purchases, need) {
+            return shared;
+        }
+        let _turn = self.line.lock().await;
+        if let Some(shared) = self.of_earlier_try(&purchases, need) {
+            return shared;
+        }
+        self.read_if_near(since).await;
+        loop {
+            let released = self.released.notified();
+            let decision = self.ledger.lock().try_hold(need, since);
+            match decision {
+                Decision::Hold { credits, short_balance } => {
+                    return self.note_hold(purchases, need, credits, short_balance);
+                }
+                Decision::Read => self.read(need.least).await,
+                Decision::Wait => {
+                    // The operator may issue credits meanwhile.
+                    _ = timeout(BELIEVED_FOR, released).await;
+                    since = Instant::now();
+                }
+            }
+        }
     }
 
     /// Begins the reading that a request which has just `arrived` will want, so that it is read meanwhile.
@@ -170,60 +195,46 @@ impl Budget {
         }
     }
 
-    /// The same as [`hold`](Self::hold), but any reading since its request `arrived` may let it go ahead.
-    pub async fn hold_since(
-        self: Arc<Self>,
-        arrived: Instant,
+    /// A hold on the last reading, if by that the purchases here and this one are next to nothing of the balance.
+    pub fn hold_if_vast(self: &Arc<Self>, purchases: &[Nonce], need: Need) -> Option<Arc<Hold>> {
+        let earlier = self.of_earlier_try(purchases, need);
+        let mut ledger = self.ledger.lock();
+        let held = ledger.held + need.first + need.headroom;
+        let is_vast = ledger.free() >= Some(held.times(VAST).max(need.most + ledger.headroom));
+        if is_vast && earlier.is_none() {
+            ledger.held += need.first;
+            ledger.headroom += need.headroom;
+        }
+        drop(ledger);
+        let new = || self.note_hold(purchases.to_vec(), need, need.first, None);
+        is_vast.then(|| earlier.unwrap_or_else(new))
+    }
+
+    /// The ledger has counted these `credits` already.
+    fn note_hold(
+        self: &Arc<Self>,
         purchases: Vec<Nonce>,
         need: Need,
+        credits: Credits,
+        short_balance: Option<Credits>,
     ) -> Arc<Hold> {
-        let mut since = Instant::now();
-        // Those in the line may be waiting for the earlier try to end. Or that try may be among them.
-        if let Some(shared) = self.of_earlier_try(&purchases, need) {
-            return shared;
-        }
-        let _turn = self.line.lock().await;
-        if let Some(shared) = self.of_earlier_try(&purchases, need) {
-            return shared;
-        }
-        self.read_if_near(arrived).await;
-        loop {
-            let released = self.released.notified();
-            let decision = self.ledger.lock().try_hold(need, since);
-            match decision {
-                Decision::Hold { credits, short_balance } => {
-                    self.renew_if_old();
-                    let hold = Arc::new(Hold {
-                        budget: self.clone(),
-                        purchases: purchases.clone(),
-                        need,
-                        credits: credits.into(),
-                        claims: Mutex::default(),
-                        short_balance,
-                    });
-                    self.holds.lock().insert(purchases, Arc::downgrade(&hold));
-                    return hold;
-                }
-                Decision::Read => self.read(need.least).await,
-                Decision::Wait => {
-                    // The operator may issue credits meanwhile.
-                    _ = timeout(BELIEVED_FOR, released).await;
-                    since = Instant::now();
-                }
-            }
-        }
+        self.renew_if_old();
+        let hold = Arc::new(Hold {
+            budget: self.clone(),
+            purchases: purchases.clone(),
+            need,
+            credits: credits.into(),
+            claims: Mutex::default(),
+            short_balance,
+        });
+        self.holds.lock().insert(purchases, Arc::downgrade(&hold));
+        hold
     }
 
     fn of_earlier_try(&self, purchases: &[Nonce], need: Need) -> Option<Arc<Hold>> {
         let hold = self.holds.lock().get(purchases)?.upgrade()?;
         // Under a key that is reused, it may be for a smaller request.
         (need.least <= hold.need.first).then_some(hold)
-    }
-
-    /// Whether the purchases here, and one more of so many `credits`, are next to nothing of the balance.
-    pub fn is_vast(&self, credits: Credits) -> bool {
-        let ledger = self.ledger.lock();
-        ledger.free() >= Some((ledger.held + credits).times(VAST))
     }
 
     /// Whether the balance has so many `credits` now. If the judge does not say, its last word must do.
@@ -317,17 +328,23 @@ impl Ledger {
     }
 }
 
-impl Need {
-    /// What it asks for in the line of all gateways.
-    pub fn wanted(&self) -> Credits {
-        self.first + self.headroom
-    }
-}
-
 impl Hold {
     /// The most that is next to nothing of the balance, if that is known.
     pub fn trifle(&self) -> Option<Credits> {
         self.budget.ledger.lock().reading.map(|it| Credits(it.balance.0 / VAST))
+    }
+
+    /// Whether the balance still covers all that its request can cost, by a reading from after that `arrived` if the
+    /// judge is near.
+    pub async fn confirm(&self, arrived: Instant) -> bool {
+        let budget = &self.budget;
+        if budget.is_judge_near.load(Relaxed) {
+            // One that is in the line may be waiting for this hold to end.
+            let _turn = timeout(NEAR, budget.line.lock()).await;
+            budget.read_if_near(arrived).await;
+        }
+        let ledger = budget.ledger.lock();
+        ledger.reading.is_some_and(|it| it.balance >= self.need.most.max(ledger.held))
     }
 
     /// A purchase that has failed may yet cost all that is held for it.
@@ -460,6 +477,22 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_judge_that_is_near_is_asked_before_every_order() {
         assert_eq!(after_spending_elsewhere(NEAR / 2).await, Some(Credits::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hold_on_a_vast_balance_waits_for_no_reading_but_is_confirmed_only_by_a_new_one() {
+        let balance = Arc::new(Mutex::new(Credits(100_000)));
+        let read = balance.clone();
+        let budget = Budget::new(Arc::default(), move || {
+            let balance = *read.lock();
+            sleep(NEAR / 2).map(move |()| balance)
+        });
+        budget.read(Credits::ZERO).await;
+        assert!(budget.hold_if_vast(&any(), need(1, 1000, 0)).is_none());
+        let hold = budget.hold_if_vast(&any(), need(1, 100, 0)).unwrap();
+        assert!(hold.confirm(Instant::now()).await);
+        *balance.lock() = Credits(999);
+        assert!(!hold.confirm(Instant::now()).await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -479,6 +479,7 @@ async fn buy(
     if let Some(hold) = &logged.payer.hold {
         match &result {
             Ok(bought) => hold.note_claim(bought.receipt.id, payer::cost(bought)),
+            Err(Failure::Unrecorded(Unrecorded::Lapsed)) => {}
             Err(_) => hold.note_failure(),
         }
     }
@@ -501,7 +502,9 @@ async fn buy(
     {
         result = Err(Failure::Unrecorded(Unrecorded::Unavailable));
     }
-    (gateway.on_purchase)(&result);
+    if result != Err(Failure::Unrecorded(Unrecorded::Lapsed)) {
+        (gateway.on_purchase)(&result);
+    }
     if let Ok(bought) = &result {
         logged.payer.entry.note_answer(bought, prompt_tokens, payer::cost(bought));
     }

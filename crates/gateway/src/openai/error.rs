@@ -21,6 +21,8 @@ const PAY_ONCE: &str = "to pay only once, retry with the same Idempotency-Key, o
 pub const KEY_REUSED: &str = "idempotency_key_reused";
 /// The code for a claim that the judge has refused.
 pub const REJECTED: &str = "rejected";
+/// The code for a purchase that must be funded anew. No client sees it.
+pub const LAPSED: &str = "lapsed";
 
 /// Why a request got no completion.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -219,7 +221,8 @@ impl From<Unrecorded> for ApiError {
             Unrecorded::Unavailable => Self::unavailable("no_usage", why),
             Unrecorded::OverLimit | Unrecorded::LimitHeld => Self::rate_limited(why),
             Unrecorded::Denied(denial) => denial.into(),
-            Unrecorded::Contested | Unrecorded::Lapsed => Self::unavailable("unserved", why),
+            Unrecorded::Contested => Self::unavailable("unserved", why),
+            Unrecorded::Lapsed => Self::unavailable(LAPSED, why),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, join_all};
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{Credits, Economics, Lengths, PartyKey};
+use tollgate_protocol::{Credits, Economics, Lengths};
 
 use super::budget::{Hold, Need};
 use super::error::ApiError;
@@ -18,7 +18,7 @@ use super::payer::Payer;
 use super::request::Request;
 use super::{Gateway, LONGEST_QUEUE_WAIT, budget};
 use crate::books::Nonce;
-use crate::books::{Demand, PurchaseHold, Reservation, Unavailable, divide};
+use crate::books::{Demand, PurchaseHold, Reservation, divide};
 use crate::buyer::{Failure, JUDGE_PATIENCE};
 use crate::directory::{Lottery, NoRoute, Ranking};
 
@@ -126,17 +126,29 @@ impl<'a> Pricing<'a> {
         purchases: Vec<Nonce>,
         need: Need,
     ) -> Result<(Arc<Hold>, Vec<PurchaseHold>), ApiError> {
+        let Gateway { client, budgets, purchase_log, .. } = self.gateway;
         let user = payer.user().key();
-        let budget = self.gateway.budgets.of(&self.gateway.client, user);
+        let budget = budgets.of(client, user);
+        let wanted = need.first + need.headroom;
         let holding = async {
-            if purchases.len() == 1 && budget.is_vast(need.wanted()) {
-                return Ok((
-                    budget.hold_since(payer.entry.arrived, purchases, need).await,
-                    Vec::new(),
-                ));
+            if purchases.len() == 1
+                && payer.may_skip_line
+                && let Some(hold) = budget.hold_if_vast(&purchases, need)
+            {
+                return Ok((hold, Vec::new()));
             }
-            let places = wait_in_line(self.gateway, user, purchases.clone(), need).await?;
-            Ok((budget.hold(purchases, need).await, places))
+            let mut line = purchase_log.join_line(user, purchases.clone(), wanted).await?;
+            let mut has_waited = false;
+            while let Some(ahead) = line.ahead()
+                && !budget.covers(ahead + wanted).await
+            {
+                line.advance().await?;
+                has_waited = true;
+            }
+            if has_waited {
+                budget.read(need.least).await;
+            }
+            Ok((budget.hold(purchases, need).await, line.own))
         };
         let message = "this user's other requests may use the rest of its balance; try again";
         timeout(LONGEST_QUEUE_WAIT, holding).await.map_err(|_| ApiError::rate_limited(message))?
@@ -177,28 +189,6 @@ impl<'a> Pricing<'a> {
         }
         Ok(payers)
     }
-}
-
-/// Waits until `user`'s balance covers these `purchases` and the requests that are ahead of them at other gateways.
-pub async fn wait_in_line(
-    gateway: &Gateway,
-    user: PartyKey,
-    purchases: Vec<Nonce>,
-    need: Need,
-) -> Result<Vec<PurchaseHold>, Unavailable> {
-    let budget = gateway.budgets.of(&gateway.client, user);
-    let mut line = gateway.purchase_log.join_line(user, purchases, need.wanted()).await?;
-    let mut has_waited = false;
-    while let Some(ahead) = line.ahead()
-        && !budget.covers(ahead + need.wanted()).await
-    {
-        line.advance().await?;
-        has_waited = true;
-    }
-    if has_waited {
-        budget.read(need.least).await;
-    }
-    Ok(line.own)
 }
 
 /// A payer for each of these `choices`, by its index and its purchase. Those that an earlier try has bought need no funds.

@@ -7,24 +7,25 @@ use axum::http::header::{
     ACCESS_CONTROL_REQUEST_METHOD, CONTENT_TYPE, VARY,
 };
 use axum::http::{HeaderValue, Method, StatusCode};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 /// A request's id, which its handler finds under this name too.
 pub const REQUEST_ID: &str = "x-request-id";
 const MAX_REQUEST_ID_BYTES: usize = 128;
 
-/// Any site may call the API. A browser adds no bearer token by itself, so a page can spend only a key that it has.
-pub async fn add(mut request: Request, next: Next) -> Response {
+/// Gives a request an id, unless it has a fit one.
+pub fn identify(request: &mut Request) -> HeaderValue {
     let id = request.headers().get(REQUEST_ID).filter(|id| is_fit(id)).cloned();
     let id = id.unwrap_or_else(|| {
         let id = format!("req_{}", hex::encode(tollgate_wire::random::<12>()));
         id.try_into().expect("it is ASCII")
     });
     request.headers_mut().insert(REQUEST_ID, id.clone());
-    let is_preflight = request.method() == Method::OPTIONS
-        && request.headers().contains_key(ACCESS_CONTROL_REQUEST_METHOD);
-    let mut response = if is_preflight { preflight(&request) } else { next.run(request).await };
+    id
+}
+
+/// Any site may call the API. A browser adds no bearer token by itself, so a page can spend only a key that it has.
+pub fn add(id: HeaderValue, mut response: Response) -> Response {
     if response.status().is_server_error() {
         tracing::debug!(request_id = ?id, status = %response.status(), "a request has failed");
     }
@@ -46,7 +47,13 @@ fn is_fit(id: &HeaderValue) -> bool {
     (1..=MAX_REQUEST_ID_BYTES).contains(&id.len()) && id.as_bytes().iter().all(u8::is_ascii_graphic)
 }
 
-fn preflight(request: &Request) -> Response {
+/// The response, if this is a browser's question before a request.
+pub fn preflight(request: &Request) -> Option<Response> {
+    if request.method() != Method::OPTIONS
+        || !request.headers().contains_key(ACCESS_CONTROL_REQUEST_METHOD)
+    {
+        return None;
+    }
     let allowed = [
         (ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE"),
         (ACCESS_CONTROL_MAX_AGE, "86400"),
@@ -55,5 +62,5 @@ fn preflight(request: &Request) -> Response {
     // A wildcard would not cover `Authorization`.
     let asked = request.headers().get(ACCESS_CONTROL_REQUEST_HEADERS).cloned();
     let headers = asked.map(|asked| [(ACCESS_CONTROL_ALLOW_HEADERS, asked)]);
-    (StatusCode::NO_CONTENT, allowed, headers, ()).into_response()
+    Some((StatusCode::NO_CONTENT, allowed, headers, ()).into_response())
 }

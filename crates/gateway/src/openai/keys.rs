@@ -19,6 +19,9 @@ use crate::api_keys::{self, ApiKey};
 use crate::books::customers::{self, Customer, Terms};
 use crate::books::{self, Spender, Sql, unix_s};
 
+/// The end of the year 9999.
+const LATEST_EXPIRY_S: i64 = 253_402_300_799;
+
 const PAGE: u32 = 100;
 const MAX_TERMS_BYTES: usize = 4096;
 
@@ -96,6 +99,11 @@ fn read_terms(gateway: &Gateway, body: &[u8]) -> Result<Terms, ApiError> {
             "left out if there is no `limit`",
         ),
         ("expires_at", terms.expires_at.is_some_and(|it| it <= unix_s()), "in the future"),
+        (
+            "expires_at",
+            terms.expires_at > Some(LATEST_EXPIRY_S),
+            "in seconds, and not milliseconds",
+        ),
         ("requests_per_minute", terms.requests_per_minute == Some(0), "at least 1"),
         ("models", !terms.models.iter().flatten().all(is_offered), "among those of /v1/models"),
     ] {

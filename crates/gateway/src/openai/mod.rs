@@ -40,10 +40,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::extract::{Path, State};
+use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use axum::middleware::{from_fn, from_fn_with_state};
-use axum::response::Response;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use futures::FutureExt;
@@ -250,9 +250,7 @@ impl Gateway {
                 no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
             })
             .fallback(async |method, uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
-            .layer(from_fn_with_state(self.clone(), auth::refresh_keys))
-            .layer(from_fn_with_state(self.histograms.clone(), access_log::begin))
-            .layer(from_fn(headers::add))
+            .layer(from_fn_with_state(self.clone(), receive))
             .with_state(self)
     }
 
@@ -306,6 +304,25 @@ impl Gateway {
         });
         read.await.map_err(|_| ApiError::stopping())?
     }
+}
+
+/// What every request passes. It is one layer, since each would be a large part of what a refusal costs.
+async fn receive(
+    State(gateway): State<Arc<Gateway>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let id = headers::identify(&mut request);
+    if let Some(response) = headers::preflight(&request) {
+        return headers::add(id, response);
+    }
+    let entry = access_log::begin(&gateway.histograms, &mut request);
+    let response = match auth::refresh_keys(&gateway, &mut request).await {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => refusal.into_response(),
+    };
+    entry.inspect(|entry| entry.note_response(&response));
+    headers::add(id, response)
 }
 
 async fn complete(

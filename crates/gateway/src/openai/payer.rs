@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture, join};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -21,7 +21,7 @@ use super::idempotency::{Call, Ticket};
 use super::input::Prepared;
 use super::models::Model;
 use super::request::Request;
-use super::{Gateway, LONGEST_QUEUE_WAIT, funding};
+use super::{Gateway, LONGEST_QUEUE_WAIT};
 use crate::api_keys::ApiKey;
 use crate::books::Nonce;
 use crate::books::{
@@ -48,6 +48,8 @@ pub struct Payer {
     pub hold: Option<Arc<Hold>>,
     /// Shows other gateways its part of those.
     pub place_in_line: Option<PurchaseHold>,
+    /// Whether it may go without that place if the balance is vast.
+    pub may_skip_line: bool,
     /// Whether its answer is marked as sent, with a flush, before any of it goes out.
     pub is_marked: bool,
     /// Set if it was funded together with other choices.
@@ -80,6 +82,7 @@ impl Payer {
             origin,
             entry,
             is_plain,
+            may_skip_line: true,
             reservation: None,
             hold: None,
             place_in_line: None,
@@ -96,6 +99,7 @@ impl Payer {
             origin: self.origin.clone(),
             entry: self.entry.clone(),
             is_plain: self.is_plain,
+            may_skip_line: self.may_skip_line,
             reservation: None,
             hold: None,
             place_in_line: None,
@@ -179,7 +183,7 @@ pub struct LoggedPurchase {
     pub payer: Payer,
     /// The payer's, until an order needs more.
     reservation: Mutex<Option<Reservation>>,
-    /// The payer's, or one that it has had to take since.
+    /// The payer's, until it is left for a retry.
     place_in_line: Mutex<Option<PurchaseHold>>,
     nonce: Nonce,
     stop_tokens: Vec<Token>,
@@ -255,24 +259,20 @@ impl LoggedPurchase {
         }
     }
 
-    /// What its next order needs. Once one stands, only the `limit` can stop another.
-    fn backing(&self, limit: Option<Credits>) -> Backing {
-        if self.ordered.lock().is_some() {
-            return Backing { limit, ..Backing::default() };
+    /// Its hold, if that has skipped the line and no order stands yet.
+    fn unconfirmed_hold(&self) -> Option<&Hold> {
+        let is_first = self.ordered.lock().is_none();
+        self.payer.hold.as_deref().filter(|_| is_first && self.place_in_line.lock().is_none())
+    }
+
+    /// The names of the holds that it has beside other choices, until its first order.
+    fn holds_with_others(&self) -> Vec<i64> {
+        if self.payer.company.is_none() || self.ordered.lock().is_some() {
+            return Vec::new();
         }
         let of_limit = self.reservation.lock().as_ref().map(|it| it.hold.name());
         let in_line = self.place_in_line.lock().as_ref().map(PurchaseHold::name);
-        let holds = of_limit.into_iter().chain(in_line);
-        Backing {
-            limit,
-            with_others: holds.filter(|_| self.payer.company.is_some()).collect(),
-            most_in_line: self
-                .payer
-                .hold
-                .as_ref()
-                .filter(|_| in_line.is_none())
-                .and_then(|it| it.trifle()),
-        }
+        of_limit.into_iter().chain(in_line).collect()
     }
 
     async fn record_order(&self, order: Order) -> Result<(), Unrecorded> {
@@ -283,13 +283,15 @@ impl LoggedPurchase {
             _ = timeout(REFRESH_PATIENCE, log.refresh(refunded)).await;
         }
         let limit = self.gateway.api_keys.current_limit(key).await.map_err(Unrecorded::Denied)?;
-        let recorded = log.record(order, origin.clone(), self.backing(limit)).await;
-        if let (Ok(Err(Unrecorded::LimitHeld)), Some(hold)) = (&recorded, &self.payer.hold) {
-            let waiting =
-                funding::wait_in_line(&self.gateway, key.user.key(), vec![self.nonce], hold.need);
-            let places = timeout(LONGEST_QUEUE_WAIT, waiting).await.unwrap_or(Ok(Vec::new()));
-            // The order has aged meanwhile, so it is made anew.
-            *self.place_in_line.lock() = places.map_err(|_| Unrecorded::Unavailable)?.pop();
+        let unconfirmed = self.unconfirmed_hold();
+        let most_in_line = unconfirmed.and_then(Hold::trifle);
+        let backing = Backing { limit, with_others: self.holds_with_others(), most_in_line };
+        let confirming = unconfirmed.map(|hold| hold.confirm(self.payer.entry.arrived));
+        let (recorded, is_confirmed) =
+            join(log.record(order, origin.clone(), backing), OptionFuture::from(confirming)).await;
+        if recorded == Ok(Ok(())) && is_confirmed == Some(false) {
+            log.withdraw(order);
+            return Err(Unrecorded::Lapsed);
         }
         if let (Ok(Err(Unrecorded::OverLimit)), Some(limit)) = (&recorded, limit)
             && log.spent(origin.spender.clone()).await.is_ok_and(|it| it + order.most <= limit)

@@ -14,7 +14,7 @@ use tollgate_protocol::{Credits, Status};
 use super::completion::{self, Completion};
 use super::concurrency_limit::Place;
 use super::dispatch::Dispatch;
-use super::error::{ApiError, KEY_REUSED, REJECTED};
+use super::error::{ApiError, KEY_REUSED, LAPSED, REJECTED};
 use super::idempotency::{Call, Ticket, replacement_nonce};
 use super::input::Prepared;
 use super::payer::Payer;
@@ -52,7 +52,7 @@ type Outcome = (usize, Result<Response, ApiError>);
 impl Purchasing {
     /// The `place` and any `keyed` ticket are the first choice's.
     pub async fn respond(
-        self,
+        mut self,
         place: Place,
         keyed: Option<Ticket>,
         connection: Option<Usage>,
@@ -79,6 +79,7 @@ impl Purchasing {
             for (index, result) in self.buy_round(open, &dispatch).await? {
                 match result {
                     Ok(response) => drop(parts.insert(index, response)),
+                    Err(error) if error.code == LAPSED => self.payer.may_skip_line = false,
                     Err(error) => match self.pass_over(index, &tickets[index], &error).await? {
                         Some(next) => tickets[index] = next,
                         None => failure = failure.or(Some(error)),

@@ -80,7 +80,10 @@ async fn a_customers_key_is_stored_nowhere_manages_nothing_and_ends_with_its_rev
     let (first, second) = (start(&square, &user).await, start(&square, &user).await);
     let (key, path) = make(&first, json!({"name": "ann", "models": ["tiny"]})).await;
     let (other, _) = make(&first, json!({"models": []})).await;
-    assert_eq!(buy(&second, &key, None).await.0, 200);
+    let answer =
+        format!("/v1/answers/{}", buy(&second, &key, None).await.1["id"].as_str().unwrap());
+    assert_eq!(get(&second, &key, &answer).await["price"], PRICE.0);
+    assert_eq!(get(&second, &other, &answer).await["error"]["code"], "answer_not_found");
     assert_eq!(buy(&second, &other, None).await.0, 403);
     assert_eq!(get(&second, &other, "/v1/models").await["data"], json!([]));
     assert_eq!(get(&second, &other, "/v1/answers").await["data"], json!([]));
@@ -106,6 +109,7 @@ async fn a_customers_key_is_stored_nowhere_manages_nothing_and_ends_with_its_rev
         json!({"limt": 1}),
         json!({"limit": -1}),
         json!({"expires_at": 5}),
+        json!({"expires_at": 1000 * unix_s()}),
         json!({"models": ["x"]}),
     ] {
         assert_eq!(call(&first, "boss", "POST /v1/keys", terms).await.0, 400);

@@ -324,7 +324,10 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
     {
         transfer(from.clone(), to.clone(), CLUSTER).unwrap();
     }
+    let stale = in_folder(folders[0].path()).read(|_| Ok(())).unwrap_err().to_string();
+    assert!(stale.contains("have been moved to"), "{stale}");
     transfer(database.clone(), first.clone(), CLUSTER).unwrap();
+    in_folder(folders[0].path()).read(|_| Ok(())).unwrap();
     transfer(first, database, CLUSTER).unwrap();
 
     fn check(mut store: impl Store) {
@@ -347,6 +350,6 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
         assert_eq!(books_in(&mut store).0[0], 21);
     }
     check(gateway_at(&server.url()));
-    check(in_folder(folders[0].path()));
+    check(in_folder(folders[0].path()).even_if_moved());
     check(in_folder(folders[2].path()));
 }

@@ -39,3 +39,17 @@ pub struct Folders {
 pub(super) fn has_books(folder: PathBuf, cluster: ClusterId) -> std::io::Result<bool> {
     Ok(Generations { folder, market: market(cluster) }.latest()?.is_some())
 }
+
+/// Notes where the books of `folder` have been moved to, or with no `place` that they are back.
+pub(super) fn note_move(
+    folder: PathBuf,
+    cluster: ClusterId,
+    place: Option<String>,
+) -> std::io::Result<()> {
+    let note = Generations { folder, market: market(cluster) }.beside(store::MOVED);
+    match place {
+        Some(place) => std::fs::write(&note, place)?,
+        None => _ = generations::unless_gone(std::fs::remove_file(&note))?,
+    }
+    crate::disk::flush_names(&[note])
+}

@@ -20,6 +20,9 @@ const ATTEMPTS: u32 = 16;
 /// How often the length of the write-ahead log is looked at.
 const COMMITS_PER_LOOK: i64 = 256;
 
+/// The extension of the file that names the database which has taken over these books.
+pub const MOVED: &str = "moved";
+
 pub struct Sqlite {
     books: Generations,
     folders: Folders,
@@ -29,13 +32,28 @@ pub struct Sqlite {
     reported: i64,
     /// When and why the last attempt to open the books failed.
     failure: Option<(Instant, String)>,
+    /// Whether it may open books that have been moved to a database.
+    may_be_stale: bool,
 }
 
 impl Sqlite {
     pub fn new(folders: Folders, cluster: ClusterId, gateway: GatewayId) -> Self {
         let books =
             Generations { folder: folders.data.clone(), market: generations::market(cluster) };
-        Self { books, folders, gateway, file: None, reported: 0, failure: None }
+        Self {
+            books,
+            folders,
+            gateway,
+            file: None,
+            reported: 0,
+            failure: None,
+            may_be_stale: false,
+        }
+    }
+
+    /// The same, for a transfer. Nothing is sold on them, so they need not be the latest books.
+    pub fn even_if_moved(self) -> Self {
+        Self { may_be_stale: true, ..self }
     }
 }
 
@@ -151,6 +169,9 @@ impl Sqlite {
             }
             return Ok(Some(file.generation) == latest);
         }
+        if self.file.is_none() && !self.may_be_stale {
+            self.ensure_unmoved()?;
+        }
         let progress = Progress::read(&self.books)?;
         match latest {
             Some(generation) => self.file = self.open(generation, &progress)?.or(self.file.take()),
@@ -161,6 +182,19 @@ impl Sqlite {
             }
         }
         Ok(false)
+    }
+
+    /// Books that a database has taken over lack all that has been spent and revoked since.
+    fn ensure_unmoved(&self) -> Result<()> {
+        let note = self.books.beside(MOVED);
+        let Some(place) = generations::unless_gone(std::fs::read_to_string(&note))? else {
+            return Ok(());
+        };
+        bail!(
+            "they have been moved to {place}. Give that as --database, or bring them back with `tollgate books move`. \
+             To go on without what has happened there, remove {}",
+            note.display()
+        )
     }
 
     /// Checks a generation, and makes it ready for this gateway. None if it has been left behind meanwhile.

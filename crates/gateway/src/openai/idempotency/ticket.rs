@@ -101,7 +101,7 @@ impl Ticket {
         let nonce = self.nonce;
         let note = move |standing, is_whole| {
             let job = move |db: &dyn Sql| keyless::note_standing(db, nonce, standing, is_whole);
-            drop(books.as_ref().map(|books| books.write_unflushed(job)));
+            books.as_ref().inspect(|books| books.write_eventually(job));
         };
         if self.is_retry {
             note(Standing::Open, false);
@@ -127,14 +127,14 @@ impl Ticket {
     /// See [`keyless::note_stuck`].
     pub fn note_stuck(&self) {
         if let Some(&Held { ref books, tenure, .. }) = self.held.as_ref() {
-            drop(books.write_unflushed(move |db| keyless::note_stuck(db, tenure.nonce)));
+            books.write_eventually(move |db| keyless::note_stuck(db, tenure.nonce));
         }
     }
 
     /// The purchase has no answer to give, so no later request is to take it up.
     pub fn void(&self) {
         if let Some(&Held { ref books, tenure, .. }) = self.held.as_ref() {
-            drop(books.write_unflushed(move |db| keyless::void(db, tenure.nonce)));
+            books.write_eventually(move |db| keyless::void(db, tenure.nonce));
         }
     }
 }
