@@ -18,10 +18,8 @@ We took the last. A gateway commits all its waiting jobs in one turn, and sends 
 
 **One schema.** The tables and triggers are written for SQLite and respelt, so the two cannot drift. `random_jobs_give_the_same_results_in_both_databases` holds them together. Leases use the database's clock, since hosts' clocks differ.
 
-**Balances are now held in the books.** Each process shared a balance only among its own requests, so two gateways each bought some choices of two requests, and both failed. A request now joins a line in the books, and waits for those before it unless the balance covers all. A lone purchase skips that while its gateway holds under 1/256 of the balance, which keeps two writes off the usual request. So a request for several choices that needs the last 0.4% of a balance for each other gateway can still lose one.
+**Balances are now held in the books.** Each process shared a balance only among its own requests, so two gateways each bought some choices of two requests, and both failed. A request now joins a line in the books, and waits for those before it unless the balance covers all. A lone purchase skips that while the line holds under 1/256 of the balance, which keeps two writes off the usual request.
 
-**A paused gateway's holds lapse,** and it used to record its choices one by one on waking. Now a choice is refused if its hold has lapsed, and the first order keeps its siblings' holds for 90 s, by when it has expired. One transaction for all the orders would give the same, but each choice draws its server and price alone. A longer pause between two choices' orders can still divide a request, in either design.
+**A paused gateway's holds lapse,** and it used to record its choices one by one on waking. Now a choice is refused if its hold has lapsed, and the first order keeps its siblings' holds for 90 s, by when it has expired. [A later entry](bug-small-faults-of-the-gateway.md#choices-that-were-paid-for-in-vain) closes the gaps that this left.
 
-**Checked** by the promise check's `shared-database`: three gateways behind nginx, with a kill, three pauses, three lost disks, a restart and two crashes of the database, and two cuts. Seed 8 held over 541 purchases, on a debug build and an overloaded machine. Behind a proxy the check cannot tell which bytes left a gateway, so it excuses any second payment for an answer that was claimed before its try ended. The books' throughput on PostgreSQL has not been measured.
-
-**Open.** A gateway that loses a commit's reply, and cannot reconnect within 10 s, reports a failure though the commit may stand. A sample can then be marked as sent behind a 503, until the gateway's retried undo reaches the database. If the gateway dies first, a retry pays again.
+**Checked** by the promise check's `shared-database`: three gateways behind nginx, with a kill, three pauses, three lost disks, a restart and two crashes of the database, and two cuts. Seed 8 held over 541 purchases, on a debug build and an overloaded machine. At first it excused any second payment for an answer that was claimed before its try ended. It now reads from nginx's log which gateway had each try, and whether a byte came back. The books' throughput on PostgreSQL has not been measured.

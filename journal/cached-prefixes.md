@@ -38,4 +38,4 @@ A bound on each server's load alone would spill conversations that merely collid
 
 **Tests.** `twelve_turns_on_four_servers_keep_to_one_and_cost_under_a_third`, `a_cached_prefix_lowers_only_the_price`, `conversations_spread_by_stake_and_each_keeps_its_server_at_any_gateway_until_that_goes` and `a_busy_conversation_spreads_out_and_one_whose_server_is_full_goes_to_its_next`. A quarter of the simulator's sales are billed as cached, and it checks their prices.
 
-**After a crash a conversation may move twice.** The turn that finds its server gone places a second order, which prefers a server that has sold before. The next turn goes to the one that the conversation ranks first. The twelve turns' test asked for one move, and failed by chance. It now leaves that first turn out.
+**After a crash a conversation moved twice,** until [its second order could take a chance](bug-small-faults-of-the-gateway.md#others).

@@ -18,7 +18,7 @@ The options were weighed by reasoning, and only the last was built. Its reads ar
 
 **The explorer** has no signed receipts, since a mirror follows signed heads. So its button asks the gateway, which serves a published answer's proof with no API key, eight at a time. A proof by the log's own hash chain would need every entry up to the next head.
 
-**A saved response** still cannot be replayed. With `--model`, `verify` now refuses a plain text that is neither a part of what its tokens spell, nor ends in that. It cannot ask for equality: a stop string or reasoning leaves tokens out, and an echo adds the prompt. So the text stays in the list of what is unchecked.
+**A saved response** still cannot be replayed. With `--model`, `verify` fails unless each text is just what its tokens spell. A first version also passed a part of that, for stop strings, and a longer text, for echoes, and so passed forgeries.
 
 **What a proof does not show:** that the answer became final, or who bought it. A wrong answer's proof fails, and cannot be told from a right one whose order was edited, since the id's hash needs the buyer's nonce.
 
