@@ -32,6 +32,7 @@ My first version waited only for a gateway that had been silent for 3 s. The tes
 | Fault | Fix | Test |
 |---|---|---|
 | `chown -R` counted as a move of the books, which forget their unsent answers then | The note beside them names its file's time of birth, where it went by the time of any change. An old note that `cp -a` writes over that file would pass too, so the file is made anew at each start and stop, and every 10 s. A file system with no such times keeps the old rule | `a_change_of_owner_makes_no_copy_but_an_old_folder_that_is_written_over_the_books_does` |
+| After a restore of the judge, each undone order held its worst case for as long as the backup was old. A key that had spent nothing of 3,000 had 5,280 held | The judge now [voids such orders](bug-B80-undone-answer-claimed-again.md), so a row keeps its order's epoch, and is closed at once. The exception for answers that had ended by themselves is gone | `an_order_that_a_restore_has_voided_holds_nothing_and_a_later_one_stands`, and `an_answer_that_a_restore_has_undone_is_neither_listed_nor_counted` |
 | After its server had crashed, a conversation moved twice. Its second order preferred a proven server to the one that its next turn would choose | A conversation takes one chance in a round, at any of its orders | `a_conversation_whose_server_fails_moves_once_and_takes_one_chance_a_round`. The twelve turns' test is as strict as it first was |
 | `verify --model` passed a text that was cut, added to or put in parts | It passes only the exact text. A stop string and a cut look alike, so an honest answer with one is sent to [its proof](lasting-proofs.md) | `a_saved_response_of_any_api_passes_with_its_model_only_if_it_shows_just_its_text` |
 | A gateway that was started without its `--database` sold on the books that it had left | A file beside them names the database | `books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_there_and_back` |

@@ -18,8 +18,6 @@ Nobody can check what a server had cached, and nobody needs to, since stating it
 
 The receipt has the price alone, and its form is in users' saved files. I first meant to work the cached length out from that price. Rounding makes it ambiguous, and so does a short balance. So the server states it just before the receipt, and the gateway shows it only if the signed price bears it out. The answer's row keeps it for retries.
 
-After a restore of the judge, an undone answer that had ended by itself used to hold only its price of its key's limit. A cached one now holds the whole order, since its server may claim it again with no cache.
-
 Prefixes of under 64 tokens are not billed as cached. They save next to nothing, and short prompts then keep one price and spread over the servers as before.
 
 A server of `tiny` kept no prefixes, since they save it no time, so my first run of the twelve turns had 0 of 12,009 tokens cached. It now keeps 64 MiB, or its offer would name a discount that it never gives.

@@ -28,11 +28,13 @@ pub struct BalanceLine {
 }
 
 impl BalanceLine {
-    /// Asks for so many `credits`, for all the purchases with these `nonces` together.
+    /// Asks for so many `credits`, for all the purchases with these `nonces` together. Their request has
+    /// these `choices`.
     pub async fn join(
         holds: &Arc<Holds>,
         user: PartyKey,
         nonces: Vec<Nonce>,
+        choices: Arc<[Nonce]>,
         credits: Credits,
     ) -> Result<Self, Unavailable> {
         let own = Vec::from_iter(nonces.iter().map(|_| holds.begin()));
@@ -44,8 +46,10 @@ impl BalanceLine {
                 ahead.extend(ordered_out_of_line(db, user, &nonces)?);
             }
             // Those who have come since an earlier try are waiting for what that has left.
-            if !ahead.is_empty() && holds::is_left(db, nonces[0])? {
-                ahead.clear();
+            for &choice in choices.iter() {
+                if !ahead.is_empty() && holds::is_left(db, choice)? {
+                    ahead.clear();
+                }
             }
             let held = |nonce| Held { user, key_name: None, nonce, credits, id: None };
             holds::add(db, &names, nonces.into_iter().map(held)).map(|()| ahead)

@@ -126,6 +126,11 @@ pub async fn refresh(log: &Arc<Shared>, id: AnswerId) -> Result<(), Unavailable>
     while let Some(known) = log.db.read(move |db| rows::claim(db, id)).await? {
         let asked_at = log.client.ready().await;
         let view = log.client.agreed_answer(AnswerRef::Id(id)).await;
+        // One replica's word cannot void an order of the present epoch.
+        let first_epoch = match view {
+            Some(_) => 0,
+            None => log.client.charter().await.epoch.min(log.client.epoch().unwrap_or(0)),
+        };
         let claim = view.as_ref().map(claim_of);
         let server = claim.as_ref().map(|it| it.server);
         let retention_ms = log.client.genesis().settings.retention_ms;
@@ -140,6 +145,7 @@ pub async fn refresh(log: &Arc<Shared>, id: AnswerId) -> Result<(), Unavailable>
                 let settled_at = (view.status != Status::Pending).then_some(asked_at);
                 rows::set_settled(db, id, settled_at, retention_ms)?;
             } else {
+                rows::void_before(db, id, first_epoch)?;
                 rows::set_unclaimed(db, id, asked_at, asked_at.after(UNKNOWN_LIFETIME_MS))?;
             }
             if view.as_ref().is_none_or(has_open_audit) {

@@ -94,9 +94,10 @@ impl PurchaseLog {
         &self,
         user: PartyKey,
         nonces: Vec<Nonce>,
+        choices: Arc<[Nonce]>,
         credits: Credits,
     ) -> Result<BalanceLine, Unavailable> {
-        BalanceLine::join(&self.shared.holds, user, nonces, credits).await
+        BalanceLine::join(&self.shared.holds, user, nonces, choices, credits).await
     }
 
     /// See [`Holds::keep_nonces`].
@@ -157,15 +158,14 @@ impl PurchaseLog {
     }
 
     /// The judge has signed a receipt for a recorded order. If this write is lost, the next look at the order makes up for it.
-    /// An answer `has_one_price` if the judge would take no dearer claim of it.
-    pub fn note_receipt(&self, claim: Claim, has_one_price: bool) {
+    pub fn note_receipt(&self, claim: Claim) {
         self.shared.db.write_eventually(move |db| {
             // A row that has a claim may know more than the receipt does, and is looked at in any case.
             let known = rows::claim(db, claim.id)?.flatten();
             if known.is_none_or(|it| (it.number, it.server) != (claim.number, claim.server)) {
                 rows::set_claim(db, &claim)?;
             }
-            rows::set_whole_price(db, claim.id, has_one_price.then_some(claim.price))
+            Ok(())
         });
         self.shared.holds.released.notify_waiters();
     }

@@ -42,6 +42,8 @@ pub struct Order {
     /// The most that it can cost.
     pub most: Credits,
     pub expires_at: LogTime,
+    /// The judge's epoch, or a later one than the order names.
+    pub epoch: u64,
     /// Tells it from the other orders for its answer.
     pub tag: [u8; 8],
 }
@@ -97,11 +99,14 @@ pub fn add(db: &dyn Sql, id: AnswerId, origin: &Origin, look_at_s: i64) -> Resul
 /// Has a row cover `order` as well as its earlier ones, which stand until they expire.
 pub fn reserve(db: &dyn Sql, order: &Order) -> Result<()> {
     let update = "UPDATE purchases SET nonce = ?1, reserved = greatest(reserved, ?2),
-            has_one_price = has_one_price AND reserved IN (0, ?2), expires_at = greatest(expires_at, ?3),
+            epoch = greatest(epoch, ?6), expires_at = greatest(expires_at, ?3),
             only_order = CASE WHEN nonce IS NULL AND reserved = 0 THEN ?4 END
         WHERE id = ?5";
-    let Order { id, nonce, most, expires_at, tag } = order;
-    db.execute(update, params![nonce, signed(most.0), signed(expires_at.0), tag, id.0])
+    let Order { id, nonce, most, expires_at, epoch, tag } = order;
+    db.execute(
+        update,
+        params![nonce, signed(most.0), signed(expires_at.0), tag, id.0, signed(*epoch)],
+    )
 }
 
 /// Frees what `order` has reserved, unless its row covers another too.
@@ -224,11 +229,10 @@ pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
     db.row(update, values, read_origin)
 }
 
-/// Notes what an answer cost, if it has ended by itself.
-pub fn set_whole_price(db: &dyn Sql, id: AnswerId, price: Option<Credits>) -> Result<()> {
-    let update =
-        "UPDATE purchases SET whole_price = ?1 WHERE id = ?2 AND whole_price IS DISTINCT FROM ?1";
-    db.execute(update, params![price.map(|it| signed(it.0)), id.0])
+/// Has an answer's orders count as expired if they are all from before the `first_epoch` of the judge's history.
+pub fn void_before(db: &dyn Sql, id: AnswerId, first_epoch: u64) -> Result<()> {
+    let update = "UPDATE purchases SET expires_at = 0 WHERE id = ?1 AND epoch < ?2";
+    db.execute(update, params![id.0, signed(first_epoch)])
 }
 
 /// Notes that an answer is settled at `now`, or with none that it is not. Its row is closed once the
@@ -249,7 +253,7 @@ pub fn set_settled(
 /// The judge had no claim at `now`, so the order is open, or else it has expired and its row goes.
 /// One whose expiry is not known gets the `latest_expiry`.
 ///
-/// The order of a claim that is undone can be claimed again. If the answer was whole, no other length is right.
+/// The order of a claim that is undone can be claimed again, unless it is [void](void_before).
 /// A later restore can also bring the claim back, so such a row is only closed when its order expires.
 pub fn set_unclaimed(
     db: &dyn Sql,
@@ -259,7 +263,6 @@ pub fn set_unclaimed(
 ) -> Result<()> {
     let update = "UPDATE purchases SET serial = NULL, server = NULL, prompt_tokens = NULL,
             completion_tokens = NULL, price = NULL, refunded = NULL, overturned = NULL, cost = 0,
-            reserved = CASE WHEN has_one_price AND whole_price = price AND NOT refunded THEN price ELSE reserved END,
             settled_at = NULL, is_closed = false, expires_at = coalesce(expires_at, ?1)
         WHERE id = ?2";
     db.execute(update, params![signed(latest_expiry.0), id.0])?;

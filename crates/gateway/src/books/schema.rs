@@ -36,8 +36,10 @@ pub fn create(db: &Connection) -> Result<()> {
     }
     TABLES.iter().try_for_each(|tables| db.execute_batch(tables))?;
     // No statement adds a column only if it does not exist.
-    if !db.column_exists(None, "purchases", "cached_tokens")? {
-        db.execute_batch("ALTER TABLE purchases ADD cached_tokens INTEGER NOT NULL DEFAULT 0")?;
+    for (column, kind) in [("cached_tokens", "INTEGER NOT NULL DEFAULT 0"), ("epoch", "INTEGER")] {
+        if !db.column_exists(None, "purchases", column)? {
+            db.execute_batch(&format!("ALTER TABLE purchases ADD {column} {kind}"))?;
+        }
     }
     Ok(db.pragma_update(None, "user_version", FORMAT)?)
 }

@@ -14,12 +14,11 @@ CREATE TABLE IF NOT EXISTS purchases (
     nonce BLOB,
     -- The most that a claim can cost.
     reserved INTEGER NOT NULL DEFAULT 0,
-    -- Whether that is the same for all its orders.
+    -- Only format 2 used this and `whole_price`.
     has_one_price BOOLEAN NOT NULL DEFAULT true,
     -- The tag of its order, if it has had just one, and whether that has turned out never to have been sent.
     only_order BLOB,
     is_withdrawn BOOLEAN NOT NULL DEFAULT false,
-    -- The price of a claim that was seen to end at a stop token or a stop string.
     whole_price INTEGER,
     -- The log time from which no claim is accepted, if that is known.
     expires_at INTEGER,
@@ -43,7 +42,9 @@ CREATE TABLE IF NOT EXISTS purchases (
     is_closed BOOLEAN NOT NULL DEFAULT false,
     -- Whether the answer has fallen, and no webhook has accepted that news.
     webhook_due BOOLEAN NOT NULL DEFAULT false,
-    cached_tokens INTEGER NOT NULL DEFAULT 0
+    cached_tokens INTEGER NOT NULL DEFAULT 0,
+    -- The judge's epoch at its last order, if that is known.
+    epoch INTEGER
 );
 CREATE INDEX IF NOT EXISTS open_orders ON purchases (user, key_name) WHERE serial IS NULL AND NOT is_closed;
 CREATE INDEX IF NOT EXISTS answers_of_key ON purchases (user, key_name, serial) WHERE serial IS NOT NULL;

@@ -43,6 +43,7 @@ pub fn order(db: &dyn Sql, byte: u8) {
         nonce: [byte; 16],
         most: Credits(30),
         expires_at: LogTime(9),
+        epoch: 1,
         tag: [0; 8],
     };
     rows::reserve(db, &order).unwrap();
@@ -100,24 +101,21 @@ fn an_undone_answer_whose_order_has_expired_is_read_again_after_another_restore(
 }
 
 #[test]
-fn an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more() {
+fn an_order_that_a_restore_has_voided_holds_nothing_and_a_later_one_stands() {
     let db = empty();
-    for (byte, other_order, refunded, expected) in
-        [(1, 30, false, 10), (2, 20, false, 30), (3, 30, true, 30)]
-    {
-        order(&db, byte);
-        let most = Credits(other_order);
-        rows::reserve(
-            &db,
-            &Order { id: id(byte), nonce: [byte; 16], most, expires_at: LogTime(9), tag: [1; 8] },
-        )
-        .unwrap();
-        rows::set_claim(&db, &Claim { refunded, ..claim(byte) }).unwrap();
-        rows::set_whole_price(&db, id(byte), Some(Credits(10))).unwrap();
-        rows::set_unclaimed(&db, id(byte), LogTime(8), LogTime(99)).unwrap();
-        assert!(
-            rows::reserved(&db, &ann()).unwrap().contains(&(Some([byte; 16]), Credits(expected)))
-        );
+    sale(&db, 1).unwrap();
+    order(&db, 2);
+    order(&db, 3);
+    let most = Credits(30);
+    let later =
+        Order { id: id(3), nonce: [3; 16], most, expires_at: LogTime(9), epoch: 2, tag: [1; 8] };
+    rows::reserve(&db, &later).unwrap();
+    for (first_epoch, held) in [(1, 3), (2, 1)] {
+        for byte in 1..=3 {
+            rows::void_before(&db, id(byte), first_epoch).unwrap();
+            rows::set_unclaimed(&db, id(byte), LogTime(0), LogTime(99)).unwrap();
+        }
+        assert_eq!(rows::reserved(&db, &ann()).unwrap().len(), held);
     }
 }
 
@@ -151,8 +149,14 @@ fn a_row_is_closed_a_retention_after_its_answer_is_settled_until_the_epoch_chang
 #[test]
 fn an_unsent_order_frees_its_reservation_only_if_no_other_stands() {
     let db = empty();
-    let tagged =
-        |tag| Order { id: id(1), nonce: [1; 16], most: Credits(30), expires_at: LogTime(9), tag };
+    let tagged = |tag| Order {
+        id: id(1),
+        nonce: [1; 16],
+        most: Credits(30),
+        expires_at: LogTime(9),
+        epoch: 1,
+        tag,
+    };
     let free = || Room::read(&db, &ann(), Credits(100), &[]).unwrap().free.0;
     for _ in 0..2 {
         order(&db, 1);
@@ -289,7 +293,7 @@ async fn the_holds_of_choices_lapse_together_and_not_while_an_order_for_one_can_
     let [paused, peer] = [1, 2].map(|gateway| Holds::new(memory.books(gateway)));
     let join = async |bytes: [u8; 2]| {
         let nonces = bytes.map(|it| [it; 16]).to_vec();
-        BalanceLine::join(&paused, USER, nonces, Credits(60)).await.unwrap().own
+        BalanceLine::join(&paused, USER, nonces, Arc::default(), Credits(60)).await.unwrap().own
     };
     let (unordered, ordered) = (join([1, 2]).await, join([3, 4]).await);
     let first = ordered[0].name();
@@ -315,7 +319,10 @@ async fn a_gateway_that_stands_still_for_minutes_after_one_order_can_make_the_ot
     static NOW_S: AtomicI64 = AtomicI64::new(1000);
     let memory = Memory::new(|| NOW_S.load(SeqCst));
     let [paused, peer] = [1, 2].map(|gateway| Holds::new(memory.books(gateway)));
-    let line = BalanceLine::join(&paused, USER, vec![[1; 16], [2; 16]], Credits(60)).await.unwrap();
+    let line =
+        BalanceLine::join(&paused, USER, vec![[1; 16], [2; 16]], Arc::default(), Credits(60))
+            .await
+            .unwrap();
     let [first, second] = [0, 1].map(|choice| line.own[choice].name());
     paused.db.write(move |db| holds::note_order(db, first)).await.unwrap();
     NOW_S.fetch_add(300, SeqCst);

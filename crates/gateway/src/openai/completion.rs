@@ -462,7 +462,7 @@ async fn buy(
     let prompt = Lengths::plain(purchase.prompt.len() as u32, 0);
     let prompt_tokens =
         Lengths { steering: purchase.steering.len() as u32, ..prompt }.input_tokens();
-    let logged = LoggedPurchase::new(gateway.clone(), payer, &purchase);
+    let logged = LoggedPurchase::new(gateway.clone(), payer, purchase.nonce);
     let buyer = buyer.with_order_book(logged.clone());
     let earlier = purchase.servers.earlier_answer.clone();
     let wanted_logprobs = purchase.logprobs;

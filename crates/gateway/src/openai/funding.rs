@@ -137,7 +137,9 @@ impl<'a> Pricing<'a> {
             {
                 return Ok((hold, Vec::new()));
             }
-            let mut line = purchase_log.join_line(user, purchases.clone(), wanted).await?;
+            let mut line = purchase_log
+                .join_line(user, purchases.clone(), payer.choices.clone(), wanted)
+                .await?;
             let mut has_waited = false;
             while let Some(ahead) = line.ahead()
                 && !budget.covers(ahead + wanted).await

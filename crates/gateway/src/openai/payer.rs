@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, OptionFuture, join};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, StopRule, Token, encode};
+use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, encode};
 use tollgate_wire::market::OnUnsent;
 
 use super::access_log::Entry;
@@ -28,7 +28,7 @@ use crate::books::{
     Backing, Claim, Company, Demand, Order, Origin, OverLimit, PurchaseHold, PurchaseLog,
     Reservation, Spender, Unavailable, unix_s,
 };
-use crate::buyer::{Bought, Buyer, Failure, OrderBook, Purchase, Unrecorded, audit_price};
+use crate::buyer::{Bought, Buyer, Failure, OrderBook, Unrecorded, audit_price};
 use crate::directory::Conversation;
 
 /// How long a purchase waits for its row to be brought up to date. That goes on without it.
@@ -48,6 +48,8 @@ pub struct Payer {
     pub hold: Option<Arc<Hold>>,
     /// Shows other gateways its part of those.
     pub place_in_line: Option<PurchaseHold>,
+    /// The purchases of all its request's choices.
+    pub choices: Arc<[Nonce]>,
     /// Whether it may go without that place if the balance is vast.
     pub may_skip_line: bool,
     /// Whether its answer is marked as sent, with a flush, before any of it goes out.
@@ -82,6 +84,7 @@ impl Payer {
             origin,
             entry,
             is_plain,
+            choices: Arc::default(),
             may_skip_line: true,
             reservation: None,
             hold: None,
@@ -99,6 +102,7 @@ impl Payer {
             origin: self.origin.clone(),
             entry: self.entry.clone(),
             is_plain: self.is_plain,
+            choices: self.choices.clone(),
             may_skip_line: self.may_skip_line,
             reservation: None,
             hold: None,
@@ -186,23 +190,19 @@ pub struct LoggedPurchase {
     /// The payer's, until it is left for a retry.
     place_in_line: Mutex<Option<PurchaseHold>>,
     nonce: Nonce,
-    stop_tokens: Vec<Token>,
-    stop_rule: Option<Arc<StopRule>>,
     /// The answer that it has ordered last. After a failed audit, it orders another.
     ordered: Mutex<Option<AnswerId>>,
     has_saved_tokens: AtomicBool,
 }
 
 impl LoggedPurchase {
-    pub fn new<R>(gateway: Arc<Gateway>, mut payer: Payer, purchase: &Purchase<R>) -> Arc<Self> {
+    pub fn new(gateway: Arc<Gateway>, mut payer: Payer, nonce: Nonce) -> Arc<Self> {
         Arc::new(Self {
             gateway,
             reservation: payer.reservation.take().into(),
             place_in_line: payer.place_in_line.take().into(),
             payer,
-            nonce: purchase.nonce,
-            stop_tokens: purchase.stop.clone(),
-            stop_rule: purchase.early_end.stop_strings.as_ref().and_then(|it| it.rule()),
+            nonce,
             ordered: Mutex::default(),
             has_saved_tokens: false.into(),
         })
@@ -220,11 +220,7 @@ impl LoggedPurchase {
         self.tell_company(result);
         let is_ordered = *self.ordered.lock() == Some(id);
         let id = match &*result {
-            Ok(bought) if is_ordered => {
-                // A server that claims it again after a restore may no longer have the prefix.
-                let has_one_price = bought.cached_tokens == 0 && self.has_stopped(&bought.output);
-                return log.note_receipt(claim(bought, prompt_tokens), has_one_price);
-            }
+            Ok(bought) if is_ordered => return log.note_receipt(claim(bought, prompt_tokens)),
             Ok(_) | Err(Failure::Contradicted | Failure::Overturned | Failure::Diverged) => id,
             Err(
                 Failure::Challenged { id }
@@ -237,12 +233,6 @@ impl LoggedPurchase {
             Ok(()) => _ = timeout(REFRESH_PATIENCE, log.refresh(id)).await,
             Err(Unavailable) => *result = Err(Failure::Unrecorded(Unrecorded::Unavailable)),
         }
-    }
-
-    /// Whether the judge would refuse any longer claim for the order that gave this `output`.
-    fn has_stopped(&self, output: &[Token]) -> bool {
-        output.last().is_some_and(|it| self.stop_tokens.contains(it))
-            || self.stop_rule.as_ref().is_some_and(|it| it.stop_in(output) == Some(output.len()))
     }
 
     fn tell_company(&self, result: &Result<Bought, Failure>) {
@@ -313,7 +303,9 @@ impl OrderBook for LoggedPurchase {
         most: Credits,
         expires_at: LogTime,
     ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>> {
-        let order = Order { id, nonce: self.nonce, most, expires_at, tag: tollgate_wire::random() };
+        let epoch = self.gateway.client.epoch().unwrap_or(u64::MAX);
+        let order =
+            Order { id, nonce: self.nonce, most, expires_at, epoch, tag: tollgate_wire::random() };
         let gateway = self.gateway.clone();
         let withdraw: OnUnsent = Box::new(move || gateway.purchase_log.withdraw(order));
         self.record_order(order).map_ok(|()| withdraw).boxed()

@@ -70,6 +70,7 @@ impl Purchasing {
         let mut tickets = try_join_all(tickets).await?;
         let mut parts = BTreeMap::new();
         loop {
+            self.payer.choices = tickets.iter().map(|ticket| ticket.nonce).collect();
             let mut open = Vec::new();
             for index in (0..count).filter(|index| !parts.contains_key(index)) {
                 let place = places.pop().map_or_else(|| self.admit(), Ok)?;

@@ -361,18 +361,3 @@ async fn an_answer_that_was_bought_elsewhere_is_not_delivered_until_it_is_in_the
     eventually("it is listed", async || listed(&gateway, "free").await.len() == 1).await;
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
 }
-
-/// If a restore undoes such an answer, its order holds only that price of the key's limit.
-#[tokio::test(flavor = "multi_thread")]
-async fn an_answer_that_ends_at_a_stop_string_is_known_to_be_whole() {
-    let square = Square::open().await;
-    square.server("server", |_| {}).await;
-    let gateway = start(&square, &square.party(PLENTY).await).await;
-    for stop in ["aa", "bb"] {
-        let request = json!({"stop": [stop], "logit_bias": {"97": 100}});
-        assert_eq!(post(gateway.clone().router(), "free", None, request).await.0, 200);
-    }
-    let select = "SELECT coalesce(whole_price = price, false) FROM purchases ORDER BY entry";
-    let are_whole = gateway.books().read(|db| db.rows(select, &[], |row| row.get::<bool>(0)));
-    assert_eq!(are_whole.await.unwrap(), [true, false]);
-}

@@ -56,6 +56,11 @@ fn an_answer_that_a_restore_has_undone_is_neither_listed_nor_counted() {
     restore(&mut local, &backup);
     ["server-0", "gateway"].into_iter().for_each(|party| local.restart(party, &[]));
     eventually("the books agree", || (books(&local) == books_of(&kept)).then_some(()));
+    assert_eq!(
+        local.api("usage", None)["held"],
+        0,
+        "an order that is void holds a part of a limit"
+    );
 }
 
 #[test]

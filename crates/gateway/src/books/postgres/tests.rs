@@ -67,8 +67,14 @@ fn job_on_purchases(db: &dyn Sql, random: &mut ChaCha8Rng) -> Result<String> {
     let byte = random.random_range(1..8);
     let [yes, also] = random.random::<[bool; 2]>();
     let now = LogTime(random.random_range(0..12));
-    let tagged =
-        Order { id: id(byte), nonce: [byte; 16], most: Credits(30), expires_at: now, tag: [0; 8] };
+    let tagged = Order {
+        id: id(byte),
+        nonce: [byte; 16],
+        most: Credits(30),
+        expires_at: now,
+        epoch: 1,
+        tag: [0; 8],
+    };
     let cost = Credits(if yes { 0 } else { 10 });
     match random.random_range(0..14) {
         0 | 1 => order(db, byte),
@@ -79,7 +85,7 @@ fn job_on_purchases(db: &dyn Sql, random: &mut ChaCha8Rng) -> Result<String> {
                 &Claim { refunded: yes, overturned: also, cost, ..claim(byte) },
             )?
         }
-        4 => rows::set_whole_price(db, id(byte), yes.then_some(Credits(10)))?,
+        4 => rows::void_before(db, id(byte), 1 + u64::from(yes))?,
         5 => rows::set_settled(db, id(byte), yes.then_some(now), 3)?,
         6 => rows::set_unclaimed(db, id(byte), now, LogTime(9))?,
         7 => rows::plan_look(db, id(byte), db.now_s(), now, 300)?,
