@@ -16,7 +16,7 @@ Current. Decisions made while letting coding agents and resellers use a gateway.
 
 **The log line** is written when a request and all its purchases have ended, so a closed stream's line still has its bill. It has the route's pattern and not its path.
 
-**Not built: a name that belongs to its first key.** A name that two servers share still chooses neither. A gateway cannot know who was first across its own restarts, so the judge must: a name and a time in each account, and one flag in its view. That changes the stored format, and there was no time left to test it.
+**A name belongs to its first key.** A gateway cannot know who was first across its own restarts, so the judge keeps each account's last name with its time, and says in the account's view whether it is the oldest. To refuse a later offer was rejected: a seller whose key was lost, or whose fleet shares a name, would stop selling. Names are for each model, since a fleet has a key for each. Keys that shared a name at the upgrade all own it, so it chooses none of them, as before. The price is that anyone with a bond can sit on a name. Test: `a_name_belongs_to_its_first_key_at_any_gateway_even_while_that_is_away`.
 
 **Open, from a review by reading.** None has a test yet.
 

@@ -13,4 +13,4 @@ Without that exception, 30 answers that cost 300 reserved 6,170, and shut their 
 No gateway can prevent that. A restore takes log time back, so every order since the backup stands again, and a backup can be of any age. Only a limit on the sum of all orders' most would hold, and that charges a key for tokens that it never bought.
 The judge would have to refuse orders from before its epoch, and an order names none.
 
-**Tests.** `an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone`, which has its first assertion back, and `an_undone_answer_reserves_only_its_price_if_no_right_claim_can_cost_more`.
+**Tests.** `an_order_holds_its_reservation_until_it_is_claimed_or_expires_even_if_its_claim_is_undone`, which has its first assertion back, and `an_order_that_a_restore_has_voided_holds_nothing_and_a_later_one_stands`.

@@ -65,4 +65,4 @@ The manual's `.backup` starts again whenever another process writes: with 500,00
 |---|---|---|
 | `adopt` dropped its write's result, so a keyed retry could be delivered and never charged to its key | It is awaited, and a failure is a 503 | `an_answer_that_was_bought_elsewhere_is_not_delivered_until_it_is_in_the_books` |
 | An open order from format 1 counted as a rival of its own retry, for an hour | Such an order is no rival | `neither_an_order_from_before_a_prompt_changed_nor_one_of_format_1_is_a_rival` |
-| After a restore, an answer that had ended at a stop string held a whole context of its key's limit | It holds its price, since the judge refuses a longer claim | `an_answer_that_ends_at_a_stop_string_is_known_to_be_whole` |
+| After a restore, an answer that had ended at a stop string held a whole context of its key's limit | It holds its price, since the judge refuses a longer claim | Gone with that rule, since [a restore now voids the order](bug-small-faults-of-the-gateway.md#others) |

@@ -224,6 +224,7 @@ fn account() -> AccountView {
         seats: vec![],
         permit: None,
         net_transfers: 0,
+        owns_name: false,
         liability: Credits::ZERO,
     }
 }

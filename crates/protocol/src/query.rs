@@ -307,6 +307,8 @@ pub struct AccountView {
     pub net_transfers: i64,
     /// What it would lose in refunds and fines if all its final answers whose tokens are still kept were contradicted.
     pub liability: Credits,
+    /// Whether no other key had the name of its last offer before it did, among the servers of that model.
+    pub owns_name: bool,
 }
 
 impl AccountView {

@@ -224,6 +224,7 @@ impl Market {
             seats: vec![],
             permit: None,
             net_transfers: 0,
+            owns_name: true,
             liability: Credits::ZERO,
         }
     }

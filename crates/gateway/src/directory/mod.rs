@@ -73,6 +73,8 @@ struct State {
 #[derive(Debug)]
 struct Entry {
     name: String,
+    /// If not, another key had that name first.
+    owns_name: bool,
     listing: Listing,
     /// As in its offer.
     cache_discount: u8,
@@ -232,10 +234,11 @@ impl Directory {
         self.state.lock().candidates(None).map(hundredths).min().map(|it| it.0 as f64 / 100.0)
     }
 
-    /// What `server` calls itself, or else its key.
+    /// The name that `server` owns, or else its key.
     pub fn name(&self, server: PartyKey) -> String {
         let state = self.state.lock();
-        state.entries.get(&server).map_or_else(|| server.to_string(), |entry| entry.name.clone())
+        let entry = state.entries.get(&server).filter(|entry| entry.owns_name);
+        entry.map_or_else(|| server.to_string(), |entry| entry.name.clone())
     }
 
     /// How many of the listed servers answered when they were last called.
@@ -266,7 +269,8 @@ impl Directory {
         account: AccountView,
         now: Instant,
     ) -> bool {
-        let AccountView { key, funds, record, offer, offer_version, recent, .. } = account;
+        let AccountView { key, funds, record, offer, offer_version, recent, owns_name, .. } =
+            account;
         let is_wanted = |offer: &Offer| offer.model == self.model && ceiling.covers(offer.tariff);
         let Some(offer) = offer.filter(is_wanted) else { return false };
         let listing = Listing { server: key, endpoint: offer.endpoint, tariff: offer.tariff };
@@ -277,6 +281,7 @@ impl Directory {
                 None => Reputation::new(now),
             },
             name: offer.name,
+            owns_name,
             listing,
             cache_discount: offer.cache_discount,
             is_listed: true,
@@ -388,14 +393,14 @@ impl State {
         found.into_iter().collect()
     }
 
-    /// Anyone can take any name, so a name that two servers share chooses neither, and what reads as
-    /// a key is never taken for a name.
+    /// A name chooses only the key that had it first, and neither of two that took it at once. What reads as a key is
+    /// never taken for a name.
     fn find(&self, name: &str) -> Result<PartyKey, NoRoute> {
         if let Ok(key) = name.parse() {
             let is_listed = self.entries.get(&key).is_some_and(|entry| entry.is_listed);
             return is_listed.then_some(key).ok_or_else(|| NoRoute::Unknown(name.to_owned()));
         }
-        let mut found = self.listed().filter(|entry| entry.name == name);
+        let mut found = self.listed().filter(|entry| entry.owns_name && entry.name == name);
         match (found.next(), found.next()) {
             (Some(entry), None) => Ok(entry.listing.server),
             (None, _) => Err(NoRoute::Unknown(name.to_owned())),

@@ -32,6 +32,7 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
         seats: vec![],
         permit: None,
         net_transfers: 0,
+        owns_name: true,
         liability: Credits::ZERO,
         standby_version: 0,
         held_for_refunds: <_>::default(),

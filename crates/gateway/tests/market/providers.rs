@@ -3,7 +3,8 @@
 use serde_json::json;
 
 use crate::api::{gateway, post};
-use crate::square::{PLENTY, Square};
+use crate::square::{PLENTY, Square, eventually};
+use crate::usage::start;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_order_goes_to_a_server_that_is_ignored_or_too_dear() {
@@ -32,4 +33,37 @@ async fn no_order_goes_to_a_server_that_is_ignored_or_too_dear() {
         assert_eq!(ask(provider).await.parts[0]["error"]["code"], "unknown_provider");
     }
     assert_eq!(square.funds(&user).await.balance, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_belongs_to_its_first_key_at_any_gateway_even_while_that_is_away() {
+    let square = Square::open().await;
+    let (keep, mut deals) = tokio::sync::mpsc::unbounded_channel();
+    let first = square.rogue("acme", move |deal| {
+        _ = keep.send(deal.party.clone());
+        async move {
+            let receipt = deal.claim(&deal.truth).await.unwrap();
+            vec![deal.says(&deal.truth), tollgate_protocol::Delivery::Receipt(receipt)]
+        }
+    });
+    let first = first.await;
+    let offer = square.client.account(first.server).await.unwrap().offer.unwrap();
+    let named_at = square.client.overview().await.now;
+    eventually("time passes", async || square.client.overview().await.now > named_at).await;
+    let impostor = square.bonded().await;
+    impostor.offer(Some(offer.clone())).await.unwrap();
+    let user = square.party(PLENTY).await;
+    let ask = async || {
+        let api = start(&square, &user).await.router();
+        crate::hostile::post(api, "free", None, json!({"provider": {"only": ["acme"]}})).await.1
+    };
+    assert_eq!(ask().await["provider"], "acme");
+    let owner = deals.recv().await.unwrap();
+    owner.offer(None).await.unwrap();
+    assert_eq!(ask().await["error"]["code"], "unknown_provider");
+    owner.offer(Some(offer.clone())).await.unwrap();
+    assert_eq!(ask().await["provider"], "acme");
+
+    owner.offer(Some(tollgate_protocol::Offer { name: "other".into(), ..offer })).await.unwrap();
+    assert!(square.client.account(impostor.key()).await.unwrap().owns_name);
 }

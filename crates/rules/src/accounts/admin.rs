@@ -145,12 +145,10 @@ impl State {
             if self.ledger[party].sells != Sells::Any {
                 self.ledger[party].sells = Sells::Only(Some(self.find_model(offer.model)?));
             }
-            self.ledger.sellers.insert(party);
-        } else {
-            self.ledger.sellers.remove(&party);
         }
+        self.ledger.set_offer(party, offer, self.head.now);
         let account = &mut self.ledger[party];
-        (account.offer_version, account.offer) = (version, offer.cloned().map(Box::new));
+        account.offer_version = version;
         account.offer_expires_at = self.head.now.after(self.head.terms.offer_lifetime_ms);
         Ok(())
     }
@@ -170,8 +168,8 @@ impl State {
         let account = &mut self.ledger[party];
         account.offer_version = version;
         account.sells = sells;
-        if account.offer.take_if(|offer| Some(offer.model) != model).is_some() {
-            self.ledger.sellers.remove(&party);
+        if account.offer.as_ref().is_some_and(|offer| Some(offer.model) != model) {
+            self.ledger.set_offer(party, None, self.head.now);
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use tollgate_protocol::{
     Credits, Fund, Funds, LeastMove, LogTime, Offer, PartyKey, Processes, Record, Refusal,
 };
 
+use crate::accounts::names::{Names, TakenName};
 use crate::accounts::obligations::Obligations;
 use crate::accounts::raises::Raises;
 use crate::answers::recent::Recent;
@@ -60,6 +61,8 @@ pub(crate) struct Account {
     pub paced_until: LogTime,
     /// The collateral of the answers whose price is in `held_for_refunds`. A fine is a share of that.
     pub finable: Credits,
+    /// That of its last offer, which it may have withdrawn. See [`Self::name`].
+    name: Option<Box<TakenName>>,
     #[borsh(skip)]
     is_changed: bool,
     #[borsh(skip)]
@@ -92,9 +95,16 @@ impl Account {
             net_transfers: 0,
             paced_until: LogTime(0),
             finable: Credits::ZERO,
+            name: None,
             is_changed: false,
             is_reported: false,
         }
+    }
+
+    /// An offer of an earlier release has had its name from the start.
+    fn name(&self) -> Option<TakenName> {
+        let of_offer = || self.offer.as_ref().map(|offer| TakenName::new(offer, LogTime(0)));
+        self.name.as_deref().cloned().or_else(of_offer)
     }
 
     pub fn funds(&self) -> Funds {
@@ -148,6 +158,7 @@ pub(crate) struct Ledger {
     unreported: BTreeSet<AccountNo>,
     /// The accounts that have an offer, listed or not.
     pub sellers: BTreeSet<AccountNo>,
+    names: Names,
     pub issued: Credits,
     pub burned: Credits,
     pub redeemed: Credits,
@@ -404,12 +415,39 @@ impl Ledger {
         assert_eq!(self.held + self.burned + self.redeemed, self.issued, "credits are conserved");
     }
 
+    /// Replaces a party's offer. It takes the name of a new one `now`, unless it has that already.
+    pub fn set_offer(&mut self, party: AccountNo, offer: Option<&Offer>, now: LogTime) {
+        let mut name = self[party].name();
+        if let Some(offer) = offer.filter(|offer| name.as_ref().is_none_or(|it| !it.is_of(offer))) {
+            let new = TakenName::new(offer, now);
+            if let Some(old) = name.replace(new.clone()) {
+                self.names.remove(old, party);
+            }
+            self.names.insert(new, party);
+        }
+        match offer {
+            Some(_) => self.sellers.insert(party),
+            None => self.sellers.remove(&party),
+        };
+        let account = &mut self[party];
+        account.name = name.map(Box::new);
+        account.offer = offer.cloned().map(Box::new);
+    }
+
+    /// Whether a party has a name that no other key had before it.
+    pub fn owns_name(&self, party: AccountNo) -> bool {
+        self[party].name().is_some_and(|name| self.names.is_first(name))
+    }
+
     pub fn push(&mut self, account: Account) -> AccountNo {
         let no = AccountNo(self.accounts.len());
         self.by_key.insert(account.key, no);
         self.held += account.held();
         if account.offer.is_some() {
             self.sellers.insert(no);
+        }
+        if let Some(name) = account.name() {
+            self.names.insert(name, no);
         }
         self.accounts.push(account);
         self.unreported.insert(no);

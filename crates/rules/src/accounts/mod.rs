@@ -4,6 +4,7 @@ pub(crate) mod admin;
 pub(crate) mod charter;
 pub(crate) mod history;
 pub(crate) mod ledger;
+pub(crate) mod names;
 pub(crate) mod obligations;
 pub(crate) mod payments;
 pub(crate) mod raises;

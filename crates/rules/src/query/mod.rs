@@ -124,6 +124,7 @@ impl<S: Store> Rules<S> {
             offer_version: account.offer_version,
             offer: account.offer.as_deref().cloned(),
             offer_expires_at: account.offer_expires_at,
+            owns_name: self.state.ledger.owns_name(no),
             recent: account.recent.sales(),
             standby: account.standby,
             standby_version: account.standby_version,

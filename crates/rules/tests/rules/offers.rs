@@ -172,3 +172,24 @@ fn each_process_number_is_taken_once_and_only_a_process_that_has_started_can_sto
     let processes = room.account(SERVER).processes;
     assert_eq!((processes.started, processes.stopped), (2, 1));
 }
+
+#[test]
+fn a_name_stays_its_first_keys_through_a_withdrawal_and_a_restart_until_that_takes_another() {
+    let mut room = Harness::new();
+    let owners = |room: &Harness| [SERVER, RIVAL].map(|party| room.account(party).owns_name);
+    room.must(SERVER, offer(1));
+    room.wait(1);
+    room.must(RIVAL, offer(1));
+    room.must(SERVER, Transaction::Offer { version: 2, offer: None });
+    room.restart();
+    assert_eq!(owners(&room), [true, false]);
+    room.wait(1);
+    room.must(SERVER, offer(3));
+    assert_eq!(owners(&room), [true, false]);
+
+    let Transaction::Offer { offer: Some(mut renamed), .. } = offer(4) else { unreachable!() };
+    renamed.name = "other".into();
+    room.must(SERVER, Transaction::Offer { version: 4, offer: Some(renamed) });
+    room.must(SERVER, offer(5));
+    assert_eq!(owners(&room), [false, true]);
+}

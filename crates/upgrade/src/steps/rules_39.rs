@@ -51,10 +51,10 @@ fn genesis(row: &mut Rewriter) -> io::Result<()> {
     row.keep_rest()
 }
 
-/// It has declared no least time for its moves, and has had no part in a transfer.
+/// It has declared no least time for its moves, and has had no part in a transfer. Any name is its offer's.
 fn account(row: &mut Rewriter) -> io::Result<()> {
     row.keep_rest()?;
-    row.add(([0_u64; 3], [0_u64; 3]))
+    row.add(([0_u64; 3], [0_u64; 3], None::<()>))
 }
 
 /// Each model's frontier gains a time of its own for the calls for volunteers.
