@@ -42,6 +42,8 @@ const CHOICES: usize = 8;
 /// well under the places that any user can have. Servers that are slow on purpose would otherwise come to hold them
 /// all, given enough stake.
 const CRUSH: u32 = 384;
+/// `tollgate market` shows so much of a key. That can rule a server out, but is too easily matched to choose one.
+const SHORT_KEY_DIGITS: usize = 12;
 /// How much the latest order to an unproven server counts in the doubt about all of them.
 const LATEST_TRIAL: f64 = 0.25;
 /// With no word from any server for so long, one is probed. If that brings none either, all are.
@@ -473,8 +475,11 @@ impl Lottery {
             found.filter_map(|(place, name)| Some((state.find(name).ok()?, place))).collect();
         for name in ranking.ignored.iter() {
             self.shunned.extend(name.parse::<PartyKey>());
-            self.shunned
-                .extend(state.listed().filter(|it| it.name == *name).map(|it| it.listing.server));
+            let is_meant = |it: &&Entry| {
+                let is_its_start = || it.listing.server.to_string().starts_with(name.as_str());
+                it.name == *name || name.len() >= SHORT_KEY_DIGITS && is_its_start()
+            };
+            self.shunned.extend(state.listed().filter(is_meant).map(|it| it.listing.server));
         }
         drop(state);
         let Ranking { sort, max_price, conversation, .. } = *ranking;

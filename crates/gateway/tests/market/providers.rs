@@ -14,7 +14,7 @@ async fn no_order_goes_to_a_server_that_is_ignored_or_too_dear() {
     let user = square.party(PLENTY).await;
     let api = gateway(&square, &user).await;
     let ask = |provider| post(api.clone(), None, json!({"provider": provider}));
-    for ignored in ["first", &first.to_string()] {
+    for ignored in ["first", &first.to_string(), &first.to_string()[..12]] {
         for sort in ["price", "latency", "throughput"] {
             let most = json!({"prompt": 1e6, "completion": "2000000"});
             let reply = ask(
