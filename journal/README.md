@@ -560,7 +560,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T12](bug-T12-tests-that-raced.md) | Two tests of the gateway lost races on a busy machine | No |
 | [T13](bug-T13-a-pick-out-of-order.md) | A listing that was older than a challenge ended its game | No |
 | [T14](bug-T14-two-tests-of-recovery-fail-by-chance.md) | Two tests of the judge's recovery failed by chance, one of them for split votes between regions | No |
-| [T15 and others](bug-small-faults-of-the-gateway.md) | Five small faults of the gateway, and a test that races | [Yes](../KNOWN_ISSUES.md) |
+| [T15 and others](bug-small-faults-of-the-gateway.md) | Divided choices, marks that were not sent, other small faults of the gateway, and tests on a slow machine | [Yes](../KNOWN_ISSUES.md) |
 | [A circular wait](bug-clock-waits-for-a-party-that-waits-for-it.md) | The clock waited for parties that were waiting for the clock | No |
 | [B100 and B101](bug-B100-calls-inside-structured-answers.md) | A structured answer was read as a call that no schema had held | No |
 | [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |

@@ -1,6 +1,6 @@
 # Faults of the gateway that an outside test and a review found
 
-Current. All but [two](#what-has-no-fix) are fixed, and a [third](#open) is open.
+Current. [Two](#what-has-no-fix) have no fix, and [two](#open) are open.
 
 ## Choices that were paid for in vain
 
@@ -49,6 +49,8 @@ Nothing tells a gateway that stands still from one that has died. A dead one's c
 ## Open
 
 A customer's first request at a gateway waits in one line with made-up keys. That is known by reading, and has no test. Keys that a gateway can tell from made-up ones without its books would fix it.
+
+A request for a model that has been retired gets the 503 for a model with no server, for ever. The directory would have to read the charter.
 
 ## Tests on a slow machine
 
