@@ -174,7 +174,7 @@ and [rejoining](rejoining.md).
 | [releases](releases.md) | A version for each release, and which parties are not ready |
 | [closed-histories](closed-histories.md) | A restored market waits for its operator, and nothing that was signed before is taken |
 | [cached-prefixes](cached-prefixes.md) | A discount that only the server states, and keeping a conversation on its server with no memory |
-| [first-token-flushes](first-token-flushes.md) | Two flushes in place of four; the time is not yet measured |
+| [first-token-flushes](first-token-flushes.md) | Where the time before a first token goes, and why 3 ms and 90% in an overload are missed |
 | [agents-routing-and-customers](agents-routing-and-customers.md) | Namespaces, XML calls, sorting by pace, `/v1/keys` and the log of requests |
 | [books-in-postgresql](books-in-postgresql.md) | One lock, so that jobs mean the same in both databases; and balances held in the books |
 | [lasting-proofs](lasting-proofs.md) | One file that replays an answer with no judge, and where a gateway gets those that it keeps |

@@ -2,7 +2,7 @@
 
 **Found by** [measurements under overload](overload-at-a-gateway.md).
 
-**How it shows.** At twice its capacity a gateway keeps 61 to 77% of its goodput, for a goal of 90. Out of processor time it closes new connections with no `Retry-After`. Some runs were ended before they could rule out a hang.
+**How it shows.** At twice its capacity a gateway keeps [45 to 49%](first-token-flushes.md#the-overload) of its goodput, for a goal of 90. Earlier builds kept 61 to 77%, in other runs. Out of processor time it closes new connections with no `Retry-After`. Some runs were ended before they could rule out a hang.
 
 **Cause** of the closes. A full port evicts its oldest waiting stranger, and a connection is a stranger's until its first request has been read.
 

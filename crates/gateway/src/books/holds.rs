@@ -187,12 +187,6 @@ pub fn is_left(db: &dyn Sql, nonce: Nonce) -> Result<bool> {
     db.exists(select, params![nonce])
 }
 
-/// Answer `id` has been claimed, so nothing need be left for a retry of its purchase.
-pub fn note_claim(db: &dyn Sql, id: AnswerId) -> Result<()> {
-    let delete = "DELETE FROM holds WHERE renewed_s = -1 AND nonce = (SELECT nonce FROM purchases WHERE id = ?1)";
-    db.execute(delete, params![id.0])
-}
-
 /// Whether a request has kept the purchase that `id` is for, whose first nonce this is, for another answer.
 pub fn is_kept_for_another(db: &dyn Sql, nonce: Nonce, id: AnswerId) -> Result<bool> {
     let select =

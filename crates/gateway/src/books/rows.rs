@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
 
-use super::{Result, Row, Sql, holds, params};
+use super::{Result, Row, Sql, params};
 
 /// What all the tries at one purchase share.
 pub type Nonce = [u8; 16];
@@ -204,7 +204,8 @@ pub fn claim(db: &dyn Sql, id: AnswerId) -> Result<Option<Option<Claim>>> {
 
 /// Gives a row this claim in place of any other, and says which request it was for.
 pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
-    holds::note_claim(db, claim.id)?;
+    let end_left_holds = "DELETE FROM holds WHERE renewed_s = -1 AND nonce = (SELECT nonce FROM purchases WHERE id = ?1)";
+    db.execute(end_left_holds, params![claim.id.0])?;
     // The proof of a claim that a restore has undone makes way.
     let want_anew = "UPDATE proofs SET file = NULL, fetch_at_s = 0 WHERE id = ?1
         AND NOT EXISTS (SELECT 1 FROM purchases WHERE id = ?1 AND number = ?2 AND server = ?3)";
