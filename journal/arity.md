@@ -18,7 +18,7 @@ Each game therefore widens the cheapest choice of its three stages that gives th
 
 8,000 stalled 7B answers take 14.9 hours for 17.6. That is 15% less, and **misses the goal of a fifth**.
 
-One run each, on a quiet 32-core machine: eight lone lies at 150 ms took 2.16 s in the median and 2.39 at most, where the last release was measured at 2.89. `storm-stalling` had a p99 of 106 s, where earlier builds had 104 and 109. **So it gained nothing,** against a calculated turn in four, and why is not traced. A wider move is allowed more time for its delivery, which is most of a deadline on `tiny`.
+One run each, before duels, on a quiet 32-core machine: eight lone lies at 150 ms took 2.16 s in the median and 2.39 at most, where the last release was measured at 2.89. `storm-stalling` had a p99 of 106 s, where earlier builds had 104 and 109. **So it gained nothing,** against a calculated turn in four, and why is not traced. A wider move is allowed more time for its delivery, which is most of a deadline on `tiny`.
 
 In the storm it leaves the p99 as it is, and may slow the median by a tenth. On a quiet 32-core machine, with [duels](duels.md), verdict p99 was 0.85 and 0.88 s by the case, and 0.93, 0.86 and 0.88 at 64. The medians were 0.65 and 0.62 s, against 0.57 to 0.60. On 1,500 of its answers the moves take 6.3 MB for 4.8, in 7,222 dissections for 8,076.
 

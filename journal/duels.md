@@ -2,7 +2,7 @@
 
 **Current.** While only the server and the first challenger move, a dispute is a *duel*: one flat record and one row. Any other act unfolds it into [the tree](game-tree.md). A replica of a large market also keeps touched memory for a storm.
 
-**The thread takes half as long, and its goal of 200 ms in a replica is missed.** On a quiet 32-core machine the storm's verdict p99 was then 0.96, 1.00 and 0.96 s, where it had been 1.01 to 1.17.
+**The thread takes half as long in a replay.** That would be about 320 ms in a replica, which was not measured, and **misses the goal of 200**. On a quiet 32-core machine a storm's verdict p99 was then 0.96 to 1.00 s, for a goal of 0.43. It had been 1.01 to 1.17 [in a larger market](where-the-time-goes.md#the-storm-on-one-machine-with-duels).
 
 ## The problem
 
@@ -46,9 +46,15 @@ The last gains nothing that three runs can show.
 
 ### Touched memory
 
-A first touch of a page took some 3.5 us, and a storm touches 94 MB. Huge pages would cure that, but were [tried](storm-second-pass.md) and gave checks of 10 ms. So while it is calm, the rules' thread touches 128 KiB after each entry, up to 12 KiB for each pending answer and 96 MiB in all. It frees that as disputes grow, and the allocator hands it out again.
+A first touch of a page took some 4 us, and a storm with duels touches 94 MB. Huge pages would cure that, but were [tried](storm-second-pass.md) and gave checks of 10 ms. So while it is calm, the rules' thread touches 128 KiB after each entry, up to 12 KiB for each pending answer and 96 MiB in all. It frees that as disputes grow, and the allocator hands it out again.
 
 It costs an idle replica of a large market up to 96 MiB, out of the room that is set aside for disputes. It does nothing for a storm's growth past that, nor for a storm that comes within seconds of a start or of another storm. Markets with under 2,048 pending answers keep none.
+
+## What was checked
+
+The count of instructions holds with 100,000 games: no challenge runs over half of what it pays for, unless its dispute is on the disk. That test has no verdict in a duel with many backups, and no unfolding of the largest duel. No check was timed by the clock.
+
+Five planted bugs were moved to follow their lines, and apply. None of the planted bugs was hunted again, and none was planted in a duel.
 
 ## Not built
 
@@ -57,7 +63,7 @@ It costs an idle replica of a large market up to 96 MiB, out of the room that is
 | Backups as a bitmap for each challenger | A backup in a duel's list is now 4% of the thread, and a verdict with all its releases 6%. Ranks would need a second record |
 | Events as batches | Each party gets different events: backups hear almost none. What is dear is keeping each dispute's assertions for a later audience |
 | A duel as a cache only, with the tree's rows | No new row, but every verdict would have to hash the dissections and encode 3 KB |
-| A lower cost for a challenge in credit | At an eighth, a storm's p99 stayed at 0.87 to 0.88 s. Challenges are all in by 0.33 s |
+| A lower cost for a challenge in credit | At an eighth, with wider windows too, a storm's p99 stayed at 0.87 to 0.88 s. Challenges are all in by 0.33 s |
 
 ## Wrong guesses
 

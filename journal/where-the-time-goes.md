@@ -74,3 +74,21 @@ That is after bundles, lines and passive backups. `storm-brief` on a quiet 32-co
 | The cheater, on the same | 4.4 | 15% | 0%, 0%, 3% | 82% | The judge, for 98% |
 
 The last were last because they waited for the judge. Each replica's rules took 0.62 to 0.69 s of the 1.08, so that thread was to be given less to do.
+
+## The storm on one machine, with duels
+
+That is `509c524c`, which halves the rules' thread with [a short form for disputes](duels.md). These are [three runs](parties-in-a-storm.md#what-binds-the-storm) of a smaller market than above: 100 servers, and the 8,000 lies bought in 6 s. So the two tables were not taken by turns. **No run had the whole profile,** and the shares of sending, disk and waiting are not known for this build.
+
+| | `b69dcee2` | With duels | The limit |
+|---|--:|--:|--:|
+| 99% of the answers are overturned, s | 1.01 to 1.17 | 0.96 to 1.00 | 0.3 |
+| The same with the parties' later changes, s | | 0.86 to 0.93 | |
+| The last challenge is in, s | 0.66 | 0.31 to 0.41 | |
+| The typical batch of moves, ms | 24 | 17 | |
+| The five replicas, processor-seconds | About 7, until 90% | 6.0, until the last | |
+| The rules' thread in a replay on a crowded machine, ms | 636 to 765 | 312 to 354 | |
+| That thread in a replica, ms | 620 to 690 | About 320, calculated by that ratio | 116 |
+
+The rules' thread lost about 0.3 s, and the storm only 0.1. So that thread no longer binds alone. The replicas are evenly busy from the start to the last verdict, and pass 70,000 moves and proofs a second however many are in flight. By the calculated figure, three quarters of a replica's time is now outside the rules: in checking, storing and sending each move. [What is left within them](duels.md#what-stands-in-the-way) is flat.
+
+`storm-many-cheaters`, `storm-stalling` and the storm with its backlog of two million were not timed with duels.
