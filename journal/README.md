@@ -30,6 +30,7 @@ and [rejoining](rejoining.md).
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
 | [cuda](cuda.md) | The same bits on a GPU, how fast, and testing them with none |
+| [gpu-codes](gpu-codes.md) | Where an H200's time goes with inputs of 8 bits, and a patch that waits for one |
 | [testing-a-gpu-before-staking](testing-a-gpu-before-staking.md) | A long prompt and a full batch against the processor, and which kernels have run on a GPU |
 | [keys-that-override-files](keys-that-override-files.md) | Settings by which `transformers` and llama.cpp read a model otherwise, and the hub's redirects |
 | [tiles](tiles.md) | AMX and NEON on the same panels, and llama.cpp with AMX |

@@ -57,7 +57,7 @@ A replay of 1,020 + 129 tokens on SmolLM2-1.7B, with its root, in seconds on one
 | `+q8`, the earlier default | 20.3, 19.7, 21.5 | 20.3 | |
 | `+a8` | 11.1, 11.4, 12.5 | 11.4 | 81% |
 
-That is **1.78 times as fast**, and 1.72 to 1.83 turn by turn. The goal was 1.8. Both sides have this section's last two changes, whose gain was not timed. Several threads, long prompts, a quiet machine and `testing/bench/llama_server.py` have no figures yet.
+That is **1.78 times as fast**, and 1.72 to 1.83 turn by turn. The goal was 1.8. Both sides have this section's last two changes, whose gain was not timed. That machine has AVX-512. Several threads and a quiet machine have figures only [without it](#without-avx-512).
 
 The product alone, in G products a second on one core of a busy machine. Each is the median of about 200 calls, with weights from memory.
 
@@ -75,8 +75,46 @@ The product alone, in G products a second on one core of a busy machine. Each is
 
 Two more changes keep every precision's bits. Gathers were 60% of softmax's time, so its table is now the product of two that fit registers, with a bit for each entry that makes it exact. And gates and their operands are multiplied together, so only their activations leave the cache.
 
+## Without AVX-512
+
+The quiet machine turned out to be an EPYC of Zen 3, with only AVX2. There `+a8` took the 16-bit product, and a replay was only 1.25 times as fast as the release's.
+
+This entry used to say that AVX2 has no exact product of bytes that is quicker. **That was wrong.** `vpmaddubsw` saturates only if two neighbouring codes add up to more than 128 in magnitude. After the transform codes are near to normal, so about one pair in a hundred does. Those pairs are left out, and multiplied afterwards as 16-bit numbers. If over a tenth are large, the whole product takes the old path.
+
+| Inner loop, in C, on one core of a busy Zen 4 | Instructions for 32 products | G products a second |
+|---|--:|--:|
+| `vpmaddwd`, on 16-bit inputs | 4.3 | 65 |
+| Winograd's inner product, which halves the multiplications | 4.5 | 60 |
+| **`vpmaddubsw`, with large pairs apart** | 3 | 91 |
+| Two of those added in 16 bits, with an offset for each group | 3, and more loads | 74 to 79 |
+| Four of them | 2.5, and more loads | 83 |
+
+The last two would also have more groups to set apart. In the engine, the products of a prompt of 192 tokens on 1.7B went from 5.6 s of a core to 4.5, one run each. Setting the pairs apart was a twelfth of that, so a block now has 16 panels and not 8. The first version, by intrinsics and small pieces of assembly, gained nothing: LLVM kept two of the sums in memory. The loop is now one piece of assembly.
+
+Both benchmarks ran on a quiet 32-core machine, by turns, with no link-time optimisation. The second was on Zen 3. The first did not record its processor, but the release's times agree. llama.cpp is that of `llama-cpp-python` 0.3.38, built natively by conda-forge's gcc, with bound threads. The commands are the example `replay` and `testing/bench/llama_server.py`.
+
+| A replay of 1,020 + 129 on 1.7B, four threads, s | `89623a48` | `+a8` | Ratio of medians |
+|---|---|---|--:|
+| `0efbbdc5`, the second replay of each turn | 9.17, 8.96, 8.81 | 7.96, 7.32, 7.50 | 1.19 |
+| `0efbbdc5`, the first | 9.30, 9.22, 9.29 | 8.13, 7.25, 7.29 | 1.27 |
+| `89821a95`, with the bytes on AVX2 | 9.57, 9.11, 8.85 | 6.73, 6.51, 6.55 | **1.39** |
+
+| Answers of 256 + 64 a second, 16 buyers | A whole market | Q8_0 | Q4_0 | Ratios of medians |
+|---|---|---|---|---|
+| `0efbbdc5`, 135M, 4 cores | 2.64, 3.48, 3.06 | 1.86, 2.26, 2.13 | 2.30, 2.45, 2.10 | 1.44, 1.33 |
+| `89821a95`, 135M, 4 cores | 3.10, 2.80, 2.97 | 1.89, 1.85, 1.96 | 2.02, 2.16, 2.02 | **1.57, 1.47** |
+| `0efbbdc5`, 1.7B, 8 cores | 0.78, 0.77, 0.70 | 0.42, 0.41, 0.36 | 0.45, 0.47, 0.43 | 1.87, 1.69 |
+| `89821a95`, 1.7B, 16 cores | 0.90, 0.86 | 0.57, 0.63 | 0.74, 0.79 | **1.47, 1.15** |
+
+The goals were 1.8 for the replay, and 3 and 2 for the market. All are missed on this processor. In the second benchmark the two models ran at the same time on cores of their own, and 1.7B's third turn passed its limit of 105 s, for a reason that was not traced. The market of 135M shows no gain of its own from the new kernel.
+
 ## What stands in the way
 
+- **Three instructions for 32 products** bound AVX2 at about 90 G a second on a core. The replay above makes 68 on each of four. The goal of 1.8 would need 88.
+- **The market does not scale with its cores.** Twice the cores sold 15% more answers of 1.7B, with a quicker kernel. One lane's threads meet after every node, and a batch has at most 384 positions however many they are. Which of those binds was not measured. Try several lanes, or a larger batch, on a quiet machine.
+- **On 135M the market sells about two thirds of what its engine could.** One thread makes an answer in 0.9 s with the earlier AVX2 kernel, which would be 4.4 a second on four. On a busy machine the five replicas took about 0.35 of a core whether or not anything was sold, and each of their wake-ups holds up the whole lane.
+- **The rest of 135M is spread thin.** With AVX-512 an answer takes 0.43 s of a core: 46% in the weights' products, 15% in attention's, and 5% or less in each of scaling, activation, the transform, norms and sampling. The example `crowd` makes that load.
 - **Softmax is not fused with attention's products.** A weight's rounding depends on the sum of all weights, and each of those on the best score, so the same bits take three passes. One pass needs another format of attention.
-- **AMX, NEON and the GPU take `+a8` as 16-bit inputs,** so they do twice the products that they need. On AMX and ARM that is the product of `+rows`, which is quicker than that of blocks. On a GPU it is the product of blocks with every multiplier 1. None could be timed here, and AMX was not run. AVX2 has no exact product of bytes that is quicker.
-- **No H200 could be had,** in five tries. The GPU's kernels for `+a8` have run only emulated.
+- **ARM's kernels for codes have run only under QEMU,** so they have no figure. They put two vectors' codes where one vector's two planes were, which halves the instructions.
+- **AMX takes `+a8` as 16-bit inputs.** [A patch](amx-codes.patch) does the same there. It compiles, and has never run, since no machine with AMX was had.
+- **So does a GPU.** See [gpu-codes](gpu-codes.md).
