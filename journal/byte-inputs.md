@@ -77,7 +77,7 @@ Two more changes keep every precision's bits. Gathers were 60% of softmax's time
 
 ## Without AVX-512
 
-The quiet machine turned out to be an EPYC of Zen 3, with only AVX2. There `+a8` took the 16-bit product, and a replay was only 1.25 times as fast as the release's.
+The quiet machine turned out to be an EPYC of Zen 3, with only AVX2. There `+a8` took the 16-bit product, and a replay was only 1.2 to 1.3 times as fast as the release's.
 
 This entry used to say that AVX2 has no exact product of bytes that is quicker. **That was wrong.** `vpmaddubsw` saturates only if two neighbouring codes add up to more than 128 in magnitude. After the transform codes are near to normal, so about one pair in a hundred does. Those pairs are left out, and multiplied afterwards as 16-bit numbers. If over a tenth are large, the whole product takes the old path.
 
@@ -112,7 +112,7 @@ The goals were 1.8 for the replay, and 3 and 2 for the market. All are missed on
 
 - **Three instructions for 32 products** bound AVX2 at about 90 G a second on a core. The replay above makes 68 on each of four. The goal of 1.8 would need 88.
 - **The market does not scale with its cores.** Twice the cores sold 15% more answers of 1.7B, with a quicker kernel. One lane's threads meet after every node, and a batch has at most 384 positions however many they are. Which of those binds was not measured. Try several lanes, or a larger batch, on a quiet machine.
-- **On 135M the market sells about two thirds of what its engine could.** One thread makes an answer in 0.9 s with the earlier AVX2 kernel, which would be 4.4 a second on four. On a busy machine the five replicas took about 0.35 of a core whether or not anything was sold, and each of their wake-ups holds up the whole lane.
+- **On 135M the market sells about two thirds of what its engine could.** One thread makes an answer in 0.9 s with the earlier AVX2 kernel, which would be 4.4 a second on four. That was on the other machine, so the share is rough. On a busy machine the five replicas took about 0.35 of a core whether or not anything was sold, and each of their wake-ups holds up the whole lane.
 - **The rest of 135M is spread thin.** With AVX-512 an answer takes 0.43 s of a core: 46% in the weights' products, 15% in attention's, and 5% or less in each of scaling, activation, the transform, norms and sampling. The example `crowd` makes that load.
 - **Softmax is not fused with attention's products.** A weight's rounding depends on the sum of all weights, and each of those on the best score, so the same bits take three passes. One pass needs another format of attention.
 - **ARM's kernels for codes have run only under QEMU,** so they have no figure. They put two vectors' codes where one vector's two planes were, which halves the instructions.

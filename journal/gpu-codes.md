@@ -50,7 +50,7 @@ It keeps every root. After applying it, run `crates/cuda/compile` and `testing/b
 | Up to four query heads decode from one reading of their key head | 15 ms |
 | The Hadamard transform runs in a warp's registers, with no meeting of the block between its stages | 3 ms |
 
-That would be about 58 ms, or 17 answers a second. Its 21 tests of bits pass on the emulator, three of them new, and so does the market's test of a server on a GPU. It assembles for Hopper and Ampere. The kernel for four heads may spill registers at its limit of 64: it spills 112 bytes with its loops rolled up, 28 with a limit of 80, and none with 128. Those should be timed against each other.
+That would be about 58 ms, or 17 answers a second. Every `cuda` test but the guard of the digests passes on the emulator, three of them new, and so does the market's test of a server on a GPU. It assembles for Hopper and Ampere. The kernel for four heads may spill registers at its limit of 64: it spills 112 bytes with its loops rolled up, 28 with a limit of 80, and none with 128. Those should be timed against each other.
 
 ## What stands in the way
 
