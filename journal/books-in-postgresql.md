@@ -22,4 +22,4 @@ We took the last. A gateway commits all its waiting jobs in one turn, and sends 
 
 **A paused gateway's holds lapse,** and it used to record its choices one by one on waking. Now a choice is refused if its hold has lapsed, and the first order keeps its siblings' holds for 90 s, by when it has expired. [A later entry](bug-small-faults-of-the-gateway.md#choices-that-were-paid-for-in-vain) closes the gaps that this left.
 
-**Checked** by the promise check's `shared-database`: three gateways behind nginx, with a kill, three pauses, three lost disks, a restart and two crashes of the database, and two cuts. Seed 8 held over 541 purchases, on a debug build and an overloaded machine. At first it excused any second payment for an answer that was claimed before its try ended. It now reads from nginx's log which gateway had each try, and whether a byte came back. The books' throughput on PostgreSQL has not been measured.
+**Checked** by the promise check's `shared-database`: three gateways behind nginx, with a kill, three pauses, three lost disks, a restart and two crashes of the database, and two cuts. Seed 8 held over 541 purchases, on a debug build and an overloaded machine. At first it excused any second payment for an answer that was claimed before its try ended. It now reads from nginx's log which gateway had each try, and whether a byte came back. Seed 52941 held that way over 1,243 purchases. Bytes that nginx leaves unread as it closes are in no log, so a starved nginx can fail the check falsely. The books' throughput on PostgreSQL has not been measured.
