@@ -96,3 +96,33 @@ The rules' thread lost about 0.3 s, and the storm only 0.1. So that thread no lo
 ## The second question for separate machines
 
 Disputes now have a short form, and one machine takes the challenges in by 0.33 s. On the same 60 machines as before, do all 400,000 games open, and does the judge still bind?
+
+## The storm on 60 machines, at `c24a59b0`
+
+The machines, flags and build settings are those of the first table, on fresh seeds. There were two runs, and every lie fell in both. The driver found no broken promise; no history was checked.
+
+| | Verdict p50 and p99, s | Games | Receipt p99 in the storm, ms | Largest replica, MiB |
+|---|--:|--:|--:|--:|
+| Two million pending answers, with the profiler on | 0.88; **1.20** | 399,985 | 131 | 727 |
+| No backlog, and no profiler | 1.11; **1.56** | 400,000 | 99 | 358 |
+
+The second should have been the quicker. Its batches of moves were (24 ms at the median), so some party was slow. That was not traced, and hosts took up to 61% of a machine in the first run. The rest is of the first run.
+
+| | Half | 90% | Last | Why the last was last |
+|---|--:|--:|--:|---|
+| **Seconds from the first challenge falling due** | | | | |
+| Watchers have found all 8,000 lies | -14.93 | -14.88 | -6.71 | One watcher fell behind the sales. It was also the last to hear a verdict |
+| Watchers have had all their challenges answered | 0.39 | 0.44 | 0.55 | Waiting for the judge |
+| The cheater has had its last move answered | | | 1.32 | Waiting for the judge |
+| Answers are overturned | 0.88 | 1.14 | 1.37 | **The p99 is 1.20 s, and the limit 0.33** |
+| Watchers have heard their last verdict | 1.38 | 1.39 | 1.39 | All wait for the same last game |
+| **Single requests, ms** | **Typical** | | **Slowest 1%** | |
+| A batch of challenges | 41 | 54 | 73 | |
+| A batch of moves | 34 | 47 | 83 | |
+| A receipt, in the whole run | 15 | | 59 | |
+| **Shares of their cores until 90% of the verdicts** | **Computing** | **Sending, files, other kernel** | **Idle** | **Waiting for what** |
+| The replicas, 1.2 to 1.6 processor-seconds each | 37 to 54% | 2 to 5%, 3 to 5%, 6 to 10% | 29 to 48% | The disk in 16 to 71% of polls, and a core in 31 to 69% |
+| The cheater, 3.8 | 33% | 0%, 0%, 8% | 58% | The judge had a batch of its moves for 98% of the time |
+| The watchers, 38 in all | 28% | 1%, 0%, 4% | 67% | The same, for 83% of the median one's time |
+
+The run took 3.6 times the limit, where the first took 6.4. No one thread binds now: the rules took 0.3 to 0.6 s, Raft 0.2 to 0.4, parties' connections up to 0.35 and checks 0.2. The replicas are a third idle, and the parties over half, so what is left is mostly coordination: a game's commits follow one another, and each waits about 34 ms behind other games' moves.
