@@ -96,8 +96,9 @@ fn after_a_vote_distant_replicas_campaign_by_turns_and_near_ones_at_once() {
         fitness.handle_vote_flush(now, Duration::ZERO);
         (0..2000).find(|&waited_ms| fitness.may_campaign(now + waited_ms * MS))
     };
-    assert_eq!([0, 1, 3].map(|id| wait_ms(id, 300)), [0, 300, 900].map(Some));
-    assert_eq!(wait_ms(3, 150), Some(0));
+    assert_eq!([0, 1, 3].map(|id| wait_ms(id, 150)), [0, 300, 900].map(Some));
+    assert_eq!([0, 1, 3].map(|id| wait_ms(id, 300)), [0, 400, 1200].map(Some));
+    assert_eq!(wait_ms(3, 50), Some(0));
 }
 
 /// The judge, the replica so many `places` after its leader, and its folder.
