@@ -54,4 +54,4 @@ That would be about 58 ms, or 17 answers a second. Every `cuda` test but the gua
 
 ## What stands in the way
 
-One request for an H200 in seven was granted, before the patch was written. The emulator runs neither PTX nor races between kernels, and a wrong bit costs a seller its stake, so the patch waits for one.
+One request for an H200 in eight was granted, before the patch was written. The emulator runs neither PTX nor races between kernels, and a wrong bit costs a seller its stake, so the patch waits for one.
