@@ -164,8 +164,11 @@ async fn two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_s
 
     judges.supervisor.resume("old").unwrap();
     let log = judges.supervisor.log("old");
-    let told =
-        async || fs::read_to_string(&log).ok()?.contains("I know of no replica").then_some(());
+    // A peer may show it its successor before any has refused a call. It makes no more calls then.
+    let told = async || {
+        let log = fs::read_to_string(&log).ok()?;
+        (log.contains("I know of no replica") || log.contains("so it is shut out")).then_some(())
+    };
     until("the replaced process to be turned away", told).await;
     let newest = traffic.newest();
     let code = |path: &str| get(&old_cluster.replicas[sleeper].http, path).unwrap().0;
