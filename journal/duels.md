@@ -2,7 +2,7 @@
 
 **Current.** While only the server and the first challenger move, a dispute is a *duel*: one flat record and one row. Any other act unfolds it into [the tree](game-tree.md). A replica of a large market also keeps touched memory for a storm.
 
-**The thread takes half as long in a replay.** That would be about 320 ms in a replica, which was not measured, and **misses the goal of 200**. On a quiet 32-core machine a storm's verdict p99 was then 0.96 to 1.00 s, for a goal of 0.43. It had been 1.01 to 1.17 [in a larger market](where-the-time-goes.md#the-storm-on-one-machine-with-duels).
+**The thread takes half as long in a replay.** In the replicas of a run [on 60 machines](where-the-time-goes.md) it took 0.3 to 0.6 s, where it had taken 1.0 to 1.2. That **misses the goal of 0.2 s**. On a quiet 32-core machine a storm's verdict p99 was then 0.96 to 1.00 s, for a goal of 0.43. It had been 1.01 to 1.17 [in a larger market](where-the-time-goes.md#the-storm-on-one-machine-with-duels).
 
 ## The problem
 

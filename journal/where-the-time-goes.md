@@ -91,7 +91,7 @@ That is `509c524c`, which halves the rules' thread with [a short form for disput
 
 The rules' thread lost about 0.3 s, and the storm only 0.1. So that thread no longer binds alone. The replicas are evenly busy from the start to the last verdict, and pass 70,000 moves and proofs a second however many are in flight. By the calculated figure, three quarters of a replica's time is now outside the rules: in checking, storing and sending each move. [What is left within them](duels.md#what-stands-in-the-way) is flat.
 
-`storm-many-cheaters`, `storm-stalling` and the storm with its backlog of two million were not timed with duels.
+`storm-many-cheaters`, `storm-stalling` and the storm with its backlog of two million were not timed with duels on one machine.
 
 ## The second question for separate machines
 
