@@ -83,6 +83,15 @@ A test on real processes had half its retries at a peer pay twice. I blamed a ra
 
 The simulator runs the real statements, but its own driver stands in for `purchasing.rs` and `dispatch.rs`. Those have the tests in `tests/market/keyless.rs` and `restarts.rs`.
 
+## Two second payments that other seeds showed
+
+The simulator's 500 seeds had passed by luck. Other changes shifted its draws, and each of these then showed once.
+
+- **A marked retry of a fixed text took another call's unseen answer,** though it could have had its own again. That other client did not mark its retries, and so bought a third. Such a retry now leaves the purchases of unmarked clients. To prefer the repeat always would pay no more, but a call would then miss its own answer.
+- **A peer renewed its lease just after a retry came, and was killed before it saw the close.** Any renewal had counted as a sign that the peer had had its second. Now only one from after that second does. So like requests at two gateways wait up to 3 s for one another, and not 1 to 2, unless their client says that they are first tries.
+
+The check is unchanged, and its 500 seeds pass. No further seeds were run.
+
 ## What is left
 
 - A client that half-closes, reads the response, and resets before its kernel has acknowledged any of it would look like one that got nothing. No HTTP library that I know does so.

@@ -139,14 +139,15 @@ pub fn take(db: &dyn Sql, request: &Request, search: &Search, new_nonce: Nonce) 
     let retry_count = request.retry_count.filter(|_| !search.has_lost_race);
     let request = &Request { retry_count, ..*request };
     let Holders { living: holders, in_doubt } = holders(db, request, search)?;
-    let free = free_purchases(db, request)?;
+    let repeatable = repeatable(db, request)?;
+    let free = free_purchases(db, request, repeatable.is_some())?;
     if let Some(&(best, is_paid)) = free.first() {
         if !is_paid && free.len() > 1 && !search.has_asked {
             return due_for_asking(db, request).map(Finding::AskJudge);
         }
         return hold(db, request, best);
     }
-    if let Some(nonce) = repeatable(db, request)? {
+    if let Some(nonce) = repeatable {
         return hold(db, request, nonce);
     }
     let awaited = awaited(db, request, search, &holders, in_doubt)?;
@@ -209,12 +210,16 @@ fn holders(db: &dyn Sql, request: &Request, search: &Search) -> Result<Holders> 
 }
 
 /// The best two that nobody holds and no client can have seen, each with whether it is paid for.
-fn free_purchases(db: &dyn Sql, request: &Request) -> Result<Vec<(Nonce, bool)>> {
+///
+/// A request that `can_repeat` an answer leaves those of clients that do not mark their retries. None of those is its
+/// own, and such a client could only buy anew.
+fn free_purchases(db: &dyn Sql, request: &Request, can_repeat: bool) -> Result<Vec<(Nonce, bool)>> {
     db.rows(
         "SELECT nonce, standing = ?5 FROM keyless
          WHERE fingerprint = ?1 AND gateway = ?2 AND sendings = 0 AND touched_s > ?3 AND NOT (is_closed AND ?4)
+             AND NOT (retry_count IS NULL AND ?6)
          ORDER BY standing DESC, touched_s DESC LIMIT 2",
-        params![request.fingerprint, NOBODY, db.now_s() - OFFERED_FOR_S, request.is_stream, Standing::Paid as i64],
+        params![request.fingerprint, NOBODY, db.now_s() - OFFERED_FOR_S, request.is_stream, Standing::Paid as i64, can_repeat],
         |row| Ok((row.get(0)?, row.get(1)?)),
     )
 }
@@ -268,8 +273,10 @@ fn awaited(
     };
     let mut nonces = in_doubt;
     for &(gateway, renewed_s) in holders {
-        // A peer that has not renewed its lease meanwhile will soon count as dead, which frees its purchases.
-        let silence_s = if renewed_s > since_s { 0 } else { SILENT_AFTER_S as u64 };
+        // Only a renewal from after the patience shows that the peer has had that time. Without one it will soon
+        // count as dead, which frees its purchases.
+        let has_had_time = renewed_s > since_s + PEER_PATIENCE.as_secs() as i64;
+        let silence_s = if has_had_time { 0 } else { SILENT_AFTER_S as u64 };
         let is_patient =
             search.elapsed < PEER_PATIENCE + doubted_for.max(Duration::from_secs(silence_s));
         if is_patient && gateway != request.gateway && request.retry_count != Some(0) {
