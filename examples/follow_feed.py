@@ -4,7 +4,7 @@
     pip install grpcio-tools
     python3 examples/follow_feed.py cluster.toml
 
-Needs Python 3.11. docs/protocol.md says what it takes to go on from here to a watcher.
+Needs Python 3.11. docs/reference/protocol.md says what it takes to go on from here to a watcher.
 """
 
 import itertools

@@ -1,5 +1,5 @@
 # Runs commands as stages, side by side, on cores of their own. `testing/run` and `.ci/run` source it
-# from the project's root. journal/ci.md has the measurements behind the shares of cores.
+# from the project's root. journal/decisions/ci.md has the measurements behind the shares of cores.
 
 logs=$PWD/target/stages
 mkdir -p "$logs"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures what audits promise, each on a running cluster. journal/benchmarks.md has the results.
+"""Measures what audits promise, each on a running cluster. journal/runs/benchmarks.md has the results.
 
     cargo build --release
     testing/bench/audits.py                  # all four: about ten minutes

@@ -2,7 +2,7 @@
 """A model of watchers that cannot check everything: which policy finds the most lies?
 
 All answers cost the same to check, memory is unlimited, and a catch is known to every watcher at
-once. journal/watching.md has the results. It needs only Python, and prints the same every time.
+once. journal/decisions/watching.md has the results. It needs only Python, and prints the same every time.
 """
 
 import heapq

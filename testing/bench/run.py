@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the benchmarks, and writes the tables and plots of journal/benchmarks.md.
+"""Runs the benchmarks, and writes the tables and plots of journal/runs/benchmarks.md.
 
     cargo build --release
     testing/bench/run.py                            # every trial: some hours
@@ -276,13 +276,13 @@ def main():
     parser.add_argument("--tollgate", type=Path, default=ROOT / "target/release/tollgate")
     # Taking turns makes two builds comparable on a shared host; that gain was not measured. It is
     # off by default because it needs a second binary. Turn it on to judge any change to speed, as
-    # in journal/shared-dissections.md.
+    # in journal/decisions/shared-dissections.md.
     parser.add_argument("--baseline", type=Path, help="another build's binary")
     parser.add_argument("--runs", type=int, default=3)
     # Drops the backlog and the later trade, to save time; the saving is not recorded in the
     # journal. It is off by default because such a run says nothing about two million pending
-    # answers. Turn it on for a quick comparison of storms, as in journal/storm-third-pass.md. See
-    # journal/benchmarks.md.
+    # answers. Turn it on for a quick comparison of storms, as in journal/runs/storm-third-pass.md. See
+    # journal/runs/benchmarks.md.
     parser.add_argument("--short", action="store_true", help=shorten.__doc__)
     args = parser.parse_args()
     if unknown := set(args.trials) - set(TRIALS):
@@ -297,7 +297,7 @@ def main():
         failed += [run for run in new if run["build"] == "this" and "failed" in run]
         runs = [run for run in runs if run["trial"] != name] + new
         RESULTS.write_text("".join(json.dumps(run) + "\n" for run in runs))
-    tables.write(runs, list(TRIALS), ROOT / "journal/benchmarks.md")
+    tables.write(runs, list(TRIALS), ROOT / "journal/runs/benchmarks.md")
     if failed:
         sys.exit(f"{len(failed)} runs failed; the first, of {failed[0]['trial']}: {failed[0]['failed']}")
 

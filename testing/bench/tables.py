@@ -1,4 +1,4 @@
-"""Turns the runs of run.py into the marked parts of journal/benchmarks.md, and its plots."""
+"""Turns the runs of run.py into the marked parts of journal/runs/benchmarks.md, and its plots."""
 
 import math
 import re

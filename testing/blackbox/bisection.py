@@ -1,4 +1,4 @@
-"""Where a dissection cuts an interval, written from docs/protocol.md."""
+"""Where a dissection cuts an interval, written from docs/reference/protocol.md."""
 
 import itertools
 

@@ -151,7 +151,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     # Some scenarios are off unless named; there is no gain to measure. `combined-attack` needs 8
     # cores to itself, 8 GB and seven minutes, and the others go beyond a limit or show an open bug.
-    # Name them to test those cases. See README.md here, and journal/eleventh-check.md.
+    # Name them to test those cases. See README.md here, and journal/runs/eleventh-check.md.
     parser.add_argument("--scenario", action="append", choices=[*SCENARIOS, *ALONE, *LIMITS, *OPEN_BUGS], help="may be repeated; default: all but the combined attack, the limits and the open bugs")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a fresh one")
     parser.add_argument("--jobs", type=int, default=max(2, min(8, len(os.sched_getaffinity(0)) // 2)), help="scenarios at a time")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The scenarios' own timing, and the checks of retries, with no market. For the timing, see journal/bug-T11-drain-lengthens-a-pause.md."""
+"""The scenarios' own timing, and the checks of retries, with no market. For the timing, see journal/bugs/bug-T11-drain-lengthens-a-pause.md."""
 import sys
 import threading
 import unittest

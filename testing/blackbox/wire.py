@@ -1,4 +1,4 @@
-"""The judge's wire, written from docs/protocol.md and the .proto files: gRPC over TLS, and signed batches."""
+"""The judge's wire, written from docs/reference/protocol.md and the .proto files: gRPC over TLS, and signed batches."""
 import contextlib
 import functools
 import hashlib
@@ -453,6 +453,6 @@ def act(kind, *values):
     return struct.pack("<B" + layout[1], layout[0], *values)
 
 
-# The test vector of docs/protocol.md.
+# The test vector of docs/reference/protocol.md.
 assert Signer(b"\1" * 32).batch(b"\2" * 32, [act("challenge", 7, 0), act("pick", 7, 0, 3, 2, 1)],
                                 bytes.fromhex("48f2aa6394d2d2adf3d83dc6e3dd9003")).hex().endswith("0878c4d2420446105808")

@@ -40,7 +40,7 @@ pub fn check<W: Element>(weights: &[W], vectors: Vectors) {
 fn the_best_kernels_are_those_that_the_processor_is_known_to_have() {
     // Catches a mistake in detection; there is no gain to measure. It is off by default because the
     // right kernels depend on the processor. Set it where they are known, as `.ci/arm` does. See
-    // journal/tiles.md.
+    // journal/decisions/tiles.md.
     if let Ok(known) = std::env::var("TOLLGATE_TEST_BEST_KERNELS") {
         assert_eq!(Kernels::best().to_string(), known);
     }

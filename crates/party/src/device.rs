@@ -42,9 +42,9 @@ impl FromStr for Device {
 #[derive(Clone, clap::Args)]
 pub struct DeviceArg {
     // The GPU is off by default: it needs NVIDIA's driver, and only an H200 has been tried. With
-    // older kernels, that replayed a typical 7B answer in 31 ms (journal/benchmarks.md), where a
+    // older kernels, that replayed a typical 7B answer in 31 ms (journal/runs/benchmarks.md), where a
     // processor takes tens of core-seconds. Turn it on for a large model, once `testing/bench/gpu.sh` has
-    // passed on that GPU. See journal/cuda.md and journal/bug-X6-kernels-on-no-gpu.md.
+    // passed on that GPU. See journal/decisions/cuda.md and journal/bugs/bug-X6-kernels-on-no-gpu.md.
     /// What runs the model: cpu, cuda, or cuda:N for GPU number N. No result depends on it
     #[arg(long, env = "TOLLGATE_DEVICE", default_value = "cpu")]
     pub device: Device,
@@ -73,7 +73,7 @@ pub struct Hardware {
     // Reuse is off by default only for watching a model as small as `tiny`, where it would hold gigabytes to
     // save a millisecond. On smollm2 it cut the first token of a chat's later turn from 2.7 s to
     // 0.14 s, on one thread. Turn it on for `tiny` only to try reuse itself. See
-    // journal/prefixes.md.
+    // journal/decisions/prefixes.md.
     /// Memory for the starts of recent runs, which later prompts need not run again; 0 keeps none
     /// [default: half of --cache-mib, or for a model as small as tiny 64 at a server and otherwise 0]
     #[arg(long, value_name = "MIB")]

@@ -101,7 +101,7 @@ impl<'a> Bisection<'a> {
     /// An arity up to this applies to every stage of every game.
     pub const HIGHEST_FIXED_ARITY: u8 = 120;
 
-    /// Under a higher one, this is the arity of each stage that is not widened. See journal/arity.md.
+    /// Under a higher one, this is the arity of each stage that is not widened. See journal/decisions/arity.md.
     pub const USUAL_ARITY: u8 = 64;
 
     /// The graph whose runs it cuts.

@@ -36,12 +36,12 @@ pub struct Economics {
     // At that share, in a flood of 32 times a watcher's pace, all 28 drawn lies of 600 fell and the
     // cheater lost money. They cost a `7b-shape` server 2.4% of its takings (calculated). Turn them
     // on wherever the window is too short for volunteers to get through a flood. See
-    // journal/audits.md and journal/auditors.md.
+    // journal/decisions/audits.md and journal/decisions/auditors.md.
     /// How many answers in a million are drawn for an audit.
     pub audit_share_ppm: u32,
     // Open seats let watchers audit with no permit; that gain was not measured. They are off by
     // default because 63 accomplices in open seats passed 195 of 200 audited lies, and lost
-    // nothing. Open them only among parties that you trust. See journal/bug-W16-open-seats.md.
+    // nothing. Open them only among parties that you trust. See journal/bugs/bug-W16-open-seats.md.
     /// While a model has fewer seats than this, any bonded key that sells nothing may take one. Beyond
     /// that it takes a [permit](crate::Permit). To lower it puts nobody out. Open seats cost a
     /// cheater with many accounts nothing, and pass its lies, so by default there are none.

@@ -34,7 +34,7 @@ pub struct Redeemed {
 pub enum Window {
     // Redemptions let sellers be paid. They are off by default, since somebody must then pay them, and since a buyer
     // who defaults can get its deposit back. Open them once each account costs more than servers lend it.
-    // See journal/redemptions.md.
+    // See journal/decisions/redemptions.md.
     /// It never has.
     #[default]
     Unopened,

@@ -15,7 +15,7 @@
 //! applied again, and bind them again. So a crash between any two steps loses nothing that was flushed.
 //!
 //! The store never checks that an id fits its content. Its checksums find accidents, and not forgeries.
-//! `journal/segments.md` has the reasons for this design.
+//! `journal/decisions/segments.md` has the reasons for this design.
 
 mod files;
 mod index;

@@ -29,7 +29,7 @@ pub struct Args {
     watcher: Vec<(PartyKey, String)>,
     // Adds the playground, where visitors buy with their own API keys; there is no gain to measure.
     // It is off by default because it needs a gateway. Turn it on to let visitors try the market.
-    // See journal/explorer.md.
+    // See journal/decisions/explorer.md.
     /// A gateway as browsers reach it, such as http://127.0.0.1:8400/v1. The playground buys there, and buyers
     /// read their own answers there [default: neither]
     #[arg(long, value_name = "URL", value_parser = web_url)]

@@ -34,7 +34,7 @@ pub struct Args {
 
     // Shows what the work meter cannot: page faults, the allocator, and stalls. It is off by default
     // because the clock, the control loop and the reserve of pages take processor time from a busy
-    // replica. Turn it on to test the 1 ms on a new machine or build. See journal/storm-judge.md.
+    // replica. Turn it on to test the 1 ms on a new machine or build. See journal/decisions/storm-judge.md.
     /// Also time every check, beside a control loop, to test the 1 ms on this machine
     #[arg(long)]
     time_checks: bool,

@@ -40,7 +40,7 @@ pub struct Args {
 
     // Lets the mirror check the step proofs and contradictions of private answers. It is off by
     // default because anyone may run a mirror, and only the operator can admit a key. Turn it on for
-    // a mirror that may hold buyers' tokens. See journal/sealed-evidence.md.
+    // a mirror that may hold buyers' tokens. See journal/decisions/sealed-evidence.md.
     /// The key file of an admitted reader, so that it checks every verdict. Its data then holds some tokens of
     /// disputed answers [default: none, and in a private market it lists the verdicts that it could not check]
     #[arg(long, value_name = "FILE")]
@@ -49,14 +49,14 @@ pub struct Args {
     // Takes feeds off the judge. With 200 feeds at 1,000 purchases a second, the replicas used 3.21
     // cores in place of 3.57, and the mirror 0.36 in place of 0.17. It is off until an address is
     // named; no other reason is recorded. Turn it on to serve watchers' `--mirror` or other
-    // mirrors' `--upstream`. See journal/mirrors.md.
+    // mirrors' `--upstream`. See journal/decisions/mirrors.md.
     /// Where to serve the feed and the log, to watchers and other mirrors [default: nowhere]
     #[arg(long, value_name = "ADDRESS")]
     relay: Option<SocketAddr>,
 
     // Spares the judge sending its log to this mirror; that gain was not measured. It is off by
     // default because it needs another mirror that relays. Turn it on when several mirrors follow
-    // one judge. See journal/mirrors.md, and journal/bug-C9-lying-upstream.md for what a lying
+    // one judge. See journal/decisions/mirrors.md, and journal/bugs/bug-C9-lying-upstream.md for what a lying
     // upstream can do.
     /// Another mirror to take the log from, as http://HOST:PORT. The judge takes its place if it lies
     /// or lags [default: take it from the judge]

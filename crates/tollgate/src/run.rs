@@ -37,7 +37,7 @@ pub struct Args {
     // Leaves the first touch of memory out of the speeds. That took 280 ms in one profile, nearly
     // as long as the prefill, and an eighth at most at 7B. It is off by default, and reads the
     // prompt twice. Turn it on to compare with `llama-bench`, which also warms up. See
-    // journal/tiles.md.
+    // journal/decisions/tiles.md.
     /// Read the prompt once beforehand, so that the speeds leave out the first touch of memory
     #[arg(long)]
     warm_up: bool,

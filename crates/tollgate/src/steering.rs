@@ -7,7 +7,7 @@ use tollgate_vm::Token;
 // All steering is off by default, so that a plain order does not pay for it. It changes what is
 // drawn, and its gain in quality was not measured. A steered draw with top-p took 430 to 614 us on
 // smollm2, against 294 us plain. Turn on what the answer needs, such as a schema for JSON. See
-// journal/steering.md.
+// journal/decisions/steering.md.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Steering")]
 pub struct SteeringArgs {

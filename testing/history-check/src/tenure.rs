@@ -1,6 +1,6 @@
 //! When one party certainly held its seat, and when it certainly did not.
 //!
-//! No line tells when the judge ends a seat. Both bounds follow from the rules in `docs/protocol.md`.
+//! No line tells when the judge ends a seat. Both bounds follow from the rules in `docs/reference/protocol.md`.
 
 use crate::dossier::{Attempt, Dossier};
 use crate::evidence::Evidence;

@@ -30,7 +30,7 @@ pub struct Args {
     report: Option<PathBuf>,
     // A history lets the run be held to each promise. The cost of recording was not measured, but
     // the history of `flood.json` can pass 1 GB (testing/workloads/README.md). It is off until a file is
-    // named. Turn it on for any run that tests correctness. See journal/load.md.
+    // named. Turn it on for any run that tests correctness. See journal/decisions/load.md.
     /// Where to write what clients sent and got back; it is then checked as by `tollgate check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -45,32 +45,32 @@ pub struct Args {
     retention: humantime::Duration,
     // Lets one machine overload the judge: on one core it took about 3,000 purchases a second. It
     // is off by default, since the benchmarks give each replica two cores. Set it to 1 for
-    // `overload.json`, `flood.json` and `surge.json`. See journal/second-check.md and
-    // journal/overload.md.
+    // `overload.json`, `flood.json` and `surge.json`. See journal/runs/second-check.md and
+    // journal/decisions/overload.md.
     /// Make the five replicas share this many cores, to overload them [default: two each]
     #[arg(long, value_name = "N", conflicts_with = "cluster")]
     judge_cores: Option<NonZeroUsize>,
     // Shows how the judge does between sites: at 80 ms, log time ran at 1.00 of real time on a
     // quiet machine. It is off by default, since the delay and its relays would be in every timing.
-    // Turn it on to test the clock or failover between sites. See journal/ticks-between-sites.md.
+    // Turn it on to test the clock or failover between sites. See journal/decisions/ticks-between-sites.md.
     /// Delay every link to a replica by this much, there and back, as if each had a site of its own
     #[arg(long, value_name = "DURATION", default_value = "0ms", conflicts_with = "cluster")]
     round_trip: humantime::Duration,
     // Gives the times of replicas as they are shipped. It is off by default, since the run then holds
-    // the 1 ms only to the work meter. Turn it on to measure speed. See journal/storm-judge.md.
+    // the 1 ms only to the work meter. Turn it on to measure speed. See journal/decisions/storm-judge.md.
     /// Run the replicas as they are shipped, without --time-checks; the work meter still holds
     #[arg(long, conflicts_with = "cluster")]
     untimed: bool,
     // Shows what an explorer costs a storm. In three pairs it moved verdict p99 by -48, +18 and
     // +60 ms, which is within the spread. No reason is recorded for its being off by default. Turn
-    // it on to watch a run, or to measure that again. See journal/explorer.md.
+    // it on to watch a run, or to measure that again. See journal/decisions/explorer.md.
     /// Run an explorer too, with a viewer who keeps all its pages open
     #[arg(long, conflicts_with = "cluster")]
     explorer: bool,
     // Shows what shared processes hide: 4,000 shipped servers first jammed the judge with
     // handshakes. It is off by default because it takes a process for each party, and shares are
     // cheap. Turn it on to test the roles that ship, or what their connections cost. See
-    // journal/fleet.md.
+    // journal/decisions/fleet.md.
     /// Run each server, standby and watcher as a process of the shipped role, and buy through gateways
     #[arg(long, conflicts_with_all = ["server_shares", "watcher_shares"])]
     shipped: bool,
@@ -97,24 +97,24 @@ pub struct Args {
     cache_mib: Option<u32>,
     // Shows a replica's memory with all of a storm's games open at once: 259 to 265 MiB. It is off
     // by default, since the servers' wait would be in the verdict times. Turn it on to measure that
-    // memory. No journal entry covers this flag; see testing/load/README.md and journal/benchmarks.md.
+    // memory. No journal entry covers this flag; see testing/load/README.md and journal/runs/benchmarks.md.
     /// Have a storm's servers make no move until all its games are open
     #[arg(long)]
     hold_back: bool,
     // Shows that a run fails when right answers fall beside a live watcher; it gains nothing else. Turn it
-    // on to test that check. See journal/load-on-the-tree.md.
+    // on to test that check. See journal/decisions/load-on-the-tree.md.
     /// Have watchers defend no answer whose server is late
     #[arg(long)]
     no_volunteers: bool,
     // Times the parties' computing alone, which no judge can beat; it gains no speed. It is off by
     // default because it runs no judge. Turn it on to compare changes to the engine or to traces,
-    // as in journal/traces.md and journal/node-size.md.
+    // as in journal/decisions/traces.md and journal/decisions/node-size.md.
     /// Run no judge, and time only what the parties compute in the games on wrong answers
     #[arg(long, conflicts_with_all = ["cluster", "history", "dir", "explorer", "hold_back"])]
     floor: bool,
     // Lets a workload span machines, as the fleet of 4,000 servers did; it gains no speed of its
     // own. It is off by default because it needs a running judge and its operator's key. Turn it on
-    // when one machine is too small, and only on a trusted network. See journal/fleet.md and
+    // when one machine is too small, and only on a trusted network. See journal/decisions/fleet.md and
     // testing/load/README.md.
     /// Use the running judge of this cluster file, and wait for `tollgate load-share` to call in
     #[arg(long, value_name = "FILE", requires_all = ["operator", "listen"])]

@@ -23,7 +23,7 @@ pub struct Args {
     threads: Option<NonZeroUsize>,
     // Saves the runs after the first failure; that gain was not measured. It is off by default, so
     // that every seed is reported. Turn it on when one failing seed is enough. No journal entry
-    // covers this flag; the nearest is journal/simulator.md.
+    // covers this flag; the nearest is journal/decisions/simulator.md.
     /// End with the first run that breaks a promise
     #[arg(long)]
     stop_early: bool,

@@ -20,7 +20,7 @@ pub enum Emulated {
 
 // `TOLLGATE_TEST_GPU` runs these tests on a real GPU, with many more cases; what that finds beyond
 // the emulator was not measured. It is off by default because CI has no GPU. Turn it on, by
-// `testing/bench/gpu.sh`, after any change to the kernels. See journal/cuda.md.
+// `testing/bench/gpu.sh`, after any change to the kernels. See journal/decisions/cuda.md.
 pub fn is_real() -> bool {
     std::env::var_os("TOLLGATE_TEST_GPU").is_some()
 }

@@ -48,8 +48,8 @@ pub struct Args {
     #[arg(long, value_name = "URL", env = "TOLLGATE_DATABASE", hide_env_values = true)]
     database: Option<String>,
     // In one set of floods, a bonded party's slowest acknowledgement was 512 ms, and a client with
-    // no ticket waited from 0.3 s to over 10 (journal/bonded-parties-first.md). The gain over a
-    // user's ticket, which is the default, was not measured (journal/bug-W11-buyer-kept-out.md). It
+    // no ticket waited from 0.3 s to over 10 (journal/decisions/bonded-parties-first.md). The gain over a
+    // user's ticket, which is the default, was not measured (journal/bugs/bug-W11-buyer-kept-out.md). It
     // is off by default because it needs a stake. Turn it on if strangers can reach the judge.
     /// A key with a stake. Replicas then serve the gateway ahead of strangers, whose floods would slow it,
     /// and log time waits for its contradictions [default: one of its users' keys]
@@ -68,7 +68,7 @@ pub struct Args {
     // Lets the gateway buy from servers on a private network; there is no gain to measure. It is
     // off by default because any server could otherwise have the gateway dial into the buyer's
     // network. Name only the networks where your servers are. The nearest journal entry is
-    // journal/routing.md; the reason is attack 25 in testing/attacks.md.
+    // journal/decisions/routing.md; the reason is attack 25 in testing/attacks.md.
     /// Private networks in which servers may be dialled, such as 10.0.0.0/8,fd00::/8 [default: none,
     /// or loopback if all the replicas are there]
     #[arg(long, value_name = "CIDR", value_delimiter = ',')]
@@ -78,7 +78,7 @@ pub struct Args {
     audit_timeout: Duration,
     // Lets a buyer fetch a proof after the judge has dropped the tokens. It is off by default, since it puts
     // prompts in the books, at about 9 bytes a token, and reads the judge seven times for each answer. Turn it on
-    // if answers may be questioned later. See journal/lasting-proofs.md.
+    // if answers may be questioned later. See journal/decisions/lasting-proofs.md.
     /// Keep each answer's proof, with its prompt, in the books for so long, such as 90d [default: only those that are published]
     #[arg(long, value_name = "DURATION", value_parser = some_time)]
     keep_proofs: Option<Duration>,

@@ -3,7 +3,7 @@
 //! A storm makes the rules' thread allocate some 12 KB for each disputed answer, and a first touch of a page costs more
 //! than all else that is done with it. So while the judge is calm, that thread holds touched memory for the answers
 //! that could be disputed. It frees that as disputes grow, and the allocator hands those pages out before any new ones.
-//! The memory is a part of the room for disputes that they are not using. See journal/duels.md.
+//! The memory is a part of the room for disputes that they are not using. See journal/decisions/duels.md.
 
 use std::hint::black_box;
 

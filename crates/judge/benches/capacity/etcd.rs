@@ -1,6 +1,6 @@
 //! A five-member etcd on the replicas' cores and disk, with TLS and fsync on, driven flat out.
 //!
-//! `journal/etcd.md` says how its settings were chosen.
+//! `journal/runs/etcd.md` says how its settings were chosen.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};

@@ -5,7 +5,7 @@
 //! checks and sends its parties' claims as a beat begins, so all five hear from their peers at about the same
 //! moment. Each then flushes once, side by side with the others, and the leader makes one entry.
 //!
-//! Clocks that disagree cost a claim up to one more beat, and nothing else. `journal/beat.md` has the figures.
+//! Clocks that disagree cost a claim up to one more beat, and nothing else. `journal/decisions/beat.md` has the figures.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -52,7 +52,7 @@ impl Distance {
         });
         scored
             .map_err(|error| Refusal::Damaged(format!("the model fails on a sample: {error}")))?;
-        // Each is several times the most that a sound import has shown. See journal/blocks.md.
+        // Each is several times the most that a sound import has shown. See journal/decisions/blocks.md.
         let limit = match blueprint.shape.precision {
             Precision::Rows | Precision::Blocks | Precision::ByteInputs => 0.1,
             Precision::Nibbles => 1.0,

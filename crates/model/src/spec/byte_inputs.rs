@@ -12,7 +12,7 @@ use std::ops::{Add, Sub};
 
 use super::fixed::bit_length;
 
-/// The most columns that are transformed together. See journal/byte-inputs.md for other spans.
+/// The most columns that are transformed together. See journal/decisions/byte-inputs.md for other spans.
 pub const MAX_SPAN: usize = 256;
 /// The magnitude of a number before the transform, in bits. Afterwards it is at most 2^30.
 pub const HEADROOM_BITS: u32 = 30 - MAX_SPAN.ilog2();

@@ -12,7 +12,7 @@
 //!
 //! So signatures are checked in sums, and a signature is refused only once it has failed alone. A processor with AVX2
 //! or AVX-512 IFMA makes several sums side by side. The work meter charges the same on every processor, in the same
-//! steps. `journal/signatures-in-lanes.md` has the costs.
+//! steps. `journal/decisions/signatures-in-lanes.md` has the costs.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;

@@ -2,7 +2,7 @@
 //!
 //! The system's cache would take a new page for every 4 KiB of tokens, and push out the state's pages to make
 //! room. So appended bytes go into a ring of memory, and from there straight to the disk. The ring also serves
-//! the reads of watchers, which mostly follow a claim within a second. `journal/direct-writes.md` has the figures.
+//! the reads of watchers, which mostly follow a claim within a second. `journal/decisions/direct-writes.md` has the figures.
 
 use std::fs::File;
 use std::io;

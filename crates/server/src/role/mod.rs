@@ -101,13 +101,13 @@ pub struct Args {
     starting_trust: Option<u64>,
     // A standby saves a lost server's right answers: all 330 became final in one run of
     // `lost-server.json`. It is off by default because it needs a second machine and key. Name one
-    // if the server may be away for longer than its allowance. See journal/standbys.md.
+    // if the server may be away for longer than its allowance. See journal/decisions/standbys.md.
     /// The key of a `tollgate standby` that defends its answers if it is lost [default: none]
     #[arg(long, value_name = "KEY")]
     standby: Option<PartyKey>,
     // Lets a server leave without abandoning its pending answers; there is no gain to measure. It
     // is off by default because the server then sells nothing. Turn it on before stopping for good,
-    // or before changing the model. See journal/obligations.md.
+    // or before changing the model. See journal/decisions/obligations.md.
     /// Withdraw its offer and sell nothing more, but defend the answers that are still pending
     #[arg(long)]
     retire: bool,

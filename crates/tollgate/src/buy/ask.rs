@@ -46,7 +46,7 @@ pub struct Question {
     // An audited purchase ends only once an auditor has replayed it: beside two cheaters, 1,000 of
     // 1,000 were right. It is off by default, and costs the price of one replay and about 1.4 times
     // as long on smollm2. Turn it on when the answer must be checked before it is used. See
-    // journal/auditors.md.
+    // journal/decisions/auditors.md.
     /// Pay for an audit too, and end only once the answer has passed it
     #[arg(long)]
     pub audit: bool,

@@ -33,7 +33,7 @@ pub struct Args {
     model: Option<ModelName>,
     // Overturns a wrong answer with no question asked; there is no gain to measure. It is off by
     // default, since a challenge puts up a bond. Turn it on in a script, or to take up a game that
-    // was left. No journal entry covers the default; journal/bugs.md has the game that was left.
+    // was left. No journal entry covers the default; journal/bugs/bugs.md has the game that was left.
     /// If it is wrong, challenge it without asking, and play the game to its end. It also takes up
     /// a game that was left
     #[arg(long)]

@@ -18,7 +18,7 @@ pub struct Args {
 
     // Open seats let watchers audit with no permit; that gain was not measured. They are off by
     // default because 63 accomplices in open seats passed 195 of 200 audited lies, and lost
-    // nothing. Open them only among parties that you trust. See journal/bug-W16-open-seats.md.
+    // nothing. Open them only among parties that you trust. See journal/bugs/bug-W16-open-seats.md.
     /// How many seats of each model any bonded key may take; with 0, only those that you permit
     #[arg(long, value_name = "N")]
     ration: Option<u32>,

@@ -53,7 +53,7 @@ pub struct Args {
     arity: u8,
 
     // A public market needs no admitted watchers, and its explorer shows every text. It is off by default,
-    // since buyers expect their prompts to be private. Turn it on for a showcase. See journal/private-prompts.md.
+    // since buyers expect their prompts to be private. Turn it on for a showcase. See journal/decisions/private-prompts.md.
     /// Let anyone read every prompt and answer; it can never be changed afterwards
     #[arg(long)]
     public: bool,

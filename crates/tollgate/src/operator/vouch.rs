@@ -28,7 +28,7 @@ pub struct Args {
 
     // Has every party start again, whatever it was told; that gain was not measured. It is off by
     // default because a true `vouch` loses nothing, and parties then need no restart. Turn it on if
-    // you suspect that a disk is an old image. See journal/bug-L3-advice-that-loses-data.md.
+    // you suspect that a disk is an old image. See journal/bugs/bug-L3-advice-that-loses-data.md.
     /// A disk may be an old copy: have every party start again and close the market, as a restore does
     #[arg(long)]
     accept_loss: bool,

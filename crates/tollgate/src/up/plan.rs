@@ -23,7 +23,7 @@ pub struct Wishes {
     pub servers: Option<u8>,
     // Cheaters give the watchers lies to overturn; there is no gain to measure. They are off by
     // default, since they sell wrong answers. Add some to watch games. No journal entry covers this
-    // flag; see docs/protocol.md.
+    // flag; see docs/reference/protocol.md.
     /// Further servers, which lie in every answer [default: 0]
     #[arg(long, value_name = "N")]
     pub cheaters: Option<u8>,
@@ -54,12 +54,12 @@ pub struct Wishes {
     // A flood cannot bury a lie that is drawn for an audit: at a share of 5%, all 28 drawn lies of
     // 600 fell in a flood of 32 times a watcher's pace. They are off here, unlike in
     // `operator init`, and no reason is recorded. Turn them on to try audits, or if the watchers
-    // cannot check every answer. See journal/auditors.md.
+    // cannot check every answer. See journal/decisions/auditors.md.
     /// The share of answers that the judge draws for an audit, from 0 to 1 [default: 0]
     #[arg(long, value_name = "X", value_parser = crate::watcher::share)]
     pub audit_share: Option<f64>,
     // The explorer then shows every text, with no signing in. It is off by default, as in `operator init`.
-    // Turn it on for a showcase. See journal/private-prompts.md.
+    // Turn it on for a showcase. See journal/decisions/private-prompts.md.
     /// Let anyone read every prompt and answer. Only a market that has sold nothing can be made public
     #[arg(long)]
     pub public: bool,

@@ -1,4 +1,4 @@
-//! What `docs/protocol.md` and its example tell someone who has none of this code.
+//! What `docs/reference/protocol.md` and its example tell someone who has none of this code.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -23,7 +23,7 @@ fn the_documents_test_vectors_are_what_the_code_makes() {
     let transactions = vec![Transaction::challenge(answer), Transaction::Move(made)];
     let batch =
         Identity::from_secret([1; 32]).sign_batch(ClusterId([2; 32]), Batch { transactions });
-    let document = std::fs::read_to_string(source("docs/protocol.md")).unwrap();
+    let document = std::fs::read_to_string(source("docs/reference/protocol.md")).unwrap();
     let document: String = document.split_whitespace().collect();
     for vector in [hex::encode(encode(&batch)), tokens_root(&[1, 2, 3]).to_string()] {
         assert!(document.contains(&vector), "{vector}");
@@ -40,7 +40,7 @@ fn every_test_that_the_lists_of_bugs_promises_and_attacks_name_exists() {
             code += &std::fs::read_to_string(path).unwrap();
         }
     }
-    let lists = ["journal/bugs.md", "testing/promises.md", "testing/attacks.md"];
+    let lists = ["journal/bugs/bugs.md", "testing/promises.md", "testing/attacks.md"];
     let lists = lists.map(|list| std::fs::read_to_string(source(list)).unwrap());
     let is_test = |name: &&str| {
         name.matches('_').count() > 3 && name.chars().all(|it| it == '_' || it.is_alphanumeric())

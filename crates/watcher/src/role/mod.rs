@@ -84,7 +84,7 @@ pub struct Args {
     // A bookmark spares a restarted watcher the answers that it has checked. The gain over having
     // none was not measured. It is off until a directory is named; no other reason is recorded.
     // Give one to any watcher that may restart, as deploy/watcher.toml does. See
-    // journal/bug-W15-skipped-lies.md.
+    // journal/bugs/bug-W15-skipped-lies.md.
     /// Where to note how far it has got [default: check every open answer again after a restart]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -96,7 +96,7 @@ pub struct Args {
     // With no seat, a watcher risks no seat's bond and is given no new audits; that gain was not
     // measured. It is off by default because only audits are paid, and a model needs auditors. Turn
     // it on, with `--share 0`, before stopping for good or changing the model. See
-    // journal/auditors.md.
+    // journal/decisions/auditors.md.
     /// Take no seat for the model's audits, and leave any that this key has
     #[arg(long)]
     no_seat: bool,
@@ -109,7 +109,7 @@ pub struct Args {
     // Spares the judge this watcher's notes, under 40 bytes a claim. Its sample's tokens still come from
     // the judge, and claims arrive about 3 s later. It is off by default for that delay, and because it needs
     // a mirror that relays. Turn it on when thousands of watchers each check a tiny share, and windows last
-    // a minute or more. See journal/claim-notes.md.
+    // a minute or more. See journal/decisions/claim-notes.md.
     /// A mirror to take the claims from, as http://HOST:PORT. The judge confirms them, and takes the
     /// mirror's place if that lies or lags [default: take them from the judge]
     #[arg(long, value_name = "URL")]

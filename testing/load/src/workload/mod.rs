@@ -35,12 +35,12 @@ pub struct Workload {
     // A horizon bounds how long a cheater can stall: a silent one on 8,000 7B answers took 6.37 h
     // in simulated time, against a computed 58 days before. No reason is recorded for a workload's
     // having none by default. Set one where cheaters go silent or stall, as in `storm-silent.json`.
-    // See journal/declared-speed.md.
+    // See journal/decisions/declared-speed.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) horizon_s: Option<Seconds>,
     // At a share of 5%, all 28 drawn lies of 600 fell in a flood of 32 times a watcher's pace. No
     // reason is recorded for a workload's drawing none by default. Set a share to test audits, as
-    // the `audited-` workloads do. See journal/auditors.md.
+    // the `audited-` workloads do. See journal/decisions/auditors.md.
     #[serde(default)]
     pub(crate) audit_share: f64,
     pub(crate) limit_s: Seconds,
@@ -48,7 +48,7 @@ pub struct Workload {
     max_freeze_s: Option<Seconds>,
     // A floor catches a clock that runs slow and never freezes: one stuck at a quarter of its pace
     // passed `max_freeze_s`. There is none by default, since faults and overload rightly slow log
-    // time. Set one where neither should. See journal/pace-of-log-time.md.
+    // time. Set one where neither should. See journal/decisions/pace-of-log-time.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) min_pace: Option<f64>,
     #[serde(default)]
@@ -57,11 +57,11 @@ pub struct Workload {
     pub(crate) faults: Vec<Fault>,
     // A surge can outrun the judge, which purchases from one machine cannot: `surge.json` offers
     // 75,000 claims a second. It is off by default, and bypasses buyers. Add one to test overload.
-    // See journal/second-check.md.
+    // See journal/runs/second-check.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) surge: Option<Surge>,
     // Payments let the history check hold transfers and redemptions to the ledger. They are off by default, since
-    // they open the market's redemptions. Add some to a workload with faults. See journal/redemptions.md.
+    // they open the market's redemptions. Add some to a workload with faults. See journal/decisions/redemptions.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) payments_per_s: Option<std::num::NonZeroU32>,
 }
@@ -96,7 +96,7 @@ pub struct Storm {
     pub accomplices: Vec<Accomplice>,
     // With standbys, all 330 right answers of lost servers became final in `lost-server.json`. They
     // are off by default, as for a real server. Turn them on if a fault keeps the storm's servers
-    // away for longer than `max_cutoff_s`. See journal/standbys.md.
+    // away for longer than `max_cutoff_s`. See journal/decisions/standbys.md.
     #[serde(default)]
     pub standby: bool,
     #[serde(default)]

@@ -108,7 +108,7 @@ pub struct Request {
     // An audited purchase ends only once an auditor has replayed it: beside two cheaters, 1,000 of
     // 1,000 were right. It is off by default, and costs the price of one replay and about 1.4 times
     // as long on smollm2. Turn it on when the answer must be checked before it is used. See
-    // journal/auditors.md.
+    // journal/decisions/auditors.md.
     /// Whether the response ends only once an audit has passed.
     pub audit: bool,
     /// The names or keys of the servers that may be used; any server if none.

@@ -1,0 +1,128 @@
+# Where the time goes
+
+**Current.** One table is added after each big change. The report of `tollgate load` has the phases, and [`time_spent.py`](../../testing/bench/time_spent.py) samples every process's kernel stack 997 times a second, and each replica's threads every 20 ms.
+
+## The question for separate machines
+
+On one machine, fifty watchers share one process, one replay of each answer and one connection. Unshared, their checks alone were calculated to need 625 processor-seconds, so 32 cores cannot show the whole storm. With a machine for each watcher, which machines bind: the leader, the cheater, or the slowest watcher?
+
+## The storm on 60 machines, at `8e4de60a`
+
+`storm.json` at its full size on a fresh seed: 8,000 lies, 50 watchers, 400 servers, 30,000 users and two million pending answers, with `--watcher-shares 50 --server-shares 2 --cache-mib 4000`. Each replica had two cores of four, the cheater eight, and each watcher two. They were virtual EPYC machines about 3 ms apart, there and back. The build had no link-time optimisation. The target's 4,000 servers and 2,300 purchases a second were not part of it.
+
+**This is one run,** with the profiler on. A second never began, since its judge was not founded. Every lie fell, and the driver found no broken promise; no history was checked.
+
+| | Half | 90% | Last | Why the last was last |
+|---|--:|--:|--:|---|
+| **Seconds from the first challenge falling due** | | | | |
+| Watchers have found all 8,000 lies | -14.85 | -14.70 | -5.95 | A slower machine. The hosts of the last two took 38% and 51% of their time in the storm. The last lie was sold at -15 |
+| Watchers have had all their challenges answered | 1.19 | 1.24 | 1.29 | Waiting for the judge, which served all fifty by turns |
+| The cheater has had its last move answered | | | 2.08 | Waiting for the judge |
+| Answers are overturned | 1.52 | 1.93 | 2.12 | The same. **The p99 is 2.10 s, and the limit 0.33** |
+| Watchers have heard their last verdict | 2.13 | 2.14 | 2.15 | All wait for the same last game |
+| **Single requests, ms** | **Typical** | | **Slowest 1%** | |
+| A batch of challenges, there and back | 112 | 178 | 356 | |
+| A batch of moves | 34 | 51 | 95 | |
+| A receipt, in the whole run | 23 | | 131 | |
+| A receipt in the storm | 51 | | 176 | |
+| **Shares of their cores until 90% of the verdicts** | **Computing** | **Sending, files, other kernel** | **Idle** | **Waiting for what** |
+| The leader, 2.9 processor-seconds | 59% | 5%, 3%, 9% | 24% | Some thread was on the disk in 46% of polls, and threads queued for a core in 49% |
+| Two followers on quiet hosts, 2.4 and 2.8 | 51 and 58% | 3 to 5%, 2 to 3%, 7% | 37 and 27% | The disk in 27 and 32%; a core in 40 and 36% |
+| Two on hosts that took 20 and 50%, 3.0 and 2.2 | 59 and 38% | 3 to 6%, 3%, 9 to 13% | 23 and 43%, with what the host took | The disk in 63 and 76%; a core in 57 and 75% |
+| The cheater, 4.5 | 23% | 1%, 0%, 5% | 71% | The judge had a batch of its moves for 98% of the time |
+| The watchers, 64 in all | 29% | 1%, 0%, 3% | 67% | The same, for 92% of the median one's time |
+
+The long tail is short: 0.19 s of 2.12. The parties mostly wait, and they wait for a judge that is busy. So the judge must be given less to do.
+
+- **The rules' one thread** took 1.0 to 1.2 s of the 1.93 at each replica but the most starved.
+- **Taking the challenges in** lasted until 1.2 s, while games were already being played.
+- **Parties' connections** took 0.6 to 0.9 s at those replicas, more than Raft's 0.3 to 0.7. One shared connection hides that.
+- **Each watcher computed for 1.3 s,** though it leads only a fiftieth of the games. That is five times the work of all the parties on one machine, and would bind next, at 0.65 s on two cores.
+- **Only 376,054 of the 400,000 games opened,** since answers fell before the last challenges came. The benchmarks fail such a run.
+
+The checks cost 1,231 processor-seconds with those of ordinary trade, twice the guess. They are off the storm's clock. A watcher found a lie 0.06 s after its sale at the median, and 5.9 s after at p99.
+
+### The limit
+
+Every lie keeps its own game, so the counts are fixed: 400,000 challenges, 41,000 moves of 17 MB and 8,000 proofs of 8 MB. These are calculated from figures that were measured apart.
+
+| Resource | Least work | Time |
+|---|---|--:|
+| The cheater's 8 cores | About 45% of the 5.7 s that both sides take to play the games one at a time: 2.6 s | 0.33 s |
+| The leader's 2 cores | The rules in flat memory, 0.12 s; 28 MB hashed once, and sent to four peers and to the parties at about 1 GB/s, 0.17 s | 0.15 s |
+| The chain of one game | Nine commits, each of two round trips and a flush | 0.06 s |
+| A disk | 28 MB | 0.03 s |
+
+They overlap, so the limit is the cheater's 0.33 s, with today's game code. The run took 6.4 times that.
+
+## The storm on one machine, at `b69dcee2`
+
+That is after bundles, lines and passive backups. `storm-brief` on a quiet 32-core EPYC with no IFMA, with `--untimed`. The watchers share a process. By turns, the p99 was 1.60, 1.42 and 1.39 s at `89623a48`, and 1.17, 1.01 and 1.10 s here. The table is of a fourth run, with the profiler on.
+
+| | Half | 90% | 99% | Last |
+|---|--:|--:|--:|--:|
+| Answers are overturned, s. **The limit is 0.3** | 0.87 | 1.08 | 1.15 | 1.21 |
+| Challenges are in, s | | | | 0.66 |
+| A batch of challenges, ms | 45 | 68 | 86 | 96 |
+| A batch of moves, ms | 24 | 41 | 57 | 69 |
+
+| Until 90% of the verdicts | Processor-seconds | Computing | Sending, files, other kernel | Idle | Waiting for what |
+|---|--:|--:|--:|--:|---|
+| The busiest replica | 1.65 | 57% | 7%, 2%, 11% | 24% | A core in 53% of polls, the disk in 10% |
+| The other four | 1.28 to 1.42 | 45 to 51% | 2 to 3%, 3%, 8 to 12% | 34 to 41% | A core in 14 to 39%, the disk in 8 to 20% |
+| The watchers, on 22 cores | 6.9 | 25% | 0%, 0%, 4% | 71% | The judge, for 99% of the time |
+| The cheater, on the same | 4.4 | 15% | 0%, 0%, 3% | 82% | The judge, for 98% |
+
+The last were last because they waited for the judge. Each replica's rules took 0.62 to 0.69 s of the 1.08, so that thread was to be given less to do.
+
+## The storm on one machine, with duels
+
+That is `509c524c`, which halves the rules' thread with [a short form for disputes](../decisions/duels.md). These are [three runs](../decisions/parties-in-a-storm.md#what-binds-the-storm) of a smaller market than above: 100 servers, and the 8,000 lies bought in 6 s. So the two tables were not taken by turns. **No run had the whole profile,** and the shares of sending, disk and waiting are not known for this build.
+
+| | `b69dcee2` | With duels | The limit |
+|---|--:|--:|--:|
+| 99% of the answers are overturned, s | 1.01 to 1.17 | 0.96 to 1.00 | 0.3 |
+| The same with the parties' later changes, s | | 0.86 to 0.93 | |
+| The last challenge is in, s | 0.66 | 0.31 to 0.41 | |
+| The typical batch of moves, ms | 24 | 17 | |
+| The five replicas, processor-seconds | About 7, until 90% | 6.0, until the last | |
+| The rules' thread in a replay on a crowded machine, ms | 636 to 765 | 312 to 354 | |
+| That thread in a replica, ms | 620 to 690 | About 320, calculated by that ratio | 116 |
+
+The rules' thread lost about 0.3 s, and the storm only 0.1. So that thread no longer binds alone. The replicas are evenly busy from the start to the last verdict, and pass 70,000 moves and proofs a second however many are in flight. By the calculated figure, three quarters of a replica's time is now outside the rules: in checking, storing and sending each move. [What is left within them](../decisions/duels.md#what-stands-in-the-way) is flat.
+
+`storm-many-cheaters`, `storm-stalling` and the storm with its backlog of two million were not timed with duels on one machine.
+
+## The second question for separate machines
+
+Disputes now have a short form, and one machine takes the challenges in by 0.33 s. On the same 60 machines as before, do all 400,000 games open, and does the judge still bind?
+
+## The storm on 60 machines, at `c24a59b0`
+
+The machines, flags and build settings are those of the first table, on fresh seeds. There were two runs, and every lie fell in both. The driver found no broken promise; no history was checked.
+
+| | Verdict p50 and p99, s | Games | Receipt p99 in the storm, ms | Largest replica, MiB |
+|---|--:|--:|--:|--:|
+| Two million pending answers, with the profiler on | 0.88; **1.20** | 399,985 | 131 | 727 |
+| No backlog, and no profiler | 1.11; **1.56** | 400,000 | 99 | 358 |
+
+The second should have been the quicker. Its batches of moves were (24 ms at the median), so some party was slow. That was not traced, and hosts took up to 61% of a machine in the first run. The rest is of the first run.
+
+| | Half | 90% | Last | Why the last was last |
+|---|--:|--:|--:|---|
+| **Seconds from the first challenge falling due** | | | | |
+| Watchers have found all 8,000 lies | -14.93 | -14.88 | -6.71 | One watcher fell behind the sales. It was also the last to hear a verdict |
+| Watchers have had all their challenges answered | 0.39 | 0.44 | 0.55 | Waiting for the judge |
+| The cheater has had its last move answered | | | 1.32 | Waiting for the judge |
+| Answers are overturned | 0.88 | 1.14 | 1.37 | **The p99 is 1.20 s, and the limit 0.33** |
+| Watchers have heard their last verdict | 1.38 | 1.39 | 1.39 | All wait for the same last game |
+| **Single requests, ms** | **Typical** | | **Slowest 1%** | |
+| A batch of challenges | 41 | 54 | 73 | |
+| A batch of moves | 34 | 47 | 83 | |
+| A receipt, in the whole run | 15 | | 59 | |
+| **Shares of their cores until 90% of the verdicts** | **Computing** | **Sending, files, other kernel** | **Idle** | **Waiting for what** |
+| The replicas, 1.2 to 1.6 processor-seconds each | 37 to 54% | 2 to 5%, 3 to 5%, 6 to 10% | 29 to 48% | The disk in 16 to 71% of polls, and a core in 31 to 69% |
+| The cheater, 3.8 | 33% | 0%, 0%, 8% | 58% | The judge had a batch of its moves for 98% of the time |
+| The watchers, 38 in all | 28% | 1%, 0%, 4% | 67% | The same, for 83% of the median one's time |
+
+The run took 3.6 times the limit, where the first took 6.4. No one thread binds now: the rules took 0.3 to 0.6 s, Raft 0.2 to 0.4, parties' connections up to 0.35 and checks 0.2. The replicas are a third idle, and the parties over half, so what is left is mostly coordination: a game's commits follow one another, and each waits about 34 ms behind other games' moves.
