@@ -93,6 +93,37 @@ The rules' thread lost about 0.3 s, and the storm only 0.1. So that thread no lo
 
 `storm-many-cheaters`, `storm-stalling` and the storm with its backlog of two million were not timed with duels on one machine.
 
+## The storm on one machine, at `c24a59b0`
+
+`storm-brief` on a 32-core EPYC with no IFMA, in the shipped build and with `--untimed`, three times by turns. The host was contended in the third round: the machine's cores waited for it for over 600 s on each side, and for 1 to 33 s in the others. Every storm opened its 400,000 games and kept every promise.
+
+| | `89623a48` | `c24a59b0` |
+|---|---|---|
+| Verdict p99, s. **The goal is 0.43, and the limit 0.3** | 1.38, 1.35, 4.85 | 1.00, 1.01, 2.83 |
+| Verdict p50, s | 1.02, 1.01, 3.14 | 0.65, 0.66, 2.08 |
+| A receipt in the storm, p99, ms | 71, 80, 203 | **130, 132**, 120 |
+| The busiest replica over the whole run, processor-seconds | 27, 28, 34 | 33, 33, 33 |
+
+The next tables are of a fourth run, with the profiler on. The host took up to 4% of it.
+
+| | Half | 90% | 99% | Last |
+|---|--:|--:|--:|--:|
+| Answers are overturned, s | 0.74 | 1.07 | 1.10 | 1.12 |
+| Challenges are in, s | | | | 0.55 |
+| A batch of challenges, ms | 32 | 52 | 70 | 76 |
+| A batch of moves, ms | 26 | 48 | 145 | 149 |
+
+| Until 90% of the verdicts | Processor-seconds | Computing | Sending, files, other kernel | Idle | Waiting for what |
+|---|--:|--:|--:|--:|---|
+| The busiest replica | 1.65 | 56% | 8%, 4%, 9% | 23% | A core in 69% of polls, the disk in 25% |
+| The other four | 1.20 to 1.26 | 41 to 42% | 2 to 4%, 5%, 7 to 8% | 41 to 44% | A core in 29 to 42%, the disk in 25 to 33% |
+| The watchers, on 22 cores | 7.4 | 27% | 0%, 0%, 4% | 69% | The judge, for 99% of the time |
+| The cheater, on the same | 4.9 | 17% | 0%, 0%, 3% | 79% | The judge, for 98% |
+
+The last were last because they waited for the judge. Its rules now take 0.38 s, where they took 0.63 at `b69dcee2`. But the busiest replica's total is what it was: consensus has 0.47 s, the checks 0.30 and the parties' connections 0.29.
+
+**Receipts in the storm are slower than in the release, and why is not traced.** Their p99 was 51 to 76 ms at `b69dcee2`. The slowest batches of moves went from 69 ms to 149 while the typical one stayed, which suggests one stall of about 0.1 s. The default arity has changed since, so a storm has more bytes; that is a guess at the cause.
+
 ## The second question for separate machines
 
 Disputes now have a short form, and one machine takes the challenges in by 0.33 s. On the same 60 machines as before, do all 400,000 games open, and does the judge still bind?
