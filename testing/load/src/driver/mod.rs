@@ -136,7 +136,8 @@ pub async fn drive(
         run.dismiss_shares().await;
         let mirror = OptionFuture::from(mirror.map(|_| run.hear_mirror(seen))).await;
         tasks.shutdown().await;
-        run.on_site(Site::end_delay);
+        // The ticks that were on their way arrive all at once, which no read should take for a leap of the clock.
+        tokio::time::sleep(4 * run.on_site(Site::end_delay).unwrap_or_default()).await;
         eprintln!("reading back every acknowledged answer");
         (mirror, run.read_back(&backlog).await)
     };

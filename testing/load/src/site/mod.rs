@@ -146,10 +146,12 @@ impl Site {
         Ok(cluster)
     }
 
-    /// Takes the distance away. A party may have 20 reads of answers under way, so at 150 ms it would take
-    /// ten minutes to read back what a run has claimed in 40 s.
-    pub fn end_delay(&mut self) {
+    /// Takes the distance away, and says what it was. A party may have 20 reads of answers under way, so at
+    /// 150 ms it would take ten minutes to read back what a run has claimed in 40 s.
+    pub fn end_delay(&mut self) -> Duration {
+        let round_trip = self.relays.round_trip();
         self.relays.end_delay();
+        round_trip
     }
 
     /// Starts a share, and returns the relay in front of its servers if it needs one. With a `place`, it
