@@ -88,3 +88,7 @@ Three changes would each take about a tenth, by that table. None is measured.
 - Audiences could ask the duel for the assertions that they repeat, and keep no copy.
 - Rows that are written once could wait in a list, and be sorted by the checkpoint's thread.
 - The threads that check an entry have its seals already, and could hand over the hash of its public form.
+
+## Rows that were read twice
+
+A random case of the hostile crowd found a check that loaded nine rows, where eight are allowed. A challenge of an answer whose earlier dispute had ended read its two rows to see whether a duel could open, and the long form read them again. What the first look finds is now kept. The case is among the test's saved seeds.

@@ -136,14 +136,17 @@ impl DisputeCache {
         if self.held.get(no).is_none() {
             let held = prepaid(|| load_to_change(pager.store, state, no, self.is_live(no)));
             pager.observer.loaded();
-            let held = held?;
-            match &held {
-                Held::Short(duel) => self.weight.update(|weight| weight + duel.weight()),
-                Held::Long(held) => held.weigh(&self.weight),
-            }
-            return Ok(self.held.insert(no, held));
+            return Ok(self.keep(no, held?));
         }
         Ok(self.held.get_mut(no).expect("it has just been found"))
+    }
+
+    fn keep(&mut self, no: AnswerNo, held: Held) -> &mut Held {
+        match &held {
+            Held::Short(duel) => self.weight.update(|weight| weight + duel.weight()),
+            Held::Long(held) => held.weigh(&self.weight),
+        }
+        self.held.insert(no, held)
     }
 
     /// See [`Rules::change`](crate::Rules::change). A duel is unfolded for it, and stays so unless it is refused.
@@ -255,9 +258,15 @@ impl DisputeCache {
         if self.opens_no_duels || self.is_live(no) || self.held.get(no).is_some() {
             return None;
         }
-        let answer = prepaid(|| load_undisputed(pager.store, state, no));
+        let held = prepaid(|| load_to_change(pager.store, state, no, false));
         pager.observer.loaded();
-        let mut duel = open(state, &answer?)?;
+        let held = held.ok()?;
+        let Some(answer) = held.undisputed_answer() else {
+            // The long form takes the challenge next, and may not read these rows again.
+            self.keep(no, held);
+            return None;
+        };
+        let mut duel = open(state, answer)?;
         charge_cached_row(size_of::<Answer>());
         charge_cached_row(duel.row_bytes());
         duel.saving.is_unsaved = true;
@@ -349,12 +358,6 @@ fn load_to_change(
         None if store.has_failed() => Err(MISS),
         None => Ok(Held::Long(HeldDispute::new(Dispute::new(answer), None))),
     }
-}
-
-/// An answer that is pending, and surely has no dispute that has stopped being live.
-fn load_undisputed(store: &impl Store, state: &State, no: AnswerNo) -> Option<Answer> {
-    let answer = load_pending(store, state, no).ok()?;
-    (store.get(Table::Stories, &answer_key(no)).is_none() && !store.has_failed()).then_some(answer)
 }
 
 fn load_pending(store: &impl Store, state: &State, no: AnswerNo) -> Result<Answer, Refusal> {

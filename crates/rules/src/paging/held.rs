@@ -7,6 +7,7 @@ use tollgate_protocol::AnswerNo;
 
 use super::Paged;
 use super::records::answer_key;
+use crate::answers::answer::Answer;
 use crate::disputes::dispute::Dispute;
 use crate::disputes::duel::Duel;
 use crate::rows::{Pages, ROW_OVERHEAD_BYTES, Rows, Store, Table, Weight, decode};
@@ -51,6 +52,14 @@ impl Held {
         match self {
             Self::Short(duel) => duel.row_bytes(),
             Self::Long(held) => held.row_bytes,
+        }
+    }
+
+    /// The answer, if this has just been loaded and the store had no dispute over it.
+    pub fn undisputed_answer(&self) -> Option<&Answer> {
+        match self {
+            Self::Long(held) if held.saved_in.is_none() => Some(&held.dispute.answer),
+            _ => None,
         }
     }
 
