@@ -14,3 +14,7 @@ With under 14 cores the replicas have none of their own, and the relays that mak
 
 **Test.** lab `regions_keeps_every_promise` runs the workload, and is expected to fail on the freeze. It is ignored, since it needs a machine to itself, and has itself not been run.
 The leader's main reason was `slow_commits`, with moves waiting, which [T6's expected failure](bug-T6-untraced-failures.md#a-second-tick) shows on a paused clock.
+
+## It has passed
+
+`regions` [held with a history](../runs/proof-at-scale.md#on-one-machine-first) on a quiet 32-core machine at `0222f994`, in one run of `goals.py`. Log time kept 0.82 of its pace through the faults. The test is no longer expected to fail.

@@ -20,6 +20,22 @@ A quiet 32-core EPYC, with two cores for a replica and `--untimed`. Each figure 
 - Every distant link ran through the driver, at three open files each. 4,000 clients need 60,000, and a relay stopped without a word at the first failure. With only 400 clients on busy cores, their handshakes starved the replicas' own links, and no claim was acknowledged at all. So `far-4000` had never run with its clients distant. A surge now has a relay process for each replica, and the replicas' links have threads of their own.
 - A party may have four pages of reads under way at each replica, and a read takes a round trip. So the driver read back 155 answers a second, and needed ten minutes for `far-4000`. The delay now ends before that.
 
+With the rig mended, each of these kept a history, and it held. One run each, on a machine of the same kind.
+
+| | Build | Receipt p50 and p99, ms | Least pace | Longest outage, s |
+|---|---|--:|--:|--:|
+| `watchers-4000` | `0222f994` | 17; 37 | 1.00 | 0.06 |
+| `leader-lost-4000` | `c24a59b0` | 17; 109 | 0.87 | 0.31 |
+| `far-4000` | `c24a59b0` | 556; 3,239 | 0.98 | 0.71 |
+| `regions`, with a verdict p99 of 4.9 s | `0222f994` | 547; 1,935 | 0.82 | 1.22 |
+| `flood`, with a largest replica of 875 MiB | `c24a59b0` | | 0.87 | |
+
+**`regions` failed once before that,** at `c24a59b0`, by the check `stalls`, at about the time when the delay ended. By reading, the ticks that were on their way then arrived all at once, and a read straddled them. The driver now waits before it reads. A real network whose round trip fell as suddenly would likewise move log time on by the ticks in flight.
+
+**The storm's receipts are slower since the default arity became 250.** By turns, their p99 was 68 and 66 ms at 64, and 129 and 126 at 250. The verdicts' p99 was 1.14 and 1.04 s against 1.02 and 0.99. It looks like one stall of 100 ms. The guess is a checkpoint, which the wider dissections bring forward into the storm.
+
+**The limit has fallen too,** from 8,853 claims a second at `b69dcee2` to 7,885, in one run each. The least pace there rose from 0.40 to 0.75. The suspect is the [beat](../decisions/beat.md)'s narrower window.
+
 ## An hour
 
 `hour.json` at `0efbbdc5`, once, with the shipped roles: 108 claims a second, a window and a retention of five minutes, 1,260 lies, and a fault every minute. No process is restarted after minute 17, so that a leak can show. The machine was far overloaded by other work, so its times say nothing: log time kept 0.72 of its pace. No history was kept.

@@ -34,10 +34,8 @@ fn far_latch_keeps_its_pace() {
     assert_holds("far-latch");
 }
 
-/// Known issue N29.
 #[test]
 #[ignore = "220 processes, on 14 quiet cores or more"]
-#[should_panic(expected = "freeze: log time took")]
 fn regions_keeps_every_promise() {
     assert_holds("regions");
 }
