@@ -289,7 +289,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N26](bug-N26-hung-file-system.md) | A hung file system holds up a gateway | No |
 | [N27](bug-N27-runs-that-are-not-paid.md) | A server can do work that is never paid | [Yes](../../KNOWN_ISSUES.md) |
 | [N28](bug-N28-misleading-messages.md) | Three messages misled | No |
-| [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` has never passed | [Yes](../../KNOWN_ISSUES.md) |
+| [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` had never passed | No |
 | [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../../KNOWN_ISSUES.md) |
 | [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | No |
 | [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | No |
@@ -327,7 +327,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B111 to B117](bug-B111-to-B117-hang-ups-and-reused-keys.md) | Hang-ups, unsent orders and reused keys | No |
 | [B120 to B125](bug-B120-to-B125-prices-and-waits.md) | Prices that differ or change, and waits | No |
 | [B190](bug-B190-lane-that-slows-down.md) | A server that slows down loses the runs that it has taken | No |
-| [B191](bug-B191-real-market.md) | `real-market` has never passed | [Yes](../../KNOWN_ISSUES.md) |
+| [B191](bug-B191-real-market.md) | `real-market` had never passed | No |
 | [Leads about selling](leads-selling.md) | Prices, joined sales and quotes | No |
 | [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | No |
 | [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../../KNOWN_ISSUES.md) |

@@ -28,6 +28,7 @@ With the rig mended, each of these kept a history, and it held. One run each, on
 | `leader-lost-4000` | `c24a59b0` | 17; 109 | 0.87 | 0.31 |
 | `far-4000` | `c24a59b0` | 556; 3,239 | 0.98 | 0.71 |
 | `regions`, with a verdict p99 of 4.9 s | `0222f994` | 547; 1,935 | 0.82 | 1.22 |
+| `burst-4000`, on a less quiet machine | `c24a59b0` | 35; 191 | 0.98 | 0.10 |
 | `flood`, with a largest replica of 875 MiB | `c24a59b0` | | 0.87 | |
 
 **`regions` failed once before that,** at `c24a59b0`, by the check `stalls`, at about the time when the delay ended. By reading, the ticks that were on their way then arrived all at once, and a read straddled them. The driver now waits before it reads. A real network whose round trip fell as suddenly would likewise move log time on by the ticks in flight.
@@ -78,3 +79,28 @@ The fleet's load, at 50 ms for an answer of `micro`:
 | Eight gateways and their users | About 25 | 64 |
 
 So `real-fleet` cannot hold unchanged on these machines, whatever the judge does. Most of an answer's cost is hashing and sampling 66,560 logits for each output token. The run changes `server_zipf`, which the judge hardly sees, and ends 60 s after the storm.
+
+**The fleet has not been run.** The other two questions have.
+
+## Seven machines, at `c24a59b0`
+
+Virtual EPYC machines with no AVX-512, whose traffic goes through tunnels on their own cores. Each replica had two cores of four. One driver of eight cores was all 4,000 clients, with made-up claims at 2,300 a second. The build had no link-time optimisation, and no history was kept. After each run the five hashes agreed.
+
+| | Power lost at all five | The leader's region cut off for 20 s |
+|---|---|---|
+| Workload | `steady-4000` for 45 s, with an hour's retention | `far-4000` for 90 s, with 150 ms between any two sites |
+| Acknowledged, and found again | **103,500 of 103,500, with all their tokens** | **207,000 of 207,000** |
+| Before the fault | 2,300 a second, on 1.2 cores | The same, with about 1,250 claims on their way, which is 0.55 s |
+| Longest outage | 3.8 s | 1.9 s |
+| After it | 25 s at a few hundred a second, rising, and then 6,000 a second until it had caught up | About 2,100 a second, **even after the cut had healed.** The backlog grew to 14,700, and drained only when the load ended |
+| Receipt p99 over the run | 28 s | 32 s |
+| Log time | The driver saw none pass for 30 s, which failed the run | 0.7 of its pace from the cut on. The least of any 10 s was 0.28, as the load began |
+| Largest replica | 643 MiB | 784 MiB |
+
+**So nothing is lost, but the judge does not keep its rate or its clock when a region is cut off.** Neither slow recovery was traced.
+
+- After the power cut the driver itself fell behind. It offered claims late and read no status for seconds, so much of that freeze is its own. It had 20,000 connections to make again. Spread the clients over several machines before blaming the judge.
+- Between regions the leader gave `slow_commits` as its reason, and the replicas had 0.8 cores to spare. A replica's window of claims is at most 8 MiB for two round trips, so three replicas may carry just under the target's rate. Clients that had moved to those three would have had no reason to move back. That is a guess. The [window that follows what was answered](../decisions/what-the-port-costs.md) is the first thing to try.
+- The same load began with 4 s in which log time stood still, and took 30 s to catch up.
+
+**A first run of the power cut was set up wrongly.** `operator init` gives a horizon of twice the window, and the driver's own judges have none. The busiest servers' claims were then put off, only 600 a second were taken, and the run ended at a refusal. Give such a cluster `--horizon 1000days`.
