@@ -59,7 +59,7 @@ impl Held {
     pub fn undisputed_answer(&self) -> Option<&Answer> {
         match self {
             Self::Long(held) if held.saved_in.is_none() => Some(&held.dispute.answer),
-            _ => None,
+            Self::Short(_) | Self::Long(_) => None,
         }
     }
 
