@@ -41,6 +41,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         say(output, "Starting five judge replicas, a mirror, an honest server, a cheater, a watcher, a gateway and an explorer.");
         let local = Local::start(&place.dir, Ports::preferably_at(DEFAULT_PORT)?, &wishes).await?;
+        local.write_roster()?;
         let tour = Tour { local: &local, place, output };
         let (honest, cheater) = (tour.buy(Role::Server)?, tour.buy(Role::Cheater)?);
         if honest.text == cheater.text {

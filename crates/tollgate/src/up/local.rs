@@ -40,7 +40,7 @@ pub struct Local {
 }
 
 impl Local {
-    /// Returns once every node is ready and `cluster.json` is written.
+    /// Returns once every node is ready.
     pub async fn start(dir: &Path, mut ports: Ports, wishes: &Wishes) -> anyhow::Result<Self> {
         let (api, plan) = (ports.take()?, wishes.plan(dir)?);
         let (layout, manifest) = lay_out(dir, &mut ports, wishes, &plan)?;
@@ -94,8 +94,12 @@ impl Local {
             explorer: format!("http://{pages}"),
             nodes: supervisor.nodes().filter(|node| node.role != Role::Explorer).cloned().collect(),
         };
-        roster.write(&Layout::roster_path(dir))?;
         Ok(Self { roster, client, supervisor, layout, _ports: ports })
+    }
+
+    /// Writes `cluster.json`, which tells other programs that the cluster is ready.
+    pub fn write_roster(&self) -> anyhow::Result<()> {
+        self.roster.write(&Layout::roster_path(self.layout.dir()))
     }
 
     /// Stays until `stop`, saying so whenever a node ends.

@@ -31,7 +31,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let dir = &args.place.dir;
         let local = Local::start(dir, Ports::starting_at(args.port)?, &args.wishes).await?;
+        // Whoever sees the roster may stop the cluster at once. A signal that came before its handler
+        // would leave the roster behind, and the next start would seem ready before it was.
         let stop = tollgate_service::stop_signal()?;
+        local.write_roster()?;
         output.print(&Welcome { roster: &local.roster, dir })?;
         local.watch(stop).await;
         Ok(())

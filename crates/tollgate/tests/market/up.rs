@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tollgate_devnet::Layout;
 
 use crate::local::{Local, eventually, get, is_listening, signal, tollgate};
 
@@ -41,6 +42,21 @@ fn a_cluster_is_ready_when_it_says_so_and_resumes_with_its_answers_and_its_api_k
     assert_eq!(local.json(&format!("answer {id}"))["status"], "pending");
     assert_eq!(local.json("balance"), balance);
     assert_eq!(local.chat("server-1")["provider"], "server-1");
+}
+
+#[test]
+fn a_cluster_that_is_stopped_the_moment_it_is_ready_leaves_no_roster() {
+    let dir = tempfile::tempdir().unwrap();
+    let roster = Layout::roster_path(dir.path());
+    let mut up = tollgate(dir.path(), "up --port 0 --servers 0 --watchers 0");
+    let mut up = up.stdout(Stdio::null()).spawn().unwrap();
+    // The moment lasts for one flush of the folder, so a look every few milliseconds would miss it.
+    while !roster.exists() {
+        assert_eq!(up.try_wait().unwrap(), None);
+        std::thread::yield_now();
+    }
+    signal(up.id(), Signal::TERM);
+    assert_eq!((up.wait().unwrap().code(), roster.exists()), (Some(0), false));
 }
 
 #[test]
