@@ -3,6 +3,7 @@
 //! The judge knows nothing of what a model computes, so the answers here are made up. Some are
 //! challenged and played for a round, after which the server falls silent and is overturned.
 
+use std::iter::{once, zip};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Dial, new_identity, random};
 
-use crate::history::{History, Stage};
+use crate::history::{History, Stage, Told};
 use crate::judges::{ALL, Judges};
 use crate::{patiently, until};
 
@@ -28,6 +29,8 @@ const WRITERS: usize = 16;
 /// Each writer's rest between claims, so that a fast machine does not make the audit long.
 const REST: Duration = Duration::from_millis(10);
 const CHALLENGE_EVERY: u64 = 8;
+/// One connection reads about 10,000 answers a second, and a flood leaves hundreds of thousands.
+const REREADS_PER_CLIENT: usize = 25_000;
 pub const PROMPT: [Token; 256] = [7; 256];
 pub const OUTPUT: [Token; 16] = [9; 16];
 
@@ -126,12 +129,16 @@ impl Traffic {
         patiently("the last claims", std::mem::take(&mut self.writers).join_all()).await;
 
         let Parties { client, .. } = &*self.parties;
-        let answers = self.history().answers.clone();
-        let rereads = stream::iter(answers.values()).for_each_concurrent(256, async |told| {
-            let view = client.answer(AnswerRef::Id(told.receipt.id)).await;
-            self.history().record_read(told, view.as_ref());
-        });
-        patiently("the audit", rereads).await;
+        let answers = Vec::from_iter(self.history().answers.values().cloned());
+        let others =
+            (0..answers.len() / REREADS_PER_CLIENT).map(|_| Client::connect(&judges.cluster()));
+        let rereads: JoinSet<()> =
+            zip(once(client.clone()).chain(others), answers.chunks(REREADS_PER_CLIENT))
+                .map(|(client, part)| self.parties.clone().reread(client, part.to_vec()))
+                .collect();
+        let began = Instant::now();
+        patiently("the audit", rereads.join_all()).await;
+        println!("read {} answers again in {:.2?}", answers.len(), began.elapsed());
         let violations = self.history().violations.clone();
         assert!(violations.is_empty(), "{} violations; first: {}", violations.len(), violations[0]);
         let counts = patiently("the totals", client.overview()).await.counts;
@@ -239,6 +246,14 @@ impl Parties {
         }
         self.history().record_stage(answer, Stage::Picked(picked));
         Ok(())
+    }
+
+    async fn reread(self: Arc<Self>, client: Client, answers: Vec<Told>) {
+        let reread = async |told: Told| {
+            let view = client.answer(AnswerRef::Id(told.receipt.id)).await;
+            self.history().record_read(&told, view.as_ref());
+        };
+        stream::iter(answers).for_each_concurrent(256, reread).await;
     }
 
     /// Asks one replica, whatever state it is in, about the newest answer and about an older one.
