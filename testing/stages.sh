@@ -11,8 +11,9 @@ has_cores_to_share=$((${#cores[@]} >= 16))
 
 # A lane is a range of the cores, in 32nds. `beside` is for stages that are small, or that end about when
 # the build does. `searches` fill every core, so they start once the tests with deadlines have ended.
-declare -A lanes=([deadlines]='0 8' [processes]='8 17' [libraries]='17 28' [counting]='28 29'
-    [rules]='29 32' [searches]='0 32' [beside]='8 32' [all]='0 32')
+# Those tests get twice the cores that they use, so that a slow host does not make them queue.
+declare -A lanes=([deadlines]='0 12' [processes]='12 29' [counting]='29 30' [rules]='30 32'
+    [libraries]='0 29' [searches]='0 32' [beside]='8 32' [all]='0 32')
 
 # cores_of LANE: prints the lane's cores, one a line.
 cores_of() {
