@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::stream::{self, BoxStream, StreamExt};
 use tempfile::TempDir;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tollgate_client::Client;
 use tollgate_gateway::books::Memory;
 use tollgate_gateway::buyer::{Buyer, Listing, Purchase};
@@ -18,9 +19,9 @@ use tollgate_model_import::Tokenizer;
 use tollgate_player::Honest;
 use tollgate_player_runtime::{PlayerRuntime, Setup};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Credits, Economics, Equivocation, Funds, GameParams, Identity,
-    Manifest, Order, PartyKey, PlacedOrder, Refusal, Root, Salt, Sampling, Status, Tariff, Task,
-    Token, Transaction,
+    AnswerId, AnswerNo, AnswerRef, Credits, Delivery, Economics, Equivocation, Funds, GameParams,
+    Identity, Manifest, Order, PartyKey, PlacedOrder, Refusal, Root, Salt, Sampling, Status,
+    Tariff, Task, Token, Transaction,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -54,17 +55,35 @@ pub struct Square {
 }
 
 #[derive(Default)]
-pub struct Endpoints(Mutex<BTreeMap<String, Arc<dyn Seller>>>);
+pub struct Endpoints(watch::Sender<Listed>);
+
+type Listed = BTreeMap<String, Arc<dyn Seller>>;
 
 impl Endpoints {
     pub fn set(&self, endpoint: &str, seller: Arc<dyn Seller>) {
-        self.0.lock().unwrap().insert(endpoint.to_owned(), seller);
+        self.0.send_modify(|listed| _ = listed.insert(endpoint.to_owned(), seller));
     }
 }
 
 impl Sellers for Endpoints {
     fn at(&self, _: PartyKey, endpoint: &str) -> Arc<dyn Seller> {
-        self.0.lock().unwrap()[endpoint].clone()
+        let seller = self.0.borrow().get(endpoint).cloned();
+        seller.unwrap_or_else(|| Arc::new(Opening(self.0.subscribe(), endpoint.to_owned())))
+    }
+}
+
+/// A server that has made its offer, and is not listed yet. Orders wait for it, as at a bound port.
+struct Opening(watch::Receiver<Listed>, String);
+
+impl Seller for Opening {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let (mut listed, endpoint) = (self.0.clone(), self.1.clone());
+        let sale = async move {
+            let listed = listed.wait_for(|listed| listed.contains_key(&endpoint)).await;
+            let seller = listed.ok().map(|listed| listed[&endpoint].clone());
+            stream::iter(seller.map(|seller| seller.sell(order, prompt))).flatten()
+        };
+        stream::once(sale).flatten().boxed()
     }
 }
 
