@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tollgate_model::{Engine, Model};
@@ -18,7 +18,7 @@ const TOKENS: u32 = 3000;
 fn start_runs(
     batcher: &Batcher,
     manifest: &Manifest,
-    deadline: Option<Instant>,
+    deadline: Instant,
 ) -> UnboundedReceiver<Progress> {
     let (progress, reports) = mpsc::unbounded_channel();
     for number in 0..CROWDING as u32 {
@@ -53,7 +53,7 @@ fn start_runs(
             is_streamed: true,
             cache_salt: None,
             progress: progress.clone(),
-            deadline,
+            deadline: Some(deadline),
             is_paused: Arc::default(),
             early_end: Default::default(),
         }));
@@ -73,25 +73,18 @@ fn tokens_until_one_is_finished(reports: &mut UnboundedReceiver<Progress>) -> us
     }
 }
 
-/// The runs are due in twice the time that they take, and the lane loses three quarters of that.
-/// What is left would do for some of them. It is counted in tokens, so that the machine's speed decides nothing.
+/// The runs fall due while the lane stands still, so none can be in time at any speed. The outcome is counted
+/// in tokens. `Pace` has the tests of how many runs stay when some time is left.
 #[test]
-fn a_lane_that_has_time_left_for_half_of_its_work_finishes_a_run() {
+fn a_lane_whose_runs_are_all_late_finishes_one_of_them_first() {
     let engine = Engine::single_threaded(Arc::new(Model::tiny()));
     let manifest = tollgate_player::manifest(engine.model(), "tiny");
     let batcher = Batcher::new(&engine, manifest.floor, NonZeroUsize::MIN);
-    let began_at = Instant::now();
-    let mut reports = start_runs(&batcher, &manifest, None);
-    while reports.blocking_recv().is_some() {}
-    let takes: Duration = began_at.elapsed();
-
     let mut reports = None;
-    batcher.while_paused(&mut || {
-        reports = Some(start_runs(&batcher, &manifest, Some(Instant::now() + 2 * takes)));
-        std::thread::sleep(takes * 3 / 2);
-    });
+    batcher.while_paused(&mut || reports = Some(start_runs(&batcher, &manifest, Instant::now())));
     let made = tokens_until_one_is_finished(&mut reports.unwrap());
     let all = CROWDING as usize * TOKENS as usize;
+    println!("{made} of {all} tokens came first");
     assert!(
         made <= all / 2,
         "all of its runs are late together: {made} of {all} tokens came first"
