@@ -1,6 +1,6 @@
 # Faults of the gateway that an outside test and a review found
 
-Current. [Two](#what-has-no-fix) have no fix, and [two](#open) are open.
+Current. [Two](#what-has-no-fix) have no fix, and [one](#open) is open.
 
 ## Choices that were paid for in vain
 
@@ -37,6 +37,7 @@ My first version waited only for a gateway that had been silent for 3 s. The tes
 | `verify --model` passed a text that was cut, added to or put in parts | It passes only the exact text. A stop string and a cut look alike, so an honest answer with one is sent to [its proof](../decisions/lasting-proofs.md) | `a_saved_response_of_any_api_passes_with_its_model_only_if_it_shows_just_its_text` |
 | A gateway that was started without its `--database` sold on the books that it had left | A file beside them names the database | `books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_there_and_back` |
 | A customer could read another's status and price by its id. An expiry in milliseconds was taken for one in seconds | A 404, and a 400 | `a_customers_key_is_stored_nowhere_manages_nothing_and_ends_with_its_revocation_or_its_maker` |
+| A request for a retired model got the 503 for a model with no server | The directory reads the charter while it has no offers, so a gateway that sells asks the judge no more than before. The status stays 503, since the operator can open the model again | `a_request_for_a_retired_model_is_told_so_until_the_model_is_opened_again` |
 | nginx set a gateway aside for 10 s at one refusal, so a rolling restart left none | `max_fails=0` | The outside check's `shared-database` |
 
 ## What has no fix
@@ -48,9 +49,7 @@ Nothing tells a gateway that stands still from one that has died. A dead one's c
 
 ## Open
 
-A customer's first request at a gateway waits in one line with made-up keys. That is known by reading, and has no test. Keys that a gateway can tell from made-up ones without its books would fix it.
-
-A request for a model that has been retired gets the 503 for a model with no server, for ever. The directory would have to read the charter.
+A customer's first request at a gateway waits in one line with made-up keys. That is known by reading, and has no test: whether the line forms depends on how soon the books' thread replies. Keys that a gateway can tell from made-up ones without its books would fix it.
 
 ## Tests on a slow machine
 
@@ -61,4 +60,4 @@ T15: three tests unwrapped the outcome of a contradiction, which is a refusal if
 
 **Far slower machines.** The gateway's 341 tests of markets also ran, twenty at once, on nine cores at a load of 250 to 450, where each took five to twenty times as long. Fourteen failed or were ended at 400 s, and each of those then passed with fewer at once. Most had a 503 from a judge or a server that was rightly found slow. `no_choice_is_ordered_while_another_requests_order_has_the_idempotency_key` took a stream's early 200 for its result, by reading. Those were left as they are.
 
-**The new tests were not run without their fixes.** The scripts of the outside test had shown most of the faults on the earlier build.
+**But for the retired model's, the new tests were not run without their fixes.** The scripts of the outside test had shown most of the faults on the earlier build.

@@ -70,6 +70,8 @@ struct State {
     affinities: Affinities,
     /// The seats for the model's audits.
     auditors: u32,
+    /// Whether the operator has closed the model to new sales.
+    is_retired: bool,
 }
 
 #[derive(Debug)]
@@ -96,6 +98,9 @@ pub enum NoRoute {
     /// The judge lists none.
     #[error("no server offers this model within the gateway's price limit")]
     NoOffers,
+    /// The judge lists none, and will list none until the operator opens the model again.
+    #[error("the operator has retired this model; `tollgate market` lists the others")]
+    Retired,
     /// All that it lists are shunned.
     #[error("every server of this model has had an answer overturned; name one to use it anyway")]
     AllShunned,
@@ -181,6 +186,7 @@ impl Directory {
             in_flight: 0,
             affinities: Affinities::default(),
             auditors: 0,
+            is_retired: false,
         };
         Self { model, state: Arc::new(state.into()) }
     }
@@ -192,7 +198,9 @@ impl Directory {
         let named = match only {
             Some([]) => return Err(NoRoute::NoneNamed),
             Some(names) => Some(state.find_any(names)?),
-            None if state.listed().next().is_none() => return Err(NoRoute::NoOffers),
+            None if state.listed().next().is_none() => {
+                return Err(if state.is_retired { NoRoute::Retired } else { NoRoute::NoOffers });
+            }
             None if state.candidates(None).next().is_none() => return Err(NoRoute::AllShunned),
             None => None,
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tollgate_client::Client;
-use tollgate_protocol::{Credits, Speed, Tariff};
+use tollgate_protocol::{AccountView, Credits, Root, Speed, Tariff};
 
 use super::Directory;
 use crate::buyer::Buyer;
@@ -28,7 +28,9 @@ impl Directory {
     ) -> Self {
         let directory =
             Self::new(buyer.manifest().root(), or_default(ceiling, &client, &buyer).await, seed);
-        directory.update(client.offers().await);
+        let offers = client.offers().await;
+        directory.state.lock().is_retired = is_retired(directory.model, &offers, &client).await;
+        directory.update(offers);
         directory.state.lock().auditors = buyer.auditors().await;
         tokio::spawn(follow_offers(client, buyer.clone(), ceiling, directory.downgrade()));
         tokio::spawn(probe(buyer, directory.downgrade()));
@@ -54,6 +56,12 @@ async fn or_default(ceiling: Option<Tariff>, client: &Client, buyer: &Buyer) -> 
     Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) }
 }
 
+/// A retired model has no offers, so the judge is asked only while there are none.
+async fn is_retired(model: Root, offers: &[AccountView], client: &Client) -> bool {
+    let is_offered = offers.iter().flat_map(|it| &it.offer).any(|offer| offer.model == model);
+    !is_offered && client.charter().await.closes_at(model).is_some()
+}
+
 async fn follow_offers(
     client: Client,
     buyer: Buyer,
@@ -66,8 +74,10 @@ async fn follow_offers(
         let (offers, auditors) = (client.offers().await, buyer.auditors().await);
         pause = REFRESH.max(REFRESH_PER_OFFER * offers.len() as u32);
         let ceiling = or_default(ceiling, &client, &buyer).await;
+        let is_retired = is_retired(buyer.manifest().root(), &offers, &client).await;
         let Some(directory) = directory() else { return };
         directory.state.lock().ceiling = ceiling;
+        directory.state.lock().is_retired = is_retired;
         directory.update(offers);
         directory.state.lock().auditors = auditors;
     }

@@ -230,7 +230,9 @@ impl From<Unrecorded> for ApiError {
 impl From<NoRoute> for ApiError {
     fn from(why: NoRoute) -> Self {
         match why {
-            NoRoute::NoOffers | NoRoute::AllShunned => Self::unavailable("no_servers", why),
+            NoRoute::NoOffers | NoRoute::Retired | NoRoute::AllShunned => {
+                Self::unavailable("no_servers", why)
+            }
             NoRoute::AllExcluded => Self::bad("provider", "unknown_provider", why),
             NoRoute::NoneNamed | NoRoute::Unknown(_) | NoRoute::Ambiguous(_) => {
                 Self::bad("provider.only", "unknown_provider", why)

@@ -1,6 +1,8 @@
-//! What a request's `provider` rules out.
+//! What a request's `provider`, or the operator, rules out.
 
+use axum::Router;
 use serde_json::json;
+use tollgate_protocol::Decision;
 
 use crate::api::{gateway, post};
 use crate::square::{PLENTY, Square, eventually};
@@ -66,4 +68,28 @@ async fn a_name_belongs_to_its_first_key_at_any_gateway_even_while_that_is_away(
 
     owner.offer(Some(tollgate_protocol::Offer { name: "other".into(), ..offer })).await.unwrap();
     assert!(square.client.account(impostor.key()).await.unwrap().owns_name);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_for_a_retired_model_is_told_so_until_the_model_is_opened_again() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let retire = async |is_retired| {
+        let model = square.manifest.root();
+        let operator = square.client.party(square.judge.operator().clone());
+        operator.decide(Decision::Retire { model, is_retired }).await.unwrap();
+    };
+    let says_retired = async |api: &Router| {
+        let reply = post(api.clone(), None, json!({})).await;
+        assert_eq!(reply.status, 503, "{reply:?}");
+        reply.parts[0]["error"]["message"].as_str().unwrap().contains("retired")
+    };
+
+    retire(true).await;
+    let api = gateway(&square, &user).await;
+    assert!(says_retired(&api).await);
+    retire(false).await;
+    eventually("it sees the model opened", async || !says_retired(&api).await).await;
+    retire(true).await;
+    eventually("it sees the model retired", async || says_retired(&api).await).await;
 }
