@@ -6,7 +6,7 @@
     testing/bench/routes.py --model smollm2    # with a real tokenizer and chat template
 
 It prints medians in milliseconds. "Added" is the time to a stream's first token, less the time for which the gateway
-says in `Server-Timing` that it waited for the server. It fails if that is 5 ms or more for a typical request.
+says in `Server-Timing` that it waited for the server. It fails if that is 3 ms or more for a typical request.
 "Cold" is the same for the first request of its kind. TOLLGATE names another binary.
 """
 
@@ -22,7 +22,7 @@ from urllib.parse import urlsplit
 
 from overload import Market, running_market
 
-GOAL_MS = 5
+GOAL_MS = 3
 LONG_TOKENS = 100_000
 SENTENCE = "The harbour master logs each ship, its cargo and its berth. "
 

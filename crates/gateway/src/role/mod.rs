@@ -43,6 +43,9 @@ pub struct Args {
     /// [default: $STATE_DIRECTORY, or a directory in tollgate under $XDG_STATE_HOME or ~/.local/state]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    // Lets gateways on several hosts share limits and retries, and lets the books outlive a host. It is
+    // off by default because it needs a database within a millisecond or two. Turn it on for a second
+    // host. See journal/decisions/books-in-postgresql.md.
     /// Keep the books in PostgreSQL, where gateways on any hosts may share them: postgresql://USER@HOST/NAME.
     /// It takes over those in --data. The password may be in $PGPASSWORD
     #[arg(long, value_name = "URL", env = "TOLLGATE_DATABASE", hide_env_values = true)]
@@ -91,6 +94,9 @@ pub struct Args {
     /// That certificate's private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    // Tells a program of an overturned answer, which it would otherwise find by polling. It is off by
+    // default because it needs a receiver. Turn it on if you act on answers while they are pending.
+    // See journal/decisions/api-keys-and-usage.md.
     /// Where to post each answer that is overturned. A private address needs --allow-network
     #[arg(long, value_name = "URL", requires = "webhook_secret")]
     webhook: Option<Uri>,

@@ -70,8 +70,9 @@ pub struct Args {
     /// The URL at which buyers reach it [default: that of --listen]
     #[arg(long, value_name = "URL")]
     endpoint: Option<Endpoint>,
-    // The check is on by default, since a server that nobody can reach would say that it is selling.
-    // Turn it off behind a router that does not loop back, or a balancer that waits for /readyz.
+    // Lets a server sell though it cannot reach its own endpoint. It is off by default, since a server
+    // that nobody can reach would say that it is selling. Turn it on behind a router that does not loop
+    // back, or a balancer that waits for /readyz. See journal/decisions/claiming-what-was-accepted.md.
     /// Start without checking that an order sent to --endpoint arrives at --listen
     #[arg(long)]
     skip_endpoint_check: bool,
