@@ -244,11 +244,12 @@ impl<S: RecordStore> Operator<S> {
                  restore or salvage. Start it on the disk that it has used since, or on an empty one"
             ));
         }
-        let known_epoch = if accepts_loss { record.epoch } else { record.serving_epoch };
+        let known_epoch = match accepts_loss {
+            // Replicas ignore a loss from before their history, and the record may be an old copy.
+            true => record.epoch.max(self.highest_epoch().await),
+            false => record.serving_epoch,
+        };
         let vouch = self.identity.sign(self.cluster, Vouch { boot, accepts_loss, known_epoch });
-        // The others refuse it, but whichever leads next then knows to close the new history.
-        let others = replicas().filter(|&it| accepts_loss && it != replica);
-        join_all(others.map(|it| timeout(MISSING_AFTER, self.peers.vouch(it, &vouch)))).await;
         let report = self.peers.vouch(replica, &vouch).await?;
         let epoch = report.term / TERMS_PER_EPOCH;
         self.note(epoch, |record| {
@@ -256,6 +257,13 @@ impl<S: RecordStore> Operator<S> {
             record.history = history;
         });
         Ok(report)
+    }
+
+    /// Of the replicas that answer.
+    async fn highest_epoch(&self) -> u64 {
+        let reports = join_all(replicas().map(|it| timeout(MISSING_AFTER, self.report(it)))).await;
+        let terms = reports.into_iter().flatten().flatten().map(|it| it.highest_term());
+        terms.max().unwrap_or_default() / TERMS_PER_EPOCH
     }
 
     /// Whether some replica leads, and commits a new entry. Whole disks do not show that, and nor does a leader

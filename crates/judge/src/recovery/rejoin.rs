@@ -74,8 +74,6 @@ pub(crate) struct Rejoin {
     other_releases: parking_lot::Mutex<BTreeMap<ReplicaId, Instant>>,
     /// The file that shows that an earlier process on this host has served, whatever has become of its disk.
     pub service_mark: OnceLock<String>,
-    /// The epoch of its last entry when it last heard of a vouch that accepts a loss.
-    loss_after: parking_lot::Mutex<Option<u64>>,
 }
 
 impl Rejoin {
@@ -108,7 +106,6 @@ impl Rejoin {
             is_marked_whole: false.into(),
             other_releases: <_>::default(),
             service_mark: OnceLock::new(),
-            loss_after: None.into(),
         }
     }
 
@@ -171,8 +168,8 @@ impl Rejoin {
     pub fn unlogged_history(&self, term: u64) -> Option<u64> {
         let logged = self.machine.progress().borrow().history_epoch;
         let epoch = term / TERMS_PER_EPOCH;
-        // Such a vouch skips an epoch, so none has taken effect before that.
-        let is_vouched = self.loss_after.lock().is_some_and(|it| logged <= it && epoch > it + 1);
+        // A vouch that accepts a loss is spent once a history has begun in a later epoch than it knew of.
+        let is_vouched = self.roster.loss_after().is_some_and(|it| logged <= it && logged < epoch);
         let ordered = self.roster.disk().history.map(|it| it.epoch()).filter(|&it| it > logged);
         is_vouched.then_some(epoch).or(ordered)
     }
@@ -226,12 +223,7 @@ impl Rejoin {
     /// party starts again.
     pub async fn vouch(&self, vouch: &Signed<Vouch>) -> io::Result<Report> {
         self.authenticate(vouch)?;
-        let Vouch { boot, accepts_loss, known_epoch } = vouch.body;
-        // Any replica may lead next, so all are shown the vouch. One from an earlier history counts for nothing.
-        let is_current = known_epoch >= self.machine.progress().borrow().history_epoch;
-        if accepts_loss && (boot == self.boot || is_current) {
-            *self.loss_after.lock() = Some(self.last_on_disk().epoch());
-        }
+        let Vouch { boot, accepts_loss, .. } = vouch.body;
         if boot != self.boot {
             return Err(io::Error::other("the operator spoke of an earlier run; try again"));
         }
@@ -247,6 +239,9 @@ impl Rejoin {
         tracing::warn!("the operator vouches for this replica's disk");
         let epoch = self.epoch_for_vouch(&call, vouch.body).await?;
         let start = Position { term: epoch.saturating_mul(TERMS_PER_EPOCH), index: 0 };
+        if accepts_loss {
+            self.roster.note_loss(vouch)?;
+        }
         self.begin_epoch(start.term).await?;
         if accepts_loss {
             // The silent peers may remember starts that are later than any entry here.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_wire::REPLICAS;
 
 use super::incarnation::{Credential, Incarnation};
-use super::record::{Credentials, Record, SignedHistory};
+use super::record::{Credentials, Record, SignedHistory, SignedLoss};
 use crate::ReplicaId;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -12,6 +12,7 @@ pub struct CrashVector {
     /// Its own place in `latest` says which process it is, since a superseded one sends no vector.
     pub sender: ReplicaId,
     pub history: Option<SignedHistory>,
+    pub loss: Option<SignedLoss>,
     pub latest: Credentials,
     joined: [Joined; REPLICAS],
 }
@@ -37,7 +38,13 @@ impl CrashVector {
             }
         };
         let joined = std::array::from_fn(|replica| joined(replica).unwrap_or(Joined::Unsaid));
-        Self { sender, history: record.history, latest: record.latest.clone(), joined }
+        Self {
+            sender,
+            history: record.history,
+            loss: record.loss,
+            latest: record.latest.clone(),
+            joined,
+        }
     }
 
     /// The latest incarnation of `replica` that the sender has heard of.

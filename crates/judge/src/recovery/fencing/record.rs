@@ -8,7 +8,7 @@ use tollgate_protocol::{Genesis, Signed, encode};
 use tollgate_wire::REPLICAS;
 
 use super::incarnation::Credential;
-use crate::consensus::peer::{Disk, HistoryStart};
+use crate::consensus::peer::{Disk, HistoryStart, Vouch};
 use crate::{Boot, ReplicaId};
 
 /// One incarnation of each replica.
@@ -35,6 +35,28 @@ impl SignedHistory {
     }
 }
 
+/// A vouch that accepts a loss, with the operator's signature, so that any replica may pass it on.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct SignedLoss {
+    boot: Boot,
+    /// See [`Vouch::known_epoch`].
+    pub known_epoch: u64,
+    signature: [u8; 64],
+}
+
+impl SignedLoss {
+    pub fn new(vouch: &Signed<Vouch>) -> Self {
+        let Vouch { boot, known_epoch, .. } = vouch.body;
+        Self { boot, known_epoch, signature: vouch.signature }
+    }
+
+    pub fn is_valid(&self, genesis: &Genesis) -> bool {
+        let body = Vouch { boot: self.boot, accepts_loss: true, known_epoch: self.known_epoch };
+        let vouch = Signed { body, signer: genesis.operator, signature: self.signature };
+        vouch.verify(genesis.cluster).is_ok()
+    }
+}
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
     /// The latest incarnations that this replica has heard of.
@@ -49,6 +71,8 @@ pub(crate) struct Record {
     pub(super) history: Option<SignedHistory>,
     /// See [`CommitMark`](crate::payloads::CommitMark).
     pub(super) committed: u64,
+    /// See [`Roster::note_loss`](super::Roster::note_loss).
+    pub(super) loss: Option<SignedLoss>,
 }
 
 impl Record {

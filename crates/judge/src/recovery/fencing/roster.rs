@@ -14,8 +14,8 @@ use tollgate_wire::{REPLICAS, Relocation};
 
 use super::crash_vector::CrashVector;
 use super::incarnation::{Credential, Incarnation, Rank};
-use super::record::{Credentials, Record, SignedHistory};
-use crate::consensus::peer::{Disk, HistoryStart, are_different};
+use super::record::{Credentials, Record, SignedHistory, SignedLoss};
+use crate::consensus::peer::{Disk, HistoryStart, Vouch, are_different};
 use crate::halt::{Halt, Stopped};
 use crate::host::LogDisk;
 use crate::payloads::CommitMark;
@@ -273,6 +273,30 @@ impl Roster {
         Ok(())
     }
 
+    /// Keeps a `vouch` that accepts a loss. The caller has checked the signature.
+    ///
+    /// Whichever replica leads next must close the market. So the vouch is saved, and passed on in the crash
+    /// vector, before the term that it begins: no replica can learn of that term without it.
+    pub fn note_loss(&self, vouch: &Signed<Vouch>) -> io::Result<()> {
+        self.keep_loss(SignedLoss::new(vouch))
+    }
+
+    /// The last epoch that the operator knew of when it last accepted a loss.
+    pub fn loss_after(&self) -> Option<u64> {
+        Some(self.known.borrow().record.loss?.known_epoch)
+    }
+
+    fn keep_loss(&self, loss: SignedLoss) -> io::Result<()> {
+        let keeping = self.update(|Known { record, .. }| {
+            let is_news = record.loss.is_none_or(|it| it.known_epoch < loss.known_epoch);
+            if is_news {
+                record.loss = Some(loss);
+            }
+            is_news
+        });
+        keeping.map(drop)
+    }
+
     /// Waits until all that is known now would survive a power cut.
     pub async fn flush(&self) -> io::Result<()> {
         let version = self.known.borrow().version;
@@ -290,6 +314,12 @@ impl Roster {
         self.handle_history(vector.sender, shown.clone())?;
         if are_different(self.disk().history, vector.history.map(|it| it.start)) {
             return Ok(());
+        }
+        if let Some(loss) = vector.loss.filter(|it| Some(it.known_epoch) > self.loss_after()) {
+            if !loss.is_valid(&self.config.genesis) {
+                return Err(forged());
+            }
+            self.keep_loss(loss)?;
         }
         self.merge_list(&vector.latest, |record| Some(&record.latest), |it| &mut it.latest)?;
         shown.map_or(Ok(()), |shown| self.merge_joined(&shown))

@@ -1,5 +1,7 @@
 //! Too few peers answer for a replica to check its disk, and the operator vouches for it.
 
+use tollgate_protocol::{Charter, Decision, Reply};
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -284,4 +286,103 @@ async fn nobody_can_vouch_for_disks_that_a_salvage_gave_up() {
         let refusal = hosts.operator().vouch(hosts[three[0]].id, accepts_loss).await.unwrap_err();
         assert!(refusal.to_string().contains("before your last restore or salvage"), "{refusal}");
     }
+}
+
+/// The operator accepts a loss for the first of three that answer, and no election follows yet.
+async fn vouched_with_a_loss() -> (Hosts, [usize; 5]) {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    // The leader is among the missing, and so has the longest log.
+    all.reverse();
+    all.iter().for_each(|&process| hosts.connect(&[process]));
+    for process in &mut all[..3] {
+        *process = hosts.restart(*process).await;
+    }
+    hosts.connect(&all[..3]);
+    sleep(A_WHILE).await;
+    hosts.vouch(all[0], true).await.unwrap();
+    (hosts, all)
+}
+
+async fn assert_closed(hosts: &Hosts, group: &[usize]) {
+    assert!(hosts.issue(group, 5000).await);
+    hosts.assert_balance(group, 5000).await;
+    for &process in group {
+        assert!(charter(hosts, process).await.is_closed, "the market is open");
+    }
+}
+
+async fn charter(hosts: &Hosts, process: usize) -> Charter {
+    match hosts[process].replica.query(Query::Charter).await {
+        Ok(Reply::Charter(charter)) => charter,
+        _ => panic!("process {process} withholds the charter"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_closes_the_market_though_every_replica_restarts_before_the_election() {
+    let (mut hosts, mut all) = vouched_with_a_loss().await;
+    for process in &mut all {
+        *process = hosts.restart(*process).await;
+    }
+    hosts.connect(&all);
+    assert_closed(&hosts, &all).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_closes_the_market_though_a_replica_that_was_missing_wins_the_election() {
+    let (hosts, [vouched, _, _, d, e]) = vouched_with_a_loss().await;
+    let group = [vouched, d, e];
+    hosts.connect(&group);
+    // It answers calls, and can make none.
+    hosts.hide(vouched, d);
+    hosts.hide(vouched, e);
+    assert!(hosts.issue(&[d, e], 200).await);
+    assert!(!hosts.leads(vouched));
+    hosts.connect(&group);
+    assert_closed(&hosts, &group).await;
+}
+
+async fn reopened_after_a_loss() -> (Hosts, [usize; 5]) {
+    let (hosts, all) = vouched_with_a_loss().await;
+    hosts.connect(&all);
+    assert_closed(&hosts, &all).await;
+    let epoch = charter(&hosts, all[0]).await.epoch;
+    let client = hosts.client(&Switch::default(), &all);
+    client.party(identity(0)).decide(Decision::Reopen { epoch }).await.unwrap();
+    sleep(SECOND).await;
+    (hosts, all)
+}
+
+/// A new leader's state may be from before the history began, until it has applied its log again.
+#[tokio::test(start_paused = true)]
+async fn a_market_that_was_reopened_after_a_loss_stays_open_through_a_true_vouch() {
+    let (mut hosts, mut all) = reopened_after_a_loss().await;
+    let epoch = charter(&hosts, all[0]).await.epoch;
+    all.iter().for_each(|&process| hosts.connect(&[process]));
+    let three = &mut all[..3];
+    for process in &mut *three {
+        *process = hosts.restart(*process).await;
+    }
+    hosts.connect(three);
+    sleep(A_WHILE).await;
+    for &process in &*three {
+        hosts.operator().vouch(hosts[process].id, false).await.unwrap();
+    }
+    assert!(hosts.issue(three, 6000).await);
+    hosts.assert_balance(three, 6000).await;
+    assert!(hosts.epoch(three[0]) > epoch);
+    assert!(!charter(&hosts, three[0]).await.is_closed, "the market has closed again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_loss_closes_the_market_though_the_operators_record_lacks_the_first() {
+    let (mut hosts, mut all) = reopened_after_a_loss().await;
+    let first = charter(&hosts, all[0]).await.epoch;
+    all.iter().for_each(|&process| hosts.connect(&[process]));
+    all[0] = hosts.restart(all[0]).await;
+    hosts.connect(&all[..3]);
+    sleep(A_WHILE).await;
+    assert!(hosts.record.lock().epoch < first);
+    hosts.operator().vouch(hosts[all[0]].id, true).await.unwrap();
+    assert_closed(&hosts, &all[..3]).await;
 }
