@@ -21,7 +21,7 @@ use crate::proto::request::Kind;
 
 /// Room for the longest part of a snapshot, and for the calls beside it.
 const ALLOWANCE_BYTES: usize = 288 << 20;
-/// Each connection may hold two windows of unread frames. A sound peer has four, and its last ones may linger.
+/// Each connection may hold a window of unread frames. A sound peer has four, and its last ones may linger.
 const CONNECTIONS: usize = 12;
 /// A call's task and buffers, and a response that is not read.
 const CALL_BYTES: usize = 256 << 10;

@@ -14,9 +14,11 @@ use crate::ReplicaId;
 /// A peer that has not answered a ping in this long is hung up on, which fails all its calls.
 pub const PING: Duration = Duration::from_secs(1);
 pub const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// What a peer may have in transit on a call that it makes: 28 MB a second at a round trip of 150 ms.
-/// That is many times what the log needs, and each replica pushes only its own share of the payloads.
-pub const WINDOW_BYTES: u32 = 4 << 20;
+/// What a peer may have in transit on one connection, and so leave unread here.
+pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// The same for one call. HTTP/2 renews a window only once a third of it is used, so this is good for 32 MB a
+/// second at a round trip of 150 ms. With two replicas lost, a follower pushes half of all payloads on one call.
+pub const WINDOW_BYTES: u32 = 7 << 20;
 /// The same for responses. It costs no memory on a short link, where a replica asks for less at a time.
 const RESPONSE_WINDOW_BYTES: u32 = 32 << 20;
 /// Large enough for an entry to travel in one HTTP/2 frame, instead of six.
