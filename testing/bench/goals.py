@@ -87,6 +87,7 @@ GOALS = {
     "leader-lost-4000": Goal("leader-lost-4000", MADE_UP),
     "wiped-4000": Goal("wiped-4000", "--checked-share 0.001 --retention 60s"),
     "far-4000": Goal("far-4000", f"{MADE_UP} --round-trip 150ms"),
+    "far-cut": Goal("far-cut", f"{MADE_UP} --round-trip 150ms"),
     "far-latch": Goal("far-latch", f"{MADE_UP} --round-trip 165ms --judge-cores 5"),
 }
 

@@ -24,6 +24,7 @@ FLAGS = {
     "burst-4000": MADE_UP,
     "calm": ["--round-trip", "80ms"],
     "far-4000": [*MADE_UP, "--round-trip", "150ms"],
+    "far-cut": [*MADE_UP, "--round-trip", "150ms"],
     "far-latch": [*MADE_UP, "--round-trip", "165ms", "--judge-cores", "5"],
     "flood-transfer": ONE_CORE,
     "flood-transfers": ONE_CORE,
