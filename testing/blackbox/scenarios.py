@@ -3,7 +3,6 @@ and some watcher is at work for about a third of every window or more. So the ch
 import contextlib
 import random
 import shutil
-import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from time import sleep
@@ -145,7 +144,7 @@ class Stage:
 
     def pad_log(self):
         """Bonded keys put some 600 KB a second in the log. Setting the result ends that."""
-        over, junk = threading.Event(), struct.pack("<BQII3000x", 4, 1 << 60, 0, 3000)
+        over, junk = threading.Event(), wire.act("prove", 1 << 60, 0, 3000)
 
         def pad(signer):
             judge, batch = Judge(self.m), signer.batch(self.pest.cluster, [wire.act("stake", 100_001), *[junk] * 10])

@@ -449,7 +449,9 @@ def act(kind, *values):
     if kind == "pick":
         no, _round, segment, assertion, cuts = values
         return struct.pack("<BQIBBI", 2, no, assertion, segment, 0, cuts) + b"\x09" * 16 * cuts
-    layout = {"challenge": (1, "QB"), "prove": (4, "QI79xI64x"), "stake": (6, "Q"), "declare": (12, "QI")}[kind]
+    if kind == "prove":  # A proof of so many zeros, whose statement says that it is bad.
+        return struct.pack("<BQI79xI", 4, *values) + bytes(values[2])
+    layout = {"challenge": (1, "QB"), "stake": (6, "Q"), "declare": (12, "QI")}[kind]
     return struct.pack("<B" + layout[1], layout[0], *values)
 
 
