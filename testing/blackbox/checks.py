@@ -159,7 +159,7 @@ class Record:
         if purchase["key"] or not purchase["body"].get("stream"):
             return []
         return [a for a in self.attempts[claim["n"]] if a["outcome"] == "hung-up" and a["sent"] < claim["back"]
-                and (a["ids"] == [claim["id"]] or not a["ids"] and a["arrived"] != "nothing" and end and self.may_have_crossed(a, end))]
+                and ((a["ids"] or a.get("unread_ids")) == [claim["id"]] or not a["ids"] and a["arrived"] != "nothing" and end and self.may_have_crossed(a, end))]
 
     def is_ended_early(self, claim):
         """Whether its limit is lower than the request's, where the manual allows that."""

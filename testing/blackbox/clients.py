@@ -136,6 +136,13 @@ def hang_up(sock: socket.socket | None, response: http.client.HTTPResponse | Non
     return "part" if response or rest else "nothing"
 
 
+def unread_ids(sock: socket.socket) -> list[str]:
+    """The answers whose chunks wait in the kernel. They are left there, so the close is still a reset."""
+    with contextlib.suppress(OSError):
+        return sorted({id.decode() for id in re.findall(rb'data: \{"id":"([0-9a-f]{64})"', sock.recv(1 << 16, socket.MSG_PEEK))})
+    return []
+
+
 SIDES = {1: "server", 2: "challenger"}
 
 
@@ -328,10 +335,11 @@ class Clients:
             pass
         finally:
             arrived = hang_up(connection.sock, response, bool(parts)) if outcome == "hung-up" else None
+            unread = unread_ids(connection.sock) if arrived == "unread" and connection.sock else []
             response and response.close()
             connection.close()
         got = {"n": purchase["n"], "gateway": gateway.name, "sent": sent, "back": now(), "outcome": outcome, "status": status, "arrived": arrived,
-               "tag": headers.get("x-attempt"), **read_completion(parts)}
+               "unread_ids": unread, "tag": headers.get("x-attempt"), **read_completion(parts)}
         return self.record(purchase, got) if is_recorded else got
 
     def record(self, purchase, got):

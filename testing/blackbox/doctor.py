@@ -220,7 +220,7 @@ for name in "right-stands", "wrong-falls":
 def _(r, events):
     claim = ended_early(r)
     for a in r.closed_streams(claim):
-        a.update(ids=[], text="", sent=a["sent"] - 5, back=a["sent"] - 4)
+        a.update(ids=[], unread_ids=[], text="", sent=a["sent"] - 5, back=a["sent"] - 4)
 
 
 @spoils("pays-once", "a retry after an early end pays for two more answers")
