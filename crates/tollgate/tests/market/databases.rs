@@ -41,7 +41,8 @@ fn gateways_with_one_database_share_a_limit_their_retries_and_their_lists() {
     let price = earlier["receipt"]["price"].as_u64().unwrap();
     local.kill("gateway");
     local.restart("gateway", &["--database", &server.url()]);
-    let second = Ports::starting_at(0).unwrap().take().unwrap().to_string();
+    let mut ports = Ports::starting_at(0).unwrap();
+    let second = ports.take().unwrap().to_string();
     let _second = ByHand::start(&mut local, &second, &["--database", &server.url()]);
     assert_eq!(buy(&second, "sk-capped", "earlier").1["choices"], earlier["choices"]);
 
