@@ -340,6 +340,8 @@ fn a_restarted_server_defends_its_answers_though_its_data_directory_hangs() {
     for file in [format!("relocations/{cluster:.16}/replica-0-1.toml"), format!("outbox/{id}")] {
         let pipe = data.join(file);
         std::fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+        // A claim that was slow is in the outbox until just after its receipt has gone out.
+        _ = std::fs::remove_file(&pipe);
         assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
     }
     let game = challenger.challenge(&id);
