@@ -20,6 +20,9 @@ pub fn status(local: &Local, node: &str) -> Option<Value> {
 
 /// Waits until `mirror` has verified all that the judge has done so far, and has found nothing wrong.
 pub fn catch_up(local: &Local, mirror: &str) -> Value {
+    // A follower may lag. It denies an answer only once it has applied all that has been acknowledged.
+    let unknown = format!("{}/v1/answers/{}", local.node("judge-4").http, "0".repeat(64));
+    eventually("a replica has caught up", || get(&unknown).filter(|(status, _)| *status == 404));
     let applied = eventually("a replica answers", || status(local, "judge-4")?["applied"].as_u64());
     eventually("the mirror has caught up", || {
         let status = status(local, mirror)?;
