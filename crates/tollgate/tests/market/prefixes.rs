@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 
-use crate::local::{Local, agent};
+use crate::local::{Local, agent, eventually};
+use crate::monitoring::level;
 
 fn count(value: &Value) -> u64 {
     value.as_u64().unwrap_or_else(|| panic!("{value} is no count"))
@@ -34,6 +35,8 @@ fn converse(local: &Local, task: &str, extra: &Value) -> Vec<Value> {
 fn twelve_turns_on_four_servers_keep_to_one_and_cost_under_a_third() {
     let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "--servers 4 --watchers 1");
+    // The gateway is ready once one server answers, and a later one would take its conversations over.
+    eventually("all four answer", || (level(&local, "gateway", "servers") == 4.0).then_some(()));
     let pricing = local.api("models/tiny", None)["pricing"].take();
     let [prompt_price, output_price, cached_price] = ["prompt", "completion", "input_cache_read"]
         .map(|name| pricing[name].as_str().unwrap().parse::<f64>().unwrap());
