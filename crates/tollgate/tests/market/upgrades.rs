@@ -127,8 +127,8 @@ fn goes_on(fixture: &Fixture, release: &str) {
     let [id, body] = ["id", "body"].map(|it| fixture.facts["unclaimed"][it].as_str().unwrap());
     let events = complete(&local, body, None);
     assert!(!events.contains(id) && events.contains("[DONE]"), "{events}");
-    let first: Value =
-        serde_json::from_str(&events.lines().next().unwrap()["data: ".len()..]).unwrap();
+    let first = events.lines().find_map(|line| line.strip_prefix("data: ")).unwrap();
+    let first: Value = serde_json::from_str(first).unwrap();
     let prices =
         [id, first["id"].as_str().unwrap()].map(|it| local.settled(it)["price"].as_u64().unwrap());
     let mut spent: u64 = prices.iter().sum();
