@@ -1,7 +1,6 @@
 //! A PostgreSQL server for one test.
 
 use std::io::Write;
-use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65534;
@@ -18,6 +18,8 @@ pub struct PostgresServer {
     programs: PathBuf,
     pub home: TempDir,
     pub port: u16,
+    /// Bound and never listening. PostgreSQL can bind beside it, and the kernel gives the port to nobody else.
+    _reservation: TcpSocket,
     process: Option<Child>,
 }
 
@@ -37,8 +39,11 @@ impl PostgresServer {
         if rustix::process::geteuid().is_root() {
             chown(&home, Some(NOBODY), Some(NOBODY)).unwrap();
         }
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        let mut server = Self { programs, home, port, process: None };
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let port = socket.local_addr().unwrap().port();
+        let mut server = Self { programs, home, port, _reservation: socket, process: None };
         let made = server
             .command("initdb -D data -U tollgate -A trust -E UTF8 --locale C --no-sync")
             .output()
