@@ -276,11 +276,17 @@ fn due_purge(disk: &dyn LogDisk, retention_bytes: u64) -> Option<Purge> {
 async fn raft_learns_of_a_checkpoint_that_is_made_while_it_is_noting_the_one_before() {
     let directory = tempfile::tempdir().unwrap();
     let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
-    let leader = judge.replica(judge.ready().await).unwrap();
-    let held = super::applier::BUILDS.write().await;
-    leader.raft.trigger().snapshot().await.unwrap();
-    let checkpoint = Commands::new(encode(&Command::Checkpoint).into());
-    let checkpoint = leader.raft.client_write(checkpoint).await.unwrap().log_id;
+    // The lead may move meanwhile.
+    let (leader, held, checkpoint) = loop {
+        let leader = judge.replica(judge.ready().await).unwrap();
+        let held = super::applier::BUILDS.write().await;
+        leader.raft.trigger().snapshot().await.unwrap();
+        let checkpoint = Commands::new(encode(&Command::Checkpoint).into());
+        match leader.raft.client_write(checkpoint).await {
+            Ok(written) => break (leader, held, written.log_id),
+            Err(error) => assert!(error.api_error().is_some(), "{error}"),
+        }
+    };
     // The anchor moves only after peers have compared the checkpoint, so Raft has been asked about it by then.
     leader.machine.anchoring().wait_for(|it| it.index() >= checkpoint.index).await.unwrap();
     drop(held);
