@@ -242,7 +242,9 @@ async fn nothing_of_another_cluster_is_accepted() {
 async fn http_tells_of_answers_and_refuses_to_guess_without_a_quorum() {
     let mut bench = Bench::new().await;
     let (receipt, watcher) = (bench.sell(0).await, bench.test_market.party(&bench.client, 2).await);
-    watcher.transact(Transaction::challenge(receipt.answer)).await.unwrap();
+    // On a busy machine the client sends it twice, and may hear only of the second.
+    let outcome = watcher.transact(Transaction::challenge(receipt.answer)).await;
+    assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
     let path = format!("/v1/answers/{}", receipt.id);
     let answer: Value = serde_json::from_str(&bench.get(0, &path).await.1).unwrap();
     assert_eq!(
@@ -377,9 +379,8 @@ async fn only_the_operators_key_exports_the_state() {
 async fn a_key_file_reads_no_prompt_in_the_name_of_an_admitted_reader() {
     let bench = Bench::opened_by(TestMarket::open_in_private).await;
     let (cluster, reader) = (bench.judge.cluster(), tollgate_wire::new_identity());
-    let admission = tollgate_protocol::Admission { version: 1, is_admitted: true };
     let operator = Client::connect(cluster).party(bench.judge.operator().clone());
-    operator.transact(Transaction::Admit { to: reader.key(), admission }).await.unwrap();
+    operator.admit(reader.key(), true).await.unwrap();
     bench.sell(0).await;
     let reads_with = async |key: Option<TicketKey>| loop {
         let query = Query::Transcripts(Scope::Only(vec![AnswerNo(0)]));

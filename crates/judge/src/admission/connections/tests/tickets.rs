@@ -108,8 +108,7 @@ async fn a_key_loses_its_place_as_a_party_as_soon_as_the_least_stake_is_raised_a
     let terms =
         Economics { min_stake: Economics::default().min_stake.times(2), ..Economics::default() };
     let client = Client::connect(bench.judge.cluster());
-    let amend = Transaction::Amend { version: 1, terms: terms.into() };
-    client.party(bench.judge.operator().clone()).transact(amend).await.unwrap();
+    client.party(bench.judge.operator().clone()).amend(|_| terms).await.unwrap();
     bench.judge.ready().await;
     assert!(!bench.ports.iter().any(|port| is_bonded(&port.replica, &party)));
 }
