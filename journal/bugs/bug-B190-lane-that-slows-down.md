@@ -34,4 +34,4 @@ A run is *overdue* once over half of its time is gone, and a smaller part of its
 
 **What it cannot do.** A small batch of a large model is bound by memory, so its step is no quicker with fewer runs. The runs that stay may then still be late. They were late before too.
 
-**Tests.** A test of a lane with time left for half of its work was expected to fail, with 11,985 of 12,000 tokens made before a run was finished. It then passed unchanged. But it set its deadline by a first, timed run, and failed on a host whose speed changed between the two. Server `a_lane_whose_runs_are_all_late_finishes_one_of_them_first` has the same bound, and a deadline that needs no timing. `a_lane_hands_back_only_overdue_runs_that_it_has_no_speed_for` holds the choice. The simulator has no lanes, so it has no scenario.
+**Tests.** A test of a lane with time left for half of its work was expected to fail, with 11,985 of 12,000 tokens made before a run was finished. It then passed unchanged. But it set its deadline by a first, timed run, and failed on a host whose speed changed between the two. Server `a_lane_whose_runs_are_all_late_finishes_one_of_them_first` has the same bound, and a deadline that needs no timing. It shows less: a lane that handed runs back only once they had expired would pass it. Only the unit test of the choice covers a lane with some time left. `a_lane_hands_back_only_overdue_runs_that_it_has_no_speed_for` holds the choice. The simulator has no lanes, so it has no scenario.
