@@ -282,9 +282,14 @@ impl Machine {
         Ok(chain.into_milestones())
     }
 
-    /// Whether a checkpoint could be made now without holding up the rules.
+    /// Whether a checkpoint could be saved now without holding up the rules.
     pub fn is_calm(&self) -> bool {
         self.schedule.lock().is_calm()
+    }
+
+    /// Whether the last entry left a checkpoint under way. Another would stop the log until that is written.
+    pub fn is_checkpointing(&self) -> bool {
+        self.schedule.lock().is_under_way()
     }
 
     /// The host's wall clock, if it has one.

@@ -78,6 +78,8 @@ pub struct Schedule {
     peak_at: LogTime,
     /// While a checkpoint is being saved, how much of it the last entry left.
     left_bytes: Option<usize>,
+    /// Whether the last entry left a checkpoint on its way to the disk.
+    is_writing: bool,
     room_bytes: usize,
 }
 
@@ -91,6 +93,7 @@ impl Schedule {
             peak_bytes: 0,
             peak_at: LogTime(0),
             left_bytes: None,
+            is_writing: false,
             room_bytes: *ROOM_BYTES.end(),
         }
     }
@@ -100,6 +103,7 @@ impl Schedule {
     pub fn handle_entry(&mut self, entry: Applied, memory: Memory) -> Option<usize> {
         self.log_bytes += entry.bytes + ENTRY_OVERHEAD_BYTES;
         self.replay += entry.time;
+        self.is_writing = memory.frozen_bytes > 0;
         if entry.now.since(self.peak_at) > AFTERMATH_MS {
             self.peak_bytes = 0;
         }
@@ -145,7 +149,13 @@ impl Schedule {
         self.peak_bytes < USUAL_BYTES / 2
     }
 
+    /// Whether a checkpoint is being saved or written.
+    pub fn is_under_way(&self) -> bool {
+        self.left_bytes.is_some() || self.is_writing
+    }
+
     pub fn handle_checkpoint(&mut self) {
+        self.is_writing = true;
         (self.log_bytes, self.replay) = (0, Duration::ZERO);
         (self.peak_bytes, self.left_bytes) = (0, None);
     }
@@ -244,6 +254,20 @@ mod tests {
         let writing = |fresh_bytes| Memory { frozen_bytes: MIB, ..rows(fresh_bytes) };
         assert_eq!(schedule().handle_entry(entry(0), writing(ROOM / 3 * 2 - 2 * MIB)), None);
         assert_eq!(schedule().handle_entry(entry(0), writing(ROOM / 3 * 2)), Some(0));
+    }
+
+    #[test]
+    fn a_checkpoint_is_under_way_from_when_it_falls_due_until_it_is_on_the_disk() {
+        let mut schedule = schedule();
+        assert!(!schedule.is_under_way());
+        assert_ne!(schedule.handle_entry(entry(USUAL_BYTES), disputes(0)), None);
+        assert!(schedule.is_under_way());
+        schedule.handle_checkpoint();
+        assert!(schedule.is_calm() && schedule.is_under_way());
+        schedule.handle_entry(entry(0), Memory { frozen_bytes: MIB, ..rows(0) });
+        assert!(schedule.is_under_way());
+        schedule.handle_entry(entry(0), rows(0));
+        assert!(!schedule.is_under_way());
     }
 
     #[test]

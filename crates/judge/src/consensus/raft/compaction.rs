@@ -210,13 +210,16 @@ impl Transfers {
 
 /// Has every replica make a checkpoint at one entry, often enough to keep the anchor within the
 /// retention. Such a one is saved all at once, so a storm puts it off for as long as that allows.
+/// So does this replica's own checkpoint: a storm brings every replica to one at about the same time,
+/// and they would all apply nothing until they had written it.
 pub async fn order_checkpoints(raft: Raft, machine: Arc<Machine>, retention_bytes: u64) {
     // The last eighth is for the entries that come while replicas compare the checkpoint.
     let most_bytes = retention_bytes / 8 * 7;
     let mut progress = machine.progress();
     while progress.changed().await.is_ok() {
         let bytes = machine.unanchored_bytes();
-        if bytes >= most_bytes || (bytes >= ANCHOR_BYTES && machine.is_calm()) {
+        let is_cheap = machine.is_calm() && !machine.is_checkpointing();
+        if bytes >= most_bytes || (bytes >= ANCHOR_BYTES && is_cheap) {
             // A follower's Raft refuses it.
             let _ = raft.client_write(Commands::new(encode(&Command::Checkpoint).into())).await;
             sleep(ANCHOR_PAUSE).await;
