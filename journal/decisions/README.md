@@ -91,6 +91,7 @@ Each entry begins by saying whether it is current. A description here is of the 
 | [storm-pipeline](storm-pipeline.md) | A wider pipeline, why receipts queued in a storm, and why the rules now bind |
 | [rules-thread](rules-thread.md) | Summed bonds, direct pages and fewer steps: what each saves a storm, and why the rest is flat |
 | [duels](duels.md) | A short form for a dispute between two players, and touched memory: half of the rules' thread in a storm |
+| [checkpoint-after-a-storm](checkpoint-after-a-storm.md) | Two checkpoints in a row stopped the log for 0.1 s of a storm |
 | [sets-of-answers](sets-of-answers.md) | One game for all of a server's lies: six times as quick, and why it is rejected |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
