@@ -362,6 +362,8 @@ async fn a_market_that_was_reopened_after_a_loss_stays_open_through_a_true_vouch
     let three = &mut all[..3];
     for process in &mut *three {
         *process = hosts.restart(*process).await;
+        // A leader then has time to propose before its first entry is committed.
+        *hosts[*process].log.flush_time.lock() = Duration::from_millis(20);
     }
     hosts.connect(three);
     sleep(A_WHILE).await;
