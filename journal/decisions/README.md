@@ -112,6 +112,7 @@ Each entry begins by saying whether it is current. A description here is of the 
 | [bundles](bundles.md) | A beat's batches are checked, sent and answered together, and why entries then cost the most |
 | [cost-of-a-claim](cost-of-a-claim.md) | The profile of a claim, and eight signatures side by side |
 | [beat](beat.md) | A purchase hop by hop, and why all five replicas begin their beats together |
+| [two-followers-carry-all](two-followers-carry-all.md) | Why a lost region held the rate down, and why the window on one site stays narrow |
 | [payload-check](payload-check.md) | What a payload costs from the wire to the disk, and what stands in the way |
 | [shared-acks](shared-acks.md) | A trip less between regions: built, and kept as a patch |
 | [signatures-in-lanes](signatures-in-lanes.md) | A sum in each lane, on AVX2 too, and why every replica still accepts the same signatures |

@@ -96,4 +96,4 @@ These are of the first beat, from the kernel's counters on the same machine, in 
 - **At 2,300 the cost is still wake-ups.** A follower's threads are switched in 8,400 times a second, and the kernel's switching and waking has 16% of all replicas' samples.
 - **At the limit a claim costs about 200 us, and the goal allows 160.** With AVX2 the signatures' arithmetic has a fifth of the samples, BLAKE3 has 11% and copying 7%.
   No other symbol has over 2%, but the kernel's switching. So no one change is left that would do it, while every replica checks everything.
-- **The narrow window may cost a sixth of the limit.** The last two columns differ in the trace, and in the rate that was offered too, so that is not shown. It may buy pace: log time kept 0.97 with it, and 0.88 without. Time it first.
+- **The narrow window may cost a sixth of the limit.** The last two columns differ in the trace, and in the rate that was offered too, so that is not shown. It may buy pace: log time kept 0.97 with it, and 0.88 without. [Timed by turns](two-followers-carry-all.md#the-window-on-one-site-did-not-lower-the-limit), it costs about a twentieth.

@@ -71,7 +71,7 @@ Replicas that go back to images begin no epoch, and a false `vouch` with no `--a
 
 - rules `a_new_history_stands_still_and_takes_only_the_operators_acts_until_it_is_reopened` and `nothing_that_was_signed_in_an_earlier_history_is_taken_in_a_new_one`.
 - judge `a_reader_whose_removal_is_undone_neither_reads_nor_challenges_nor_is_drawn_meanwhile`, which was B263's expected failure.
-- judge `a_loss_closes_the_market_though_every_replica_restarts_before_the_election` and `a_loss_closes_the_market_though_a_replica_that_was_missing_wins_the_election`, which both failed while the vouch was kept in memory.
+- judge `a_loss_closes_the_market_though_every_replica_restarts_before_the_election` and `a_loss_closes_the_market_though_a_replica_that_was_missing_wins_the_election`, which both failed while the vouch was kept in memory. The two tests after them fail without the leader's wait, and without the operator's look at the epochs.
 - tollgate `a_restored_market_stays_closed_until_the_operator_has_seen_who_would_read_and_issue` and `a_market_that_serves_again_with_no_last_vouch_is_closed_to_the_reader_that_it_admits`, which were B142's and B290's.
 - The simulator's operator reopens each history after up to a second, in which nothing may move. It then sends every redemption of the lost history again, as a dishonest replica could.
 

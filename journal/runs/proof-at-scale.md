@@ -35,7 +35,7 @@ With the rig mended, each of these kept a history, and it held. One run each, on
 
 **The storm's receipts were slower once the default arity became 250.** By turns, their p99 was 68 and 66 ms at 64, and 129 and 126 at 250. The verdicts' p99 was 1.14 and 1.04 s against 1.02 and 0.99. It looks like one stall of 100 ms. The guess was a checkpoint, which the wider dissections bring forward into the storm. It was [two in a row](../decisions/checkpoint-after-a-storm.md), and is fixed.
 
-**The limit has fallen too,** from 8,853 claims a second at `b69dcee2` to 7,885, in one run each. The least pace there rose from 0.40 to 0.75. The suspect is the [beat](../decisions/beat.md)'s narrower window.
+**The limit has fallen too,** from 8,853 claims a second at `b69dcee2` to 7,885, in one run each. The least pace there rose from 0.40 to 0.75. The suspect was the [beat](../decisions/beat.md)'s narrower window, but [runs by turns](../decisions/two-followers-carry-all.md#the-window-on-one-site-did-not-lower-the-limit) differ by as much with no change.
 
 ## An hour
 
