@@ -104,3 +104,7 @@ Virtual EPYC machines with no AVX-512, whose traffic goes through tunnels on the
 - The same load began with 4 s in which log time stood still, and took 30 s to catch up.
 
 **A first run of the power cut was set up wrongly.** `operator init` gives a horizon of twice the window, and the driver's own judges have none. The busiest servers' claims were then put off, only 600 a second were taken, and the run ended at a refusal. Give such a cluster `--horizon 1000days`.
+
+## The next question for separate machines
+
+Three replicas of two cores took 1,500 purchases a second in the storm, and then 1,000. Is it their processor time that binds, so that four cores each hold the target? And do the purchases wait for the gateways' reads?
