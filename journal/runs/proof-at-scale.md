@@ -80,7 +80,7 @@ The fleet's load, at 50 ms for an answer of `micro`:
 
 So `real-fleet` cannot hold unchanged on these machines, whatever the judge does. Most of an answer's cost is hashing and sampling 66,560 logits for each output token. The run changes `server_zipf`, which the judge hardly sees, and ends 60 s after the storm.
 
-**The fleet has not been run.** The other two questions have.
+That sizing was [too small by half](#the-fleet).
 
 ## Seven machines, at `c24a59b0`
 
@@ -105,6 +105,70 @@ Virtual EPYC machines with no AVX-512, whose traffic goes through tunnels on the
 
 **A first run of the power cut was set up wrongly.** `operator init` gives a horizon of twice the window, and the driver's own judges have none. The busiest servers' claims were then put off, only 600 a second were taken, and the run ended at a refusal. Give such a cluster `--horizon 1000days`.
 
-## The next question for separate machines
+## The fleet
 
-Three replicas of two cores took 1,500 purchases a second in the storm, and then 1,000. Is it their processor time that binds, so that four cores each hold the target? And do the purchases wait for the gateways' reads?
+Virtual EPYC machines of eight cores with no AVX-512, at least 2 ms apart, whose traffic goes through tunnels on their own cores. Their hosts are shared, and took up to half of a machine's time. Replicas were pinned, and their memory was measured, not capped.
+The build is the shipped one, with `--shipped --checked-share 0.01`, a retention of 10 s and no horizon. The workload is `real-fleet` on a fresh seed, but shorter, and with a flatter `server_zipf`.
+
+Replicas were killed with SIGKILL, and stayed dead. A program on each one's machine did that to the leader 0.7 s after it saw the storm's games open, and to a follower 3 s later.
+**No gateway's host was lost,** since the rig's users live on it and know no other gateway.
+
+### A first run that was too small, at `5c40275c`
+
+It had the 96 machines that are sized above. It served 1,500 of 2,300 purchases a second, and was stopped at about 85 s, before its storm.
+
+**The guess of 50 ms for an answer was wrong.** Here a sale costs a small server about 110 ms, and a check about 80 ms. So the small servers' machines were full, and the busiest server's would have been.
+The later runs have `server_zipf` 0.7, 44 machines for the small servers, 67 for the watchers and 12 gateways.
+
+### Two cores and four, at `5c40275c`
+
+The first of these runs left a question: is it the replicas' processor time that binds once two are lost, and do purchases wait for the gateways' reads? The second answers it.
+
+| | Two cores for a replica | Four cores |
+|---|---|---|
+| Machines | 141 | 149, with the quickest given to the judge and the servers |
+| Load, and when the challenges fell due | 160 s; 120 s | 160 s; 110 s |
+| **Before the storm's lies were sold** | | |
+| Purchases a second; the pace of log time | 2,285; 1.00 | 2,300; 1.00 |
+| Receipt p50 and p99, ms | 54; **286** | 29; **83** |
+| A follower's cores; the leader's | 1.3 to 1.4; 1.15 | 1.7 to 1.8; 1.46 |
+| **In the storm** | | |
+| Killed, with 180,000 games open | The leader, and by a fault of the script its successor 0.4 s later | The leader, and 3 s later a follower |
+| Purchases a second | 1,460 for 30 s | 1,940 for 14 s |
+| Lies overturned; wrong verdicts and honest forfeits | All 8,000; none | All 8,000; none |
+| Verdict p50 and p99, s | 15.3; 67.2 | 3.0; 12.1 |
+| Games opened, of 400,000 | 226,064 | 205,467 |
+| Longest outage, s | 1.09 | 0.69 |
+| Longest freeze of log time, s, of 5; its least pace | **7.6; 0.12** | **6.5; 0.31** |
+| **Afterwards, on three replicas** | | |
+| Purchases a second; the pace of log time | **1,055,** with 28,000 overdue; 0.94 | 2,291; 0.99 |
+| Receipt p50 and p99, ms | 79; 376 | 46; 129 |
+| A follower's cores | 1.5 | 2.1 |
+| **The whole run** | | |
+| Acknowledged, and all found again | 350,546 | 350,178 |
+| History | Held | Held |
+| Largest replica, MiB | 852 | 881 |
+
+Both runs failed by the driver's limit on a freeze, and by nothing else. The receipts of a span are read from the history, from a claim's first sending to its outcome. The watchers' machines were full from the first lie on, so only half the challenges were ready before their answers fell.
+
+**The rig flawed the first of them.** One machine lost 43% of its time to its host, and the storm's servers had five machines where they needed ten. So some lies were sold after their challenges fell due, which makes the verdicts' p99.
+The rig's watchers then asked after those lies up to 3,000 times a second, which no shipped watcher does. The fall to 1,055 a second came then, with the servers idle and the gateways' places full. It was not traced.
+
+### What binds
+
+**A dispute that stands still is sent to every watcher.** In the run on four cores, 6,000 lies fell within 6 s, and the rest took until 13.6 s. The history shows why.
+
+| Of the storm's 60,985 assertions | | Each was sent to | Events |
+|---|--:|--:|--:|
+| In disputes that [stayed private](../decisions/audiences.md) | 45,459 | 4 watchers, as a rule | 0.2 million |
+| In about 2,000 that became public | 15,526 | All 200, though about 26 had challenged | 3.1 million |
+
+The flood began as the follower died. By that timing, the disputes had stood still for a tenth of a window while their players looked for a replica. Each of the three replicas then sent up to 200 MB a second, and the threads that serve parties took a whole core.
+Log time stopped for `follower_lag`, and a gateway's read of a balance took 6 to 9 s where it had taken 30 ms. A slower feed should make more disputes stand still, so the flood may feed itself.
+
+The cure is to send a public dispute only to those who have challenged it, which would have spared seven events in eight. The feed knows only the insiders, so the rules would have to name every challenger, in the storm's hottest path. That was not built.
+
+**Three replicas need more than two cores each on these machines.** The leader takes next to no claims, so two followers serve all 4,200 parties. Each then used 2.1 cores, of which 0.8 served parties, and sent 100 MB a second, mostly the watchers' samples.
+A replica on two cores got no more than 1.7, presumably because the tunnels ran there too. `two-lost-4000` on one machine hides this: it has ten watchers, who sample 0.1%.
+
+**A guess that was wrong:** that a machine's receipts would carry over. `watchers-4000` has a p99 of 37 ms on one machine. Here the follower whose host took a third of its time had a median of 100 to 190 ms, and kept a sixth of the claims.
