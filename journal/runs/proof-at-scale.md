@@ -172,3 +172,7 @@ The cure is to send a public dispute only to those who have challenged it, which
 A replica on two cores got no more than 1.7, presumably because the tunnels ran there too. `two-lost-4000` on one machine hides this: it has ten watchers, who sample 0.1%.
 
 **A guess that was wrong:** that a machine's receipts would carry over. `watchers-4000` has a p99 of 37 ms on one machine. Here the follower whose host took a third of its time had a median of 100 to 190 ms, and kept a sixth of the claims.
+
+## The lost region again
+
+**The question.** Does the change in `a4d1506d` let three replicas keep 2,300 claims a second while a region is cut off? Only separate machines have TCP's own windows at 150 ms. The same seven answer it.
