@@ -156,7 +156,7 @@ The rig's watchers then asked after those lies up to 3,000 times a second, which
 
 ### What binds
 
-**A dispute that stands still is sent to every watcher.** In the run on four cores, 6,000 lies fell within 6 s, and the rest took until 13.6 s. The history shows why.
+**A dispute that stands still is sent to every watcher.** In the run on four cores, 5,700 lies fell within 6 s, and the rest took until 13.6 s. The history shows why.
 
 | Of the storm's 60,985 assertions | | Each was sent to | Events |
 |---|--:|--:|--:|
@@ -175,4 +175,22 @@ A replica on two cores got no more than 1.7, presumably because the tunnels ran 
 
 ## The lost region again
 
-**The question.** Does the change in `a4d1506d` let three replicas keep 2,300 claims a second while a region is cut off? Only separate machines have TCP's own windows at 150 ms. The same seven answer it.
+**The question.** Does a wider window of claims let three replicas keep 2,300 claims a second while a region is cut off? Only separate machines have TCP's own windows at 150 ms. Seven answer it, as before.
+
+The workload is `far-4000` with 90 s of load, and the leader's region was cut off for 20 s from 34 s into that. Each replica had two cores of eight, and its host took up to 24% of them. The builds are the shipped ones.
+Each column is one run, and the first was made last. The third raised the replicas' `net.ipv4.tcp_wmem` from 4 MiB to 16, since `ss` showed the second's pushes waiting for their send buffers.
+
+| | `5c40275c` | With the wider window | And with 16 MiB |
+|---|--:|--:|--:|
+| During the cut: claims a second; the pace of log time | 1,473; 0.59 | 2,088; 0.53 | 2,285; 0.63 |
+| In the 34 s after it | 2,213; 0.64 | 2,352; 0.63 | 2,309; 0.85 |
+| Claims waiting by then, where 1,200 are on their way in any case | 25,213 | 3,599 | 1,260 |
+| Receipt p50 and p99 over the run, s | 3.9; 51.5 | 0.65; 13.2 | 0.64; 10.9 |
+| Longest outage, s | 3.56 | 1.35 | 2.85 |
+| Longest freeze of log time, s, of 5 | **26.7** | **7.7** | **10.8** |
+| Largest replica, MiB | 760 | 755 | 777 |
+
+All 207,000 claims were found again in each, the histories held, and the five hashes agreed. Each failed by its freeze. In the first the driver fell behind too, and read no status for seconds, so part of that freeze is its own.
+
+**The rate now holds, and the clock does not.** Clients stay with the two followers that they moved to. Each of those pushed 15 to 18 MB a second to a peer, late pushes were fetched instead, and the leader paused for `slow_commits`.
+Log time also still stands for about 6 s when the load begins at once on idle links. That was not traced.
