@@ -42,7 +42,15 @@ The third and fourth rows ran side by side. Both all but stopped in the same 8 s
 
 ## What is left
 
-The rig's relays have no TCP window. Between real machines the next limit is Linux's largest send buffer, 4 MiB by default. [Proof at scale](../runs/proof-at-scale.md) has those runs: the rate now holds, but log time keeps about 0.55 of its pace, and 0.87 with a buffer of 16 MiB.
+The rig's relays have no TCP window. Between real machines the next limit is Linux's largest send buffer, 4 MiB by default. [Proof at scale](../runs/proof-at-scale.md) has one run of each setting. All three failed the limit of 5 s on a freeze of log time.
+
+| | Claims a second, and pace, during the cut | The same in the 34 s after it | The backlog then |
+|---|---|---|--:|
+| Before | 1,473; 0.59 | 2,213; 0.64 | 25,000 |
+| These windows | 2,088; 0.53 | 2,352; 0.63 | 3,600 |
+| With a send buffer of 16 MiB too | 2,285; 0.63 | 2,309; 0.85 | 1,260 |
+
+So the windows mend the rate, and not the clock.
 
 | Not built | What it should give |
 |---|---|
