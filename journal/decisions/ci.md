@@ -93,3 +93,33 @@ Two fault tests need 33 claims a second from 16 writers, who each wait for a rec
 So a fault test now counts as two of its group's threads, and the searches start when the groups with deadlines have ended. Idle priority had not made them free: they fill the other half of each core, and a host that shares out processor by machines charges them to the tests. That last is a guess. No test's limit changed.
 
 The first guess was the disk. Flushes took 0.4 ms at the median under a load of 200, and the test was no quicker with its files in memory.
+
+## Tests with deadlines get twice the cores that they use
+
+The next run on a slow host failed two tests, in 1,566 s. `processes` took 710 s there, against 480.
+
+| Test | Cause | Change |
+|---|---|---|
+| `five_replicas_that_go_back_to_old_disks_are_caught` | A bug. `up` wrote `cluster.json` before it caught signals, so a quick SIGTERM left the file behind, and the next start seemed ready | The handler comes first. The new test failed in both of its runs without that |
+| `replicas_rejoin_in_a_flood...` | Its audit read about 250,000 answers over one connection, and had 60 s for them. Its rejoins were four to five times slower than usual | The audit has a connection for each 25,000 answers, and the test has the machine to itself |
+
+The audit took 26 s on eight busy cores, and 14 s at `89623a48` for 213,000 answers, one run each. With several connections it took 12 and 18 s. The guess that one connection was the limit was only half right: the replicas have just restarted, and a flat profile shows them using the rest of the eight cores. A limit for each read would have removed the dependence on speed, but would have loosened the test. The 60 s, the answers and the checks are unchanged. A second reader confirmed that, and noted the one loss: the limit used to imply 4,200 reads a second on one connection, and now implies 420.
+
+The lanes had been about 80% full, so a host at two thirds of its speed made every hop queue. Now `libraries` runs after `processes`, and each has about two cores for a test. That costs minutes, and gives up the goal of 15.
+
+To find the next failures, the groups ran with two tests to a core beside other work, and their new tests were read for races.
+
+| Test or fixture | How it could fail | Found by |
+|---|---|---|
+| The gateway's `Square` | A probe came between a server's offer and its listing, and panicked | A crowded run |
+| [A late lane](../bugs/bug-B190-lane-that-slows-down.md) | It set its deadline by a first, timed run | A crowded run |
+| The listener's hogs | Its count depended on real sleeps: 4 failures in 120 runs | Reading, and repeats |
+| Two gateways on one database | It gave up its block of ports before it used one: about 1 run in 80 | Reading |
+| PostgreSQL's port | It was free during `initdb`, and after a crash | Reading |
+| Eight more | Each took a step for done that had only begun, or assumed one leader or one send | Reading |
+
+No bound was raised. What is left depends on the host:
+
+- Fault tests that fill a log need 33 claims a second. In the crowded run the slowest wait took 24 s of its 60.
+- Some tests assume that no election comes by chance, or that the judge answers within the 2 or 3 s that the product gives it.
+- Property tests draw fresh seeds, so one can still find a bug.
