@@ -103,7 +103,7 @@ The next run on a slow host failed two tests, in 1,566 s. `processes` took 710 s
 | `five_replicas_that_go_back_to_old_disks_are_caught` | A bug. `up` wrote `cluster.json` before it caught signals, so a quick SIGTERM left the file behind, and the next start seemed ready | The handler comes first. The new test failed in both of its runs without that |
 | `replicas_rejoin_in_a_flood...` | Its audit read about 250,000 answers over one connection, and had 60 s for them. Its rejoins were four to five times slower than usual | The audit has a connection for each 25,000 answers, and the test has the machine to itself |
 
-The audit took 26 s on eight busy cores, and 14 s at `89623a48` for 213,000 answers, one run each. With several connections it took 12 and 18 s. The guess that one connection was the limit was only half right: the replicas have just restarted, and a flat profile shows them using the rest of the eight cores. A limit for each read would have removed the dependence on speed, but would have loosened the test. The 60 s, the answers and the checks are unchanged. A second reader confirmed that, and noted the one loss: the limit used to imply 4,200 reads a second on one connection, and now implies 420.
+The audit took 26 s on eight busy cores, and 14 s at `89623a48` for 213,000 answers, one run each. The guess that one connection was the limit was only half right, and so was the next, that eight cores were: on 24 busy cores one stranger read about 9,000 answers a second, eight read 17,000, and eight connections of a party read 27,000 to 32,000. Strangers share one ration. So the further connections are a party's. A limit for each read would have removed the dependence on speed, but would have loosened the test. The 60 s, the answers and the checks are unchanged. A second reader confirmed that, and noted the one loss: the limit used to imply 4,200 reads a second on one connection, and now implies 420.
 
 The lanes had been about 80% full, so a host at two thirds of its speed made every hop queue. Now `libraries` runs after `processes`, and each has about two cores for a test. That costs minutes, and gives up the goal of 15.
 

@@ -130,8 +130,9 @@ impl Traffic {
 
         let Parties { client, .. } = &*self.parties;
         let answers = Vec::from_iter(self.history().answers.values().cloned());
-        let others =
-            (0..answers.len() / REREADS_PER_CLIENT).map(|_| Client::connect(&judges.cluster()));
+        // Strangers share one ration of a replica's time, so the further clients are a party's.
+        let others = (0..answers.len() / REREADS_PER_CLIENT)
+            .map(|_| Client::connect_as(&judges.cluster(), self.parties.server.identity()));
         let rereads: JoinSet<()> =
             zip(once(client.clone()).chain(others), answers.chunks(REREADS_PER_CLIENT))
                 .map(|(client, part)| self.parties.clone().reread(client, part.to_vec()))
