@@ -194,3 +194,7 @@ All 207,000 claims were found again in each, the histories held, and the five ha
 
 **The rate now holds, and the clock does not.** Clients stay with the two followers that they moved to. Each of those pushed 15 to 18 MB a second to a peer, late pushes were fetched instead, and the leader paused for `slow_commits`.
 Log time also still stands for about 6 s when the load begins at once on idle links. That was not traced.
+
+## The fleet on the round's last code
+
+**The question.** With the rig's flaws mended, does the fleet hold on two cores for a replica, over 360 s? It needs the same 149 machines.
