@@ -38,6 +38,7 @@ Measurements, independent checks and attacks. Each is of the code of its day, an
 | Finding what is wrong | |
 |---|---|
 | [fresh-seeds](fresh-seeds.md) | What 30,000 fresh runs and the fuzzers found, and ticks between regions |
+| [fresh-seeds-and-the-manual](fresh-seeds-and-the-manual.md) | Two freezes in 21,300 more, the outside cases, and the manual followed from the package |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Whether changed tests and the new measure of the 1 ms are as strict, read independently |
 | [attacks-repeated](attacks-repeated.md) | The outside attacks run again, with memory, pace and latency under them |
 | [attacks-on-the-new-rules](attacks-on-the-new-rules.md) | Followers, the schedule, standbys and seats, attacked independently; and the tests that changed with them |
