@@ -20,5 +20,6 @@ Their number fell steadily, from 2,391 at 80 s to 205 at the limit. There was no
 **What was done.** The workload is unchanged. `real-market-small` has a tenth of its servers, watchers, rates and storm, and the same users, lengths, fault and limits.
 
 **What stays open.** The whole has not run on a machine that can carry it, and the five purchases of the first run are untraced.
+In three runs of [the fleet](../runs/proof-at-scale.md#the-fleet), which has more of everything and is spread over machines, all 1.48 million purchases ended. Each of those runs failed by [a freeze](bug-Y1-freezes-on-separate-machines.md).
 
 **Test.** lab `real_market_keeps_every_promise` runs the workload, and is expected to fail at its limit. It is ignored, since it needs 70 GB, and has itself not been run.

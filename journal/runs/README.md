@@ -10,10 +10,10 @@ Measurements, independent checks and attacks. Each is of the code of its day, an
 | The judge | |
 |---|---|
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
-| [where-the-time-goes](where-the-time-goes.md) | The storm on 60 machines, phase by phase, beside its limit |
+| [where-the-time-goes](where-the-time-goes.md) | The storm on 60 machines and the fleet on 149, phase by phase, beside their limits |
 | [real-traffic](real-traffic.md) | The goals at realistic sizes and rates, with every run |
 | [real-fleet](real-fleet.md) | The whole target on separate machines, a region cut off, and a power cut: nothing lost, and the rate missed |
-| [proof-at-scale](proof-at-scale.md) | The target through faults, distance, lost power and an hour of time |
+| [proof-at-scale](proof-at-scale.md) | The target through faults, distance, lost power and an hour of time; and the whole fleet, which misses it |
 | [fifty-million](fifty-million.md) | The same store at three and a half times that |
 | [cost-of-closing-the-holes](cost-of-closing-the-holes.md) | What the meter, credit and overflow checks cost a storm, and where the judge's extra time goes |
 | [cost-of-right-answers](cost-of-right-answers.md) | What the one store, sealed evidence and the new clock cost a storm and a purchase, and 18 workloads run on them |

@@ -1,6 +1,6 @@
 # Proof at scale
 
-**Current.** The runs that hold the target's rate, faults and distance against the promises. [real-fleet](real-fleet.md) has the run before these.
+**Current.** The runs that hold the target's rate, faults and distance against the promises. [real-fleet](real-fleet.md) has the run before these. **[The whole target does not hold yet](#the-fleet-at-5ba89c25).**
 
 ## On one machine first
 
@@ -149,10 +149,10 @@ The first of these runs left a question: is it the replicas' processor time that
 | History | Held | Held |
 | Largest replica, MiB | 852 | 881 |
 
-Both runs failed by the driver's limit on a freeze, and by nothing else. The receipts of a span are read from the history, from a claim's first sending to its outcome. The watchers' machines were full from the first lie on, so only half the challenges were ready before their answers fell.
+Both runs failed by the driver's limit on a freeze, and by nothing else. The receipts of a span are read from the history, from a claim's first sending to its outcome. The second run's replicas were profiled in the storm. The watchers' machines were full from the first lie on, so only half the challenges were ready before their answers fell.
 
 **The rig flawed the first of them.** One machine lost 43% of its time to its host, and the storm's servers had five machines where they needed ten. So some lies were sold after their challenges fell due, which makes the verdicts' p99.
-The rig's watchers then asked after those lies up to 3,000 times a second, which no shipped watcher does. The fall to 1,055 a second came then, with the servers idle and the gateways' places full. It was not traced.
+The rig's watchers then asked after those lies up to 3,000 times a second, which no shipped watcher does. The fall to 1,055 a second came then, with the servers idle and the gateways' places full.
 
 ### What binds
 
@@ -171,7 +171,7 @@ The cure is to send a public dispute only to those who have challenged it, which
 **Three replicas need more than two cores each on these machines.** The leader takes next to no claims, so two followers serve all 4,200 parties. Each then used 2.1 cores, of which 0.8 served parties, and sent 100 MB a second, mostly the watchers' samples.
 A replica on two cores got no more than 1.7, presumably because the tunnels ran there too. `two-lost-4000` on one machine hides this: it has ten watchers, who sample 0.1%.
 
-**A guess that was wrong:** that a machine's receipts would carry over. `watchers-4000` has a p99 of 37 ms on one machine. Here the follower whose host took a third of its time had a median of 100 to 190 ms, and kept a sixth of the claims.
+**A guess that was wrong:** that a machine's receipts would carry over. `watchers-4000` has a p99 of 37 ms on one machine. Here the follower whose host took a third of its time had a median of 100 to 190 ms, and still kept a seventh of the claims or more.
 
 ## The lost region again
 
@@ -195,6 +195,33 @@ All 207,000 claims were found again in each, the histories held, and the five ha
 **The rate now holds, and the clock does not.** Clients stay with the two followers that they moved to. Each of those pushed 15 to 18 MB a second to a peer, late pushes were fetched instead, and the leader paused for `slow_commits`.
 Log time also still stands for about 6 s when the load begins at once on idle links. That was not traced.
 
-## The fleet on the round's last code
+## The fleet at `5ba89c25`
 
 **The question.** With the rig's flaws mended, does the fleet hold on two cores for a replica, over 360 s? It needs the same 149 machines.
+
+This is one run, with the layout of the run on four cores. The load lasted until 360 s, and the challenges fell due at 300. The leader was killed 1.6 s later, with 98,000 games open, and a follower at 4.9 s, with 191,000.
+The replicas were profiled from 290 s to 326. Their hosts took up to 21% of their time, though they had been chosen for taking none.
+
+**The target does not hold.** Nothing was lost and no verdict was wrong, but the receipts are slow, and two lost replicas cost the rate and the clock.
+
+| The goal | Measured | |
+|---|---|---|
+| 2,300 purchases a second | 2,301 for the 222 s before the lies, and 2,499 with them | Met |
+| The same with two replicas lost | 1,580 in the storm, and 1,568 after it. Up to 19,000 purchases were overdue, and all had ended by 412 s | **Missed** |
+| The same with a gateway's host lost | | Not tried |
+| A receipt p99 of 50 ms outside faults | 428 ms, with a median of 60 | **Missed** |
+| No outage over 3 s | 0.79 s | Met |
+| Log time at 0.95 of its pace | 0.97 before the storm, but 0.82 in its worst 10 s. In the storm 0.22, and 0.09 at worst, with a freeze of 11.2 s | **Missed** |
+| Every lie overturned | All 8,000, with a p50 of 34 s and a p99 of 49. Only 223,192 of the 400,000 games opened | Met |
+| No honest forfeit | None, and no wrong verdict | Met |
+| Nothing acknowledged lost | All 776,873 were found again, with the tokens of the 7,769 that were sampled. The history of 10 GB held, and the three hashes agreed | Met |
+| No replica over 1 GiB | 878 MiB | Met |
+
+The driver failed the run for its freeze alone. The rate was not raised, since the target had not held. [Where the time goes](where-the-time-goes.md#the-fleet-on-149-machines-at-5ba89c25) has the phases.
+
+**The flood was three times that on four cores.** 6,273 disputes became public, and their assertions made 9.7 of the 9.8 million that watchers were sent. Only 315 lies had fallen after 6 s, so here the judge was slow before the flood, which then kept it so.
+
+**A gateway's reads stay slow after the storm.** A read of a balance took 74 ms at the median before it, 3.5 s during it, and 2.1 s afterwards, when a receipt took 110 ms. The servers were then over half idle, and the gateways' places were full.
+So slow reads are the likely cause of the lower rate, in the first run on two cores too. Why a replica serves a gateway so late was not traced.
+
+The gateways' books fell behind with them. They had noted 2,822 of the 8,000 verdicts when the rig stopped them, a minute after the last. On four cores they noted all. By reading they would have caught up, which no run has shown.

@@ -157,3 +157,46 @@ The second should have been the quicker. Its batches of moves were (24 ms at the
 | The watchers, 38 in all | 28% | 1%, 0%, 4% | 67% | The same, for 83% of the median one's time |
 
 The run took 3.6 times the limit, where the first took 6.4. No one thread binds now: the rules took 0.3 to 0.6 s, Raft 0.2 to 0.4, parties' connections up to 0.35 and checks 0.2. The replicas are a third idle, and the parties over half, so what is left is mostly coordination: a game's commits follow one another, and each waits about 34 ms behind other games' moves.
+
+## The fleet on 149 machines, at `5ba89c25`
+
+[One run](proof-at-scale.md#the-fleet-at-5ba89c25) of the whole target: 2,300 real purchases a second, 4,000 servers, 200 watchers that share nothing, and the storm, in which the leader and a follower were killed. Machines had eight cores, and a replica two of them.
+
+| | Half | 90% | Last | Why the last was last |
+|---|--:|--:|--:|---|
+| **Seconds from the challenges falling due** | | | | |
+| Watchers have found their last lie | 47.5 | 49.4 | 51.1 | They were behind with their checks, and went on until the last lie fell |
+| Watchers have had their last challenge answered | 47.8 | 49.6 | 51.2 | The same |
+| The 40 cheaters have had their last move answered | 44.8 | 46.2 | 48.6 | Waiting for the judge and the challengers |
+| Answers are overturned | 34.3 | 45.0 | 51.2 | **The p99 is 48.6 s, and the limit about 0.7** |
+| Watchers have heard their last verdict | 51.3 | 54.0 | 55.0 | Their feeds were up to 4 s behind |
+| **Single requests, ms** | **Typical** | | **Slowest 1%** | |
+| A receipt before the storm. **The limit is about 8** | 60 | 144 | 428 | |
+| A whole purchase then | 261 | 828 | 2,274 | |
+| A receipt in the storm | 597 | | 12,581 | |
+| A batch of challenges | 308 | 774 | 2,286 | |
+| A batch of moves | 180 | 794 | 2,328 | |
+
+The limits are calculated. A receipt needs three round trips of 2 ms and two flushes. The storm's is the 0.33 s [above](#the-limit), and 0.35 s that an election took. It was not counted again for these longer answers, so it is too low.
+
+| Shares of their cores | Computing | Sending, files, other kernel | Idle, or taken | Waiting for what |
+|---|--:|--:|--:|---|
+| **In the 8 s before the storm** | | | | |
+| The leader | 46% | 5%, 5%, 8% | 36% | A core in 59% of polls, the disk in 26% |
+| The followers | 51 to 56% | 6 to 8%, 8 to 10%, 8 to 10% | 20 to 24% | A core in 76 to 95%, the disk in 17 to 38% |
+| **In the storm's first 25 s** | | | | |
+| The three replicas that lived | 53 to 57% | 7%, 4 to 6%, 9 to 11% | 19 to 26% | A core in 74 to 90%, the disk in 13 to 22% |
+| **Until 90% of the verdicts** | | | | |
+| The watchers' 67 machines | 27% | 4% in all | 68% | The judge. They had been full while the lies were sold |
+| The cheaters' 10 | 2% | 3% | 94% | The judge had a batch of the median one's moves for 58% of the time |
+| The small servers' 44 | 32% | 10% | 58% | Orders |
+| The big servers' 10 | 30% | 4% | 66% | Orders |
+| The gateways' and users' 12 | 17% | 10% | 74% | The judge's reads, at 3.5 s each |
+
+The replicas' rows are from the profiler, and the others from each machine's own counters. A replica's "idle" includes what the tunnels and the host took, so its waits for a core say more.
+Measured from outside, the median machine was 66% busy at 200 s and 63% at 320 s. The busiest were watchers', at 95 to 100%.
+
+The tail is short: 6 s of 51. The parties wait, and the replicas are short of cores even before the storm. So the judge must be given less to do.
+
+**What stands in the way.** The threads that serve parties took 35 to 43% of a replica's time in the storm, and the rules a tenth. They sent watchers 9.8 million assertions, where four listeners for each would need 0.25 million: [a dispute that stands still goes to every watcher](proof-at-scale.md#what-binds).
+With four cores for a replica, the verdicts' p99 was 12 s and the receipts' 83 ms.
