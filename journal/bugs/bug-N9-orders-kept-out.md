@@ -21,6 +21,8 @@ The judge would have to keep a speed for each answer, which was not tried.
 
 [A later check](../runs/twenty-first-check.md) met this on starved cores: steered orders of 400 tokens waited up to 242 s while short ones sold. That was not traced, and is put down to N9 from reading the code. With a window under a minute some answer is always about to settle, so the server says that it is full of other orders, and logs nothing.
 
+[The next check](../runs/twenty-second-check.md#what-broke) met it on cores that were not starved, in both runs of `run.py --scenario flipped-bits --seed 333494`. Four orders of 400 tokens waited 63 to 83 s. Three were sold within half a second after their server's last pending answer was settled.
+
 | Way out, none built | What it costs |
 |---|---|
 | The server stops selling until nothing is pending | One long order from anybody would stop it for a whole window |

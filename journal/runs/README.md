@@ -53,6 +53,7 @@ Measurements, independent checks and attacks. Each is of the code of its day, an
 | The [nineteenth](nineteenth-check.md) check | The failed scenarios again, four new ones, and fresh simulated runs |
 | The [twentieth](twentieth-check.md) check | Every scenario on one seed, the scripts of known bugs, and the leads that are left |
 | The [twenty-first](twenty-first-check.md) check | PostgreSQL, customers' keys, redemptions, upgrades and the manual, tried from outside |
+| The [twenty-second](twenty-second-check.md) check | The scenarios on two seeds and unstarved cores; payments, closed histories, cached prices and proofs under faults |
 | [check-of-the-one-store](check-of-the-one-store.md) | An independent record of purchases, retries, limits and books under faults, and a reading of the checks that changed with them |
 | [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 

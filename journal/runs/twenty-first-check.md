@@ -1,6 +1,6 @@
 # The twenty-first check
 
-**Current for `0efbbdc5`.** A model that wrote none of the product made this check, and the findings are model-labelled. It found no lost data. It found four bugs around money and gateways. Five scenarios broke, and in one of them lies stood while every watcher was away past its allowance.
+**Of `0efbbdc5`;** [a later check](twenty-second-check.md) ran its five broken scenarios again. A model that wrote none of the product made this check, and the findings are model-labelled. It found no lost data. It found four bugs around money and gateways. Five scenarios broke, and in one of them lies stood while every watcher was away past its allowance.
 
 Every run is listed. They shared six cores of a machine at loads of 160 to 400, whose host took about 40% of them. The binary was an optimised build of `0efbbdc5`, but for two development builds: an *earlier* one from shortly before it, and a *later* one from shortly before `3a30c00f`, which has redemptions. The scripts beyond the outside check were throwaway, and are not in the repository.
 
