@@ -22,9 +22,11 @@ const USUAL_BYTES: usize = 8 << 20;
 /// Each replica takes this much less than the one before. A quorum hides one replica's checkpoint,
 /// but not five that follow the same entry.
 const STAGGER_BYTES: usize = USUAL_BYTES / 16;
-/// Each unsaved byte of open disputes puts a checkpoint off by this many bytes of log. It also puts it
-/// off by one byte of other rows, since a duel leaves about as much in rows as it held while it was open.
+/// Each unsaved byte of open disputes puts a checkpoint off by this many bytes of log.
 const LOG_PER_DISPUTE_BYTE: usize = 4;
+/// Each of the first so many also puts it off by one byte of other rows, since a duel leaves about as much
+/// in rows as it held while it was open. The rest count half, since rows wait in memory.
+const WHOLLY_COUNTED_BYTES: usize = 32 << 20;
 /// They go on counting for this long, or the checkpoint would fall on a storm's last verdicts.
 const AFTERMATH_MS: u64 = 2000;
 /// The most processor time that the checks since a checkpoint may take. A restart does them again.
@@ -126,7 +128,8 @@ impl Schedule {
                 || self.log_bytes >= self.most_log_bytes;
         }
         let log_bytes = self.usual_bytes + self.peak_bytes * LOG_PER_DISPUTE_BYTE;
-        let row_bytes = self.usual_bytes + self.peak_bytes;
+        let row_bytes =
+            self.usual_bytes + self.peak_bytes.midpoint(self.peak_bytes.min(WHOLLY_COUNTED_BYTES));
         self.log_bytes >= log_bytes.min(self.most_log_bytes)
             || memory.fresh_bytes + memory.unsaved_bytes - memory.dispute_bytes >= row_bytes
             || self.replay >= MOST_REPLAY
@@ -235,8 +238,8 @@ mod tests {
             assert_eq!(schedule.handle_entry(entry(60 * MIB), disputes(80 * MIB)), None);
             schedule.handle_entry(Applied { now: LogTime(now), ..entry(0) }, memory)
         };
-        assert_eq!(in_aftermath(AFTERMATH_MS, rows(80 * MIB)), None);
-        assert_eq!(in_aftermath(AFTERMATH_MS, rows(88 * MIB)), Some(0));
+        assert_eq!(in_aftermath(AFTERMATH_MS, rows(63 * MIB)), None);
+        assert_eq!(in_aftermath(AFTERMATH_MS, rows(64 * MIB)), Some(0));
         assert_eq!(in_aftermath(AFTERMATH_MS + 1, rows(0)), Some(0));
     }
 
