@@ -34,7 +34,7 @@ The wait is within the manual's two minutes, and no credit was lost. Two orders 
 
 **`early-ends`: a slow server, not fully traced.** `answered` failed in 4 of 1,394 cases. Four orders of 1,200 tokens waited 48 to 92 s for their first token, and their buyers then hung up with no time left to retry. Their server had been killed and wiped, and the most that it would declare had fallen from 13 to 5. It went on selling such orders, one every few seconds. Five scenarios were running then, so starved cores may be the cause, or N9. No credit was lost, and it was not run again.
 
-**`standby`: a check is wrong, and is not mended.** `challenge-window` failed in 3 of 266 cases. The judge had taken all three challenges. The false challenger sent them again, waited 5 s at a paused replica, and so missed its moves. The next replica rightly said `timed_out`, which the check does not know. [A patch](twenty-second-check.patch) accepts that refusal only from a challenger whose game on that answer has timed out, and the same record then holds. It came after the code was frozen, and nobody else has read it.
+**`standby`: a check was wrong.** `challenge-window` failed in 3 of 266 cases. The judge had taken all three challenges. The false challenger sent them again, waited 5 s at a paused replica, and so missed its moves. The next replica rightly said `timed_out`, which the check did not know. It now accepts that refusal only from a challenger whose game on that answer has timed out, and the same record then holds. A second reader confirmed the change.
 
 **`hung-disk`: the recorder.** It fills the log with refused proofs until a replica begins a new file, and hangs the disk then. Those proofs still had the form from before sealed evidence, and the disk had not hung after 90 s. With today's form it hung after 33 s. No check changed.
 

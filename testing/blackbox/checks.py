@@ -526,6 +526,8 @@ def challenge_window(r):
         if a["act"][0] == "challenge" and r.role(a["key"]) != "auditor" and (end := r.by_number.get(a["act"][1])):
             if a["outcome"] == "done":
                 yield unless(not (earlier := latest.before(a["sent"])) or earlier["now"] < end["closes"], lambda: f"a challenge was taken after the window: {r.tell(end)}")
+            elif a["outcome"] == "refusal 38":  # `timed_out`: a copy of a challenge whose game has been played and lost.
+                yield unless(any(g["party"] == a["key"] and g["by"] == "timeout" for g in end["games"]), lambda: f"a challenger that had not timed out was told so: {r.tell(end)}")
             elif a["outcome"] != "repeated" and a["outcome"] != "game_over" and end["status"] == "final":
                 following = later[bisect.bisect(times, a["back"]):][:1]
                 yield unless(all(f["now"] >= end["closes"] for f in following) or a["outcome"] == "busy", lambda: f"a challenge inside the window was refused as {a['outcome']}: {r.tell(end)}")
