@@ -1,6 +1,6 @@
 # A storm's checkpoint comes after it, and the common one waits its turn
 
-**Current.** Each replica makes checkpoints of its own, and the leader now and then orders a *common* one, which all make at one entry. It orders none while it saves or writes its own. An unsaved byte of open disputes puts a checkpoint off by a whole byte of other rows, where it was half.
+**Current.** Each replica makes checkpoints of its own, and the leader now and then orders a *common* one, which all make at one entry. It orders none while it saves or writes its own. An unsaved byte of open disputes puts a checkpoint off by a whole byte of other rows, where it was half. That holds for the first 32 MiB of them, since [a siege passed 1 GiB](../runs/fault-workloads-of-0.2.md#a-siege-passed-1-gib) without that bound.
 
 **Together they take the receipts' p99 in a storm from 132 ms to 53, and the verdicts' from 0.93 s to 0.81.** Those are medians of three runs by turns.
 
@@ -46,7 +46,7 @@ So there were two causes.
 
 ## What it costs, and what is left
 
-- A storm that holds P bytes of disputes may buffer P/2 more bytes of rows. The shared room bounds them as before. The tenfold storm was not run again.
+- A storm that holds P bytes of disputes may buffer P/2 more bytes of rows, and at most 16 MiB more. The shared room bounds them as before. The tenfold storm was not run again.
 - A leader whose disk is always writing orders the common checkpoint only at seven eighths of the log's retention.
 - The storm's 23 MiB fit the 25 to 30 that it is allowed with little to spare. One that does not fit gets the second row of the table.
 - A follower that is slower than the leader still waits for its own write. So do all five if a mirror's snapshot is ordered just then.

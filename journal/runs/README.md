@@ -9,6 +9,7 @@ Measurements, independent checks and attacks. Each is of the code of its day, an
 
 | The judge | |
 |---|---|
+| [fault-workloads-of-0.2](fault-workloads-of-0.2.md) | 31 workloads with their histories, and a siege that passed 1 GiB |
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
 | [where-the-time-goes](where-the-time-goes.md) | The storm on 60 machines and the fleet on 149, phase by phase, beside their limits |
 | [real-traffic](real-traffic.md) | The goals at realistic sizes and rates, with every run |
