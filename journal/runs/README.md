@@ -11,6 +11,7 @@ Measurements, independent checks and attacks. Each is of the code of its day, an
 |---|---|
 | [fault-workloads-of-0.2](fault-workloads-of-0.2.md) | 31 workloads with their histories, and a siege that passed 1 GiB |
 | [stalled-storm](stalled-storm.md) | Why the tree takes a stalled storm from 124 s only to 104 |
+| [storms-by-turns](storms-by-turns.md) | Six storms beside the last release, and which of their goals are met |
 | [where-the-time-goes](where-the-time-goes.md) | The storm on 60 machines and the fleet on 149, phase by phase, beside their limits |
 | [real-traffic](real-traffic.md) | The goals at realistic sizes and rates, with every run |
 | [real-fleet](real-fleet.md) | The whole target on separate machines, a region cut off, and a power cut: nothing lost, and the rate missed |

@@ -122,7 +122,7 @@ The next tables are of a fourth run, with the profiler on. The host took up to 4
 
 The last were last because they waited for the judge. Its rules now take 0.38 s, where they took 0.63 at `b69dcee2`. But the busiest replica's total is what it was: consensus has 0.47 s, the checks 0.30 and the parties' connections 0.29.
 
-**Receipts in the storm are slower than in the release, and why is not traced.** Their p99 was 51 to 76 ms at `b69dcee2`. The slowest batches of moves went from 69 ms to 149 while the typical one stayed, which suggests one stall of about 0.1 s. The default arity has changed since, so a storm has more bytes; that is a guess at the cause.
+**Receipts in the storm were slower than in the release.** That was [traced later](../decisions/checkpoint-after-a-storm.md). Their p99 was 51 to 76 ms at `b69dcee2`. The slowest batches of moves went from 69 ms to 149 while the typical one stayed, which suggests one stall of about 0.1 s. The default arity has changed since, so a storm has more bytes; that is a guess at the cause.
 
 ## The second question for separate machines
 
@@ -200,3 +200,31 @@ The tail is short: 6 s of 51. The parties wait, and the replicas are short of co
 
 **What stands in the way.** The threads that serve parties took 35 to 43% of a replica's time in the storm, and the rules a tenth. They sent watchers 9.8 million assertions, where four listeners for each would need 0.25 million: [a dispute that stands still goes to every watcher](proof-at-scale.md#what-binds).
 With four cores for a replica, the verdicts' p99 was 12 s and the receipts' 83 ms.
+
+## The storm on one machine, at `5ba89c25`
+
+That is with [the checkpoint after the storm](../decisions/checkpoint-after-a-storm.md). It is one run of `storm-brief` in the shipped build, with `--untimed` and the profiler, on a 32-core EPYC whose host took none of it. All 400,000 games opened, and there was no violation. [The runs by turns](storms-by-turns.md) had no profiler.
+
+| | Half | 90% | 99% | Last |
+|---|--:|--:|--:|--:|
+| Answers are overturned, s. **The limit is 0.3,** as [counted above](#the-limit) | 0.64 | 0.82 | 0.85 | 0.86 |
+| Challenges are in, s | | | | 0.53 |
+| A batch of challenges, ms | 31 | 43 | 48 | 58 |
+| A batch of moves, ms | 19 | 38 | 50 | 59 |
+| A receipt in the storm, ms | 29 | 46 | 58 | 67 |
+
+| Until 90% of the verdicts | Processor-seconds | Computing | Sending, files, other kernel | Idle | Waiting for what |
+|---|--:|--:|--:|--:|---|
+| The busiest replica | 1.34 | 61% | 8%, 3%, 9% | 18% | A core in 68% of polls, the disk in 22% |
+| The other four | 0.85 to 1.01 | 39 to 45% | 3 to 5%, 3 to 4%, 7 to 8% | 38 to 48% | A core in 22 to 32%, the disk in 16 to 22% |
+| The watchers, on 22 cores | 6.9 | 33% | 0%, 0%, 4% | 62% | The judge had a batch of theirs for 99% of the time |
+| The cheater, on the same | 4.5 | 21% | 0%, 0%, 3% | 75% | The same, for 97% |
+
+The tail is 0.04 s, and the last were last because they waited for the judge. The run took 2.8 times the limit.
+
+### What stands in the way of 0.43 s
+
+Two things do, and each would be enough.
+
+- **The busiest replica's 1.34 processor-seconds take 0.67 s of its two cores.** Consensus has 0.40, the rules 0.33, the checks 0.27 and the parties' connections 0.26. The goal allows 0.86 in all, with no moment idle. No one part is large enough to give that.
+- **The parties' 11.3 processor-seconds take 0.51 s of their 22 cores.** The games alone were measured at 5.7.
