@@ -61,7 +61,7 @@ A turn of gpt-oss is several messages, each with a header that names a channel, 
 | The prompt opens no channel, and the gateway reads every header | Not built. The judge's search for stop strings knows one opening and one closing of reasoning, so it would need a new format |
 | **The prompt opens the analysis channel, and the first `<\|message\|>` closes the reasoning** | Chosen. The second header then counts as reasoning for stop strings and for `reasoning_tokens`, with no change to the rules |
 
-The gateway respells each later message as the tags and calls that its parsers already read. It finds headers by control tokens, so no text can pass for one. Reasoning that led to a call goes back as that call's text, which the template puts in the analysis channel. The prompt is tested with OpenAI's real template, and the reader with written outputs. No real gpt-oss has produced one here.
+The gateway respelt each later message as the tags and calls that its parsers already read, until [typed pieces](typed-pieces.md) replaced that. It finds headers by control tokens, so no text can pass for one. Reasoning that led to a call goes back as that call's text, which the template puts in the analysis channel. The prompt is tested with OpenAI's real template, and the reader with written outputs. No real gpt-oss has produced one here.
 
 **Left over.** A stop string is also looked for in any third header, such as that of a call after a preamble. Reasoning that comes after the answer has begun is dropped.
 

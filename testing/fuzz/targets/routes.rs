@@ -19,7 +19,7 @@ use std::sync::LazyLock;
 use borsh::BorshDeserialize;
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use openai::input::{Prepared, prompt_tokens};
-use openai::reply::{Ending, Event, Reply, Section};
+use openai::reply::{Ending, Event, Reply, Section, Span};
 use openai::request::{Endpoint, Request, to_detokenize};
 use openai::steering_cache::SteeringCache;
 use serde_json::{Value, json};
@@ -64,14 +64,15 @@ fn respond(prepared: &Prepared, answer: &str) {
     let section = Section::first(&request);
     let reply = || Reply::new(&request, zeros(), input.lengths, section);
     let ending = ending(!answer.len().is_multiple_of(4));
-    let whole = reply().whole(answer, ending.clone());
+    let spans = |text: &str| [Span::Text(text.to_owned())];
+    let whole = reply().whole(&spans(answer), ending.clone());
     serde_json::from_str::<serde::de::IgnoredAny>(&whole).unwrap();
 
     let mut stream = reply();
     let pieces = answer.split_inclusive(|letter| u32::from(letter).is_multiple_of(5));
-    let mut events = Vec::from_iter(pieces.flat_map(|piece| stream.events(piece, None)));
-    events.extend(stream.events("", Some(ending.clone())));
-    assert_eq!(deltas(&events), deltas(&reply().events(answer, Some(ending))));
+    let mut events = Vec::from_iter(pieces.flat_map(|piece| stream.events(&spans(piece), None)));
+    events.extend(stream.events(&[], Some(ending.clone())));
+    assert_eq!(deltas(&events), deltas(&reply().events(&spans(answer), Some(ending))));
 }
 
 /// The text that a client gathers from each field that can grow.

@@ -26,7 +26,7 @@ use super::logprobs::Echo;
 use super::models::Model;
 use super::payer::{self, LoggedPurchase, Payer};
 use super::records::RecordsOf;
-use super::reply::{self, AfterOneCall, Ending, Marks, Reply, Section};
+use super::reply::{self, AfterOneCall, Ending, Marks, Reply, Section, Span, reasoning_of};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::{RequestedStops, Stops};
 use super::{Gateway, budget, keep_alive, logprobs, other_prompts};
@@ -71,7 +71,7 @@ pub struct Completion {
     marks: Marks,
     echo: Option<Echo>,
     /// The echo, until it has been sent.
-    unsent: String,
+    unsent: Option<String>,
     steering: Vec<u32>,
     entry: Arc<Entry>,
 }
@@ -104,7 +104,7 @@ impl Completion {
         request.refusal = request.refusal.or(input.overflow.take());
         request.ranking.conversation = request.ranking.conversation.map(|it| payer.conceal(it));
         let first_section = Section::first(&request);
-        let requested = model.stop_rules.of(&request.stop, first_section.reasoning()).await;
+        let requested = model.stop_rules.of(&request.stop, reasoning_of(&request)).await;
         let lengths = input.lengths;
         let mut shortage = None;
         let records = RecordsOf(&gateway, payer.user().key());
@@ -163,7 +163,7 @@ impl Completion {
             stop_tokens: purchase.stop.clone(),
             steering: purchase.steering.clone(),
             entry: payer.entry.clone(),
-            unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
+            unsent: echo.as_ref().map(|echo| echo.text.clone()),
             purchase: tokio::spawn(buy(
                 gateway.clone(),
                 buyer,
@@ -198,7 +198,7 @@ impl Completion {
             let bought = self.bought().await?;
             let text = self.whole_text(&bought.output);
             let (rest, ending) = self.end(bought);
-            let body = self.reply.whole(&(text + &rest), ending);
+            let body = self.reply.whole(&[text, rest].concat(), ending);
             return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
         }
         let first = self.step().await?;
@@ -236,7 +236,7 @@ impl Completion {
         let bought = self.bought().await?;
         let held_back = self.earlier_stops.is_some().then(|| self.whole_text(&bought.output));
         let (rest, ending) = self.end(bought);
-        Ok((self.reply.events(&(held_back.unwrap_or_default() + &rest), Some(ending)), true))
+        Ok((self.reply.events(&[held_back.unwrap_or_default(), rest].concat(), Some(ending)), true))
     }
 
     /// Has the response describe the answer that an earlier try bought under another id, if the purchase has found
@@ -297,7 +297,7 @@ impl Completion {
     }
 
     /// The text of an `output` of which nothing has been shown, cut as the release that bought it would have.
-    fn whole_text(&mut self, output: &[Token]) -> String {
+    fn whole_text(&mut self, output: &[Token]) -> Vec<Span> {
         if let Some(earlier) = self.earlier_stops.as_ref().filter(|it| it.ended_earlier_run(output))
         {
             self.stops = Stops::new(earlier.earlier_text());
@@ -305,8 +305,8 @@ impl Completion {
         self.text(output)
     }
 
-    fn text(&mut self, tokens: &[Token]) -> String {
-        let mut text = std::mem::take(&mut self.unsent);
+    fn text(&mut self, tokens: &[Token]) -> Vec<Span> {
+        let mut text = Vec::from_iter(self.unsent.take().map(Span::Text));
         let tokenizer = &self.model.tokenizer;
         let has_ended = tokens.last().is_some_and(|last| self.stop_tokens.contains(last));
         // A control token has no text to hide, and a stop string may name it.
@@ -317,13 +317,13 @@ impl Completion {
             if !self.stops.has_stopped() {
                 self.marks.note(tokenizer, token);
             }
-            text += &self.marks.show(&released);
+            text.extend(self.marks.show(&released));
         }
         text
     }
 
     /// The text that was held back, and how the completion ended.
-    fn end(&mut self, bought: Bought) -> (String, Ending) {
+    fn end(&mut self, bought: Bought) -> (Vec<Span>, Ending) {
         let rest = self.stops.finish();
         let rest = self.marks.show(&rest);
         let has_stopped = self.stops.has_stopped()
@@ -342,7 +342,7 @@ impl Completion {
             _ => logprobs::of_chat(tokenizer, scored),
         });
         let stop_string = self.stops.found().map(str::to_owned);
-        let reasoning_tokens = self.reply.first.reasoning_tokens(tokenizer, &bought.output);
+        let reasoning_tokens = self.reply.reasoning.count(tokenizer, &bought.output);
         let cost = payer::cost(&bought);
         (
             rest,
@@ -520,6 +520,6 @@ fn stop_tokens(model: &Model, request: &Request) -> Vec<Token> {
         Prompt::Messages(_) if !request.is_constrained => tokenizer.chat_stop_tokens(),
         _ => tokenizer.stop_tokens().to_vec(),
     };
-    let requested = model.stop_rules.tokens(&request.stop, Section::first(request).reasoning());
+    let requested = model.stop_rules.tokens(&request.stop, reasoning_of(request));
     own.into_iter().chain(requested).take(MAX_STOP_TOKENS).collect()
 }

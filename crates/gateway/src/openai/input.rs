@@ -185,11 +185,15 @@ fn chat_tokens(
     request: &mut Request,
     tokenizer: &Tokenizer,
 ) -> Result<Vec<Token>, TextError> {
-    let ChatPrompt { tokens, format, unchecked } =
-        encode_chat(chat, request.endpoint, request.needs_automaton(), tokenizer)?;
-    request.has_channels = tokenizer.opens_analysis(&tokens)?;
-    request.starts_in_reasoning = request.has_channels || opens_reasoning(&tokens, tokenizer)?;
-    request.earlier_prompts = Vec::from_iter(unchecked.map(Arc::from));
+    let is_constrained = request.needs_automaton();
+    let ChatPrompt { tokens, format, unchecked, unescaped } =
+        encode_chat(chat, request.endpoint, is_constrained, tokenizer)?;
+    let is_tag_open = opens_reasoning(&tokens, tokenizer)?;
+    request.starts_in_reasoning = is_tag_open || tokenizer.opens_analysis(&tokens)?;
+    // An automaton allows no control token, and knows a tag only by its text.
+    request.has_channels = !is_constrained && tokenizer.has_channels(&tokens);
+    request.has_tag_tokens = !is_constrained && has_tag_tokens(&tokens, is_tag_open, tokenizer)?;
+    request.earlier_prompts = unchecked.into_iter().chain(unescaped).map(Arc::from).collect();
     if let Some(format) = format {
         request.use_format(format);
     }
@@ -220,6 +224,20 @@ fn opens_reasoning(prompt: &[Token], tokenizer: &Tokenizer) -> Result<bool, Text
     };
     let spelt = spelt.trim_end();
     Ok(spelt.ends_with(REASONING_TAGS[0]) || spelt.ends_with(other) && end.iter().any(is_other))
+}
+
+/// Whether the model has a token for each tag of reasoning. If its `prompt` has opened that, it must be by such a token.
+fn has_tag_tokens(
+    prompt: &[Token],
+    is_open: bool,
+    tokenizer: &Tokenizer,
+) -> Result<bool, TextError> {
+    let end = tokenizer.spell_out(&prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..])?;
+    let serves = |tags: &[&str; 2]| {
+        tags.iter().all(|tag| tokenizer.has_literal(tag))
+            && (!is_open || end.trim_end().ends_with(tags[0]))
+    };
+    Ok([REASONING_TAGS, OTHER_REASONING_TAGS].iter().any(serves))
 }
 
 /// Gives `request` what it needs to know a purchase that an earlier try has made with another `prompt`.

@@ -114,7 +114,8 @@ impl UndatedChat {
     /// Whether its prompt was `bought` when a claim of this `age` was ordered.
     fn was(&self, bought: &[Token], age: Duration) -> Result<bool, TextError> {
         Ok(self.was_as(|it| it.tokens, bought, age)?
-            || self.was_as(|it| it.unchecked.unwrap_or(it.tokens), bought, age)?)
+            || self.was_as(|it| it.unchecked.unwrap_or(it.tokens), bought, age)?
+            || self.was_as(|it| it.unescaped.unwrap_or(it.tokens), bought, age)?)
     }
 
     /// The same, for the one of its prompts that `pick` takes.

@@ -20,8 +20,10 @@ use crate::buyer::{StopScanner, StopStrings};
 /// Mistral's names for [`REASONING_TAGS`].
 pub const OTHER_REASONING_TAGS: [&str; 2] = ["[THINK]", "[/THINK]"];
 
-/// What ends a message's header in gpt-oss's format. The first in an output ends the reasoning.
+/// What ends a message's header in gpt-oss's format.
 pub const END_OF_HEADER: &str = "<|message|>";
+/// The word in such a header that makes its message reasoning.
+pub const REASONING_CHANNEL: &str = "analysis";
 
 /// Each has at most 512 KiB, and most have a twentieth of that.
 const CACHED_RULES: usize = 128;

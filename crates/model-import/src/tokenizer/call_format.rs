@@ -30,11 +30,13 @@ pub struct CallFormat {
     pub between: Option<String>,
     /// What comes after the last arguments.
     pub close: String,
+    /// The token by which the model begins a call, if it has one. The same text in other tokens only quotes a call.
+    pub mark: Option<String>,
     /// What the model itself writes.
     pub dialect: Dialect,
 }
 
-/// How a model spells its calls. A reader respells all but the first as JSON, and no automaton can hold a model to them.
+/// How a model spells its calls. An automaton can hold a model only to the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dialect {
     /// As its [`CallFormat`] says.
@@ -57,6 +59,7 @@ impl CallFormat {
             middle: "\", \"arguments\": ".to_owned(),
             between: Some(format!("{close}\n{open}")),
             close: close.to_owned(),
+            mark: None,
             dialect: Dialect::Json,
         }
     }
@@ -101,7 +104,7 @@ impl CallFormat {
             middle: show(&self.middle),
             between: self.between.as_deref().map(show),
             close: show(&self.close).trim_end().to_owned(),
-            dialect: Dialect::Json,
+            ..self.clone()
         };
         // An ordinary word would be taken for the start of a call.
         format.open.starts_with(|first: char| !first.is_alphanumeric()).then_some(format)
@@ -131,6 +134,7 @@ impl CallFormat {
             middle: middle.to_owned(),
             between: between.filter(|it| is_fixed(it)).map(str::to_owned),
             close: close.to_owned(),
+            mark: None,
             dialect: Dialect::Json,
         })
     }
@@ -145,7 +149,7 @@ fn split_call<'a>(text: &'a str, name: &str) -> Option<(&'a str, &'a str, &'a st
 }
 
 /// The prompt for a conversation whose first answer makes so many calls, unless the template fails on it.
-fn probe(render: Render, calls: usize) -> Result<Option<String>, TextError> {
+pub(super) fn probe(render: Render, calls: usize) -> Result<Option<String>, TextError> {
     let tool = |name| {
         let properties = json!({"x": {"type": "integer", "description": "X"}});
         let parameters = json!({"type": "object", "properties": properties, "required": ["x"]});

@@ -18,8 +18,7 @@ const NAME: &str = "template";
 
 pub(super) struct ChatTemplate {
     jinja: Environment<'static>,
-    mentions_tools: bool,
-    pub tells_date: bool,
+    pub source: String,
 }
 
 /// A template's own objection to a conversation. Any other failure is a fault of the template.
@@ -49,11 +48,11 @@ impl ChatTemplate {
         jinja.add_global("bos_token", start_text.to_owned());
         jinja.add_global("eos_token", end_text.to_owned());
         jinja.add_template_owned(NAME, without_generation_tags(source))?;
-        Ok(Self { jinja, mentions_tools: source.contains("tools"), tells_date: tells_date(source) })
+        Ok(Self { jinja, source: source.to_owned() })
     }
 
     pub fn render(&self, conversation: &Conversation) -> Result<String, TextError> {
-        if !conversation.tools.is_empty() && !self.mentions_tools {
+        if !conversation.tools.is_empty() && !self.source.contains("tools") {
             return Err(TextError::NoTools);
         }
         let date = conversation.date;
@@ -65,10 +64,6 @@ impl ChatTemplate {
             .map_err(|error| blame(&error))?;
         Ok(String::from_utf8_lossy(&prompt.0).into_owned())
     }
-}
-
-pub(super) fn tells_date(source: &str) -> bool {
-    source.contains("strftime_now")
 }
 
 /// `{% generation %}` marks the assistant's words for training. In a prompt it is only a scope.

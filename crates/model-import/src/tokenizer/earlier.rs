@@ -5,6 +5,7 @@
 
 use tollgate_vm::Token;
 
+use super::dividers::Dividers;
 use super::{Conversation, TextError, Tokenizer};
 
 impl Tokenizer {
@@ -28,10 +29,10 @@ impl Tokenizer {
         if chat.speaks_of_tools() {
             (earlier, _) = self.adapt_tools(earlier, true)?;
         }
-        let (escaped, escape) = self.escape(&earlier)?.unzip();
+        let (escaped, escape) = self.escape(&earlier, &Dividers::default())?.unzip();
         let mut earlier = escaped.unwrap_or(earlier);
         let unfinished = earlier.messages.pop_if(|_| chat.is_continued).map(|last| last.content);
         let text = self.render(&earlier)? + &unfinished.unwrap_or_default();
-        Ok(self.with_start(self.encode_escaped(&text, escape)?))
+        Ok(self.with_start(self.encode_escaped(&text, escape, &Dividers::default())?))
     }
 }

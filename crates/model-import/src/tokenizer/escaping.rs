@@ -1,26 +1,27 @@
-//! Keeping what a message says from becoming a control token.
+//! Keeping what a message says from becoming a control token, or any other [divider](super::dividers).
 //!
 //! A template gives one string, in which its own `<|im_end|>` cannot be told from one in a message. So each
 //! in a message is first marked by an *escape*: a character that no message has. The encoder takes it out again.
 
 use serde_json::Value;
-use tollgate_vm::Token;
 
+use super::dividers::Dividers;
 use super::json::ESCAPES;
-use super::{Conversation, Encoder, TextError, Tokenizer};
+use super::{Conversation, TextError, Tokenizer};
 
 impl Tokenizer {
-    /// `chat` with its control tokens escaped, and the escape. None if it spells none out.
+    /// `chat` with its control tokens and `dividers` escaped, and the escape. None if it spells none out.
     pub(super) fn escape(
         &self,
         chat: &Conversation,
+        dividers: &Dividers,
     ) -> Result<Option<(Conversation, char)>, TextError> {
         // Tools, calls and settings are as much a stranger's text as a message is, so every string counts.
         let mut chat = serde_json::to_value(chat).map_err(unencodable)?;
         let mut has_control_token = false;
         let mut unused = Vec::from_iter(ESCAPES);
         edit_strings(&mut chat, &mut |text| {
-            has_control_token |= self.control_tokens_in(text).next().is_some();
+            has_control_token |= self.dividers_in(text, dividers).next().is_some();
             for used in text.chars().filter(|it| ESCAPES.contains(it)) {
                 unused.retain(|&escape| escape != used);
             }
@@ -32,36 +33,30 @@ impl Tokenizer {
             TextError::Unencodable("it has a control token, and every noncharacter".into())
         })?;
         edit_strings(&mut chat, &mut |text| {
-            *text = self.replace_control_tokens(text, |literal| format!("{escape}{literal}"));
+            *text = self.replace_dividers(text, dividers, |literal| format!("{escape}{literal}"));
         });
         Ok(Some((serde_json::from_value(chat).map_err(unencodable)?, escape)))
     }
 
     /// What a reader sees of `text` once a model has written it.
     pub(super) fn without_control_tokens(&self, text: &str) -> String {
-        self.replace_control_tokens(text, |_| String::new())
+        self.replace_dividers(text, &Dividers::default(), |_| String::new())
     }
 
-    fn replace_control_tokens(&self, text: &str, replacement: impl Fn(&str) -> String) -> String {
+    fn replace_dividers(
+        &self,
+        text: &str,
+        dividers: &Dividers,
+        replacement: impl Fn(&str) -> String,
+    ) -> String {
         let (mut replaced, mut done) = (String::new(), 0);
-        for (start, token) in self.control_tokens_in(text) {
+        for (start, token) in self.dividers_in(text, dividers) {
             let literal = self.literal(token).unwrap_or_default();
             replaced += &text[done..start];
             replaced += &replacement(literal);
             done = start + literal.len();
         }
         replaced + &text[done..]
-    }
-
-    /// Each, with the place where it begins. Other tokens that are never merged, such as runs of spaces,
-    /// stand for their own text.
-    pub(super) fn control_tokens_in(&self, text: &str) -> impl Iterator<Item = (usize, Token)> {
-        let literals = match &self.encoder {
-            Encoder::Bytes => None,
-            Encoder::Trained(encoder) => Some(encoder.literals_in(text)),
-        };
-        let is_control = |&(_, token): &(usize, u32)| self.pieces[token as usize].is_empty();
-        literals.into_iter().flatten().filter(is_control)
     }
 }
 

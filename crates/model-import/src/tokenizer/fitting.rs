@@ -9,9 +9,11 @@ use std::collections::BTreeSet;
 use serde_json::json;
 use tollgate_vm::Token;
 
+use super::dividers::Dividers;
+use super::escaping::{edit_strings, unencodable};
 use super::prefill::Layout;
 use super::tracing::Traced;
-use super::{CallFormat, Conversation, Message, TextError, Tokenizer, rearranging};
+use super::{CallFormat, Conversation, Json, Message, TextError, Tokenizer, rearranging};
 
 /// What a chat becomes under a model's template.
 #[derive(Debug)]
@@ -22,6 +24,8 @@ pub struct ChatPrompt {
     pub format: Option<CallFormat>,
     /// The prompt of the releases that checked nothing, if that was another. A retry may have bought it.
     pub unchecked: Option<Vec<Token>>,
+    /// The same for the release that let a message have those marks of its template that are no control tokens.
+    pub unescaped: Option<Vec<Token>>,
 }
 
 type Step = fn(&mut Vec<Message>);
@@ -49,6 +53,8 @@ struct Arrangement {
     call_steps: &'static [Step],
     /// Whether tools, calls and results are written into ordinary messages, though the template has a place for them.
     has_tools_as_text: bool,
+    /// Whether the defaults in tools' schemas are given as text. gpt-oss's template joins them to a string.
+    has_defaults_as_text: bool,
 }
 
 impl Arrangement {
@@ -56,9 +62,11 @@ impl Arrangement {
     fn all() -> impl Iterator<Item = Self> {
         let own = CALL_STEPS.map(|call_steps| Self { call_steps, ..Self::default() });
         let as_text = Self { has_tools_as_text: true, ..Self::default() };
-        own.into_iter().chain([as_text]).flat_map(|calls| {
-            (0..=TURN_STEPS.len()).map(move |end| Self { turn_steps: &TURN_STEPS[..end], ..calls })
-        })
+        own.into_iter().chain([as_text]).flat_map(Self::with_any_turns)
+    }
+
+    fn with_any_turns(self) -> impl Iterator<Item = Self> {
+        (0..=TURN_STEPS.len()).map(move |end| Self { turn_steps: &TURN_STEPS[..end], ..self })
     }
 }
 
@@ -66,29 +74,92 @@ impl Tokenizer {
     /// The prompt that has every message, call and tool of `chat`. An output that `is_constrained` can have no
     /// control token. If the template opens reasoning which that output could not close, the prompt closes it.
     pub fn fit(&self, chat: &Conversation, is_constrained: bool) -> Result<ChatPrompt, TextError> {
-        let mut prompt = self.first_whole(chat, is_constrained)?;
-        if !is_constrained {
-            self.open_analysis(chat, &mut prompt.tokens)?;
+        let dividers = self.dividers()?;
+        let mut prompt = Fitting { tokenizer: self, dividers, is_constrained }.prompt(chat)?;
+        if !dividers.is_empty() && self.may_spell(chat, prompt.format.as_ref(), dividers)? {
+            let unescaped =
+                Fitting { tokenizer: self, dividers: &Dividers::default(), is_constrained };
+            (prompt.unchecked, prompt.unescaped) = match unescaped.prompt(chat) {
+                Ok(ChatPrompt { tokens, unchecked, .. }) => {
+                    (Some(unchecked.unwrap_or_else(|| tokens.clone())), Some(tokens))
+                }
+                Err(error @ TextError::TemplateNotRun(_)) => return Err(error),
+                Err(_) => (None, None),
+            };
         }
         Ok(prompt)
     }
 
-    /// The prompt of the first arrangement of which the template leaves nothing out.
-    fn first_whole(
+    /// Whether one of the `dividers` is in `chat`, or in the `format` of calls that may be written into its messages.
+    fn may_spell(
         &self,
         chat: &Conversation,
-        is_constrained: bool,
-    ) -> Result<ChatPrompt, TextError> {
-        let unchecked = self.first_taken(chat, is_constrained);
+        format: Option<&CallFormat>,
+        dividers: &Dividers,
+    ) -> Result<bool, TextError> {
+        let spells = |text: &str| self.literals_in(text).any(|(_, token)| dividers.has(token));
+        let is_written = format.is_some_and(|it| it.mark.is_none() && spells(&it.open));
+        let mut is_spelt = false;
+        edit_strings(&mut serde_json::to_value(chat).map_err(unencodable)?, &mut |text| {
+            is_spelt |= spells(text)
+        });
+        Ok(is_written || is_spelt)
+    }
+}
+
+/// One search for a chat's prompt.
+struct Fitting<'a> {
+    tokenizer: &'a Tokenizer,
+    dividers: &'a Dividers,
+    is_constrained: bool,
+}
+
+impl Fitting<'_> {
+    fn prompt(&self, chat: &Conversation) -> Result<ChatPrompt, TextError> {
+        let mut prompt = match self.first_whole(chat) {
+            Err(fault @ TextError::TemplateFailed(_)) if chat.speaks_of_tools() => {
+                self.despite(chat, fault)?
+            }
+            prompt => prompt?,
+        };
+        if !self.is_constrained {
+            self.tokenizer.open_analysis(chat, &mut prompt.tokens)?;
+        }
+        Ok(prompt)
+    }
+
+    /// A prompt for a chat on whose tools or calls the template has failed with this `fault`.
+    fn despite(&self, chat: &Conversation, fault: TextError) -> Result<ChatPrompt, TextError> {
+        let meant = as_meant(chat);
+        let traced = Traced::of(&meant);
+        for tools in [
+            Arrangement { has_defaults_as_text: true, ..Arrangement::default() },
+            Arrangement { has_tools_as_text: true, ..Arrangement::default() },
+        ] {
+            match self.first_of(&meant, &traced, tools.with_any_turns(), None, None) {
+                Err(
+                    TextError::TemplateFailed(_) | TextError::Refused(_) | TextError::LeftOut(_),
+                ) => {}
+                prompt => return prompt,
+            }
+        }
+        Err(fault)
+    }
+
+    /// The prompt of the first arrangement of which the template leaves nothing out.
+    fn first_whole(&self, chat: &Conversation) -> Result<ChatPrompt, TextError> {
+        let unchecked = self.first_taken(chat);
         let meant = as_meant(chat);
         let traced = Traced::of(&meant);
         let (fault, unchecked) = match unchecked {
             Ok((arrangement, prompt)) if meant == *chat => {
-                match self.check(&traced, arrangement, is_constrained, &mut BTreeSet::new()) {
-                    Ok(_) if !(is_constrained && self.may_open_reasoning(&prompt.tokens)?) => {
+                match self.check(&traced, arrangement, &mut BTreeSet::new()) {
+                    Ok(_)
+                        if !(self.is_constrained && self.may_open_reasoning(&prompt.tokens)?) =>
+                    {
                         return Ok(prompt);
                     }
-                    Ok(_) => return self.finish(chat, arrangement, true, Some(prompt.tokens)),
+                    Ok(_) => return self.finish(chat, arrangement, Some(prompt.tokens)),
                     Err(fault) => (Some(fault), Some(prompt.tokens)),
                 }
             }
@@ -96,11 +167,22 @@ impl Tokenizer {
             Err(refusal @ TextError::Refused(_)) => (Some(refusal), None),
             Err(other) => return Err(other),
         };
-        let mut first_fault = fault;
+        self.first_of(&meant, &traced, Arrangement::all(), fault, unchecked)
+    }
+
+    /// The same among some `arrangements`. If none will do, it fails with the `first_fault` that has been met.
+    fn first_of(
+        &self,
+        meant: &Conversation,
+        traced: &Traced,
+        arrangements: impl Iterator<Item = Arrangement>,
+        mut first_fault: Option<TextError>,
+        unchecked: Option<Vec<Token>>,
+    ) -> Result<ChatPrompt, TextError> {
         let mut tried = BTreeSet::new();
-        for arrangement in Arrangement::all() {
-            match self.check(&traced, arrangement, is_constrained, &mut tried) {
-                Ok(true) => return self.finish(&meant, arrangement, is_constrained, unchecked),
+        for arrangement in arrangements {
+            match self.check(traced, arrangement, &mut tried) {
+                Ok(true) => return self.finish(meant, arrangement, unchecked),
                 Ok(false) => {}
                 Err(fault @ (TextError::Refused(_) | TextError::LeftOut(_))) => {
                     first_fault.get_or_insert(fault);
@@ -113,15 +195,12 @@ impl Tokenizer {
     }
 
     /// The first prompt that the template gives, whatever that leaves out. Its chat is as it came, or has other calls.
-    fn first_taken(
-        &self,
-        chat: &Conversation,
-        is_constrained: bool,
-    ) -> Result<(Arrangement, ChatPrompt), TextError> {
+    fn first_taken(&self, chat: &Conversation) -> Result<(Arrangement, ChatPrompt), TextError> {
         let encode = |arrangement| {
-            let (chat, format) = self.arrange(chat, arrangement, is_constrained)?;
-            let tokens = self.encode_conversation(&chat)?;
-            Ok((arrangement, ChatPrompt { tokens, format, unchecked: None }))
+            let (chat, format) = self.arrange(chat, arrangement)?;
+            let tokens =
+                self.tokenizer.encode_with_ending(&chat, self.dividers, &|_| String::new())?;
+            Ok((arrangement, ChatPrompt { tokens, format, unchecked: None, unescaped: None }))
         };
         let is_refused = |encoded: &Result<_, _>| {
             matches!(encoded, Err(TextError::Refused(_) | TextError::TemplateFailed(_)))
@@ -129,7 +208,7 @@ impl Tokenizer {
         let mut encoded = encode(Arrangement::default());
         if is_refused(&encoded)
             && chat.speaks_of_tools()
-            && self.tool_support()?.needs_control_tokens()
+            && self.tokenizer.tool_support()?.needs_control_tokens()
         {
             encoded = encode(Arrangement { has_tools_as_text: true, ..Arrangement::default() });
         }
@@ -145,33 +224,32 @@ impl Tokenizer {
         &self,
         traced: &Traced,
         arrangement: Arrangement,
-        is_constrained: bool,
         tried: &mut BTreeSet<[u8; 32]>,
     ) -> Result<bool, TextError> {
-        let (chat, _) = self.arrange(&traced.chat, arrangement, is_constrained)?;
+        let (chat, _) = self.arrange(&traced.chat, arrangement)?;
         let json = serde_json::to_vec(&chat).expect("a conversation is plain data");
         if !tried.insert(blake3::hash(&json).into()) {
             return Ok(false);
         }
-        let (_, prompt) = Layout::choose(&|chat| self.render(chat), &chat)?;
+        let (_, prompt) = Layout::choose(&|chat| self.tokenizer.render(chat), &chat)?;
         traced.find_all_in(&prompt).map(|()| true)
     }
 
     fn arrange(
         &self,
         chat: &Conversation,
-        Arrangement { turn_steps, call_steps, has_tools_as_text }: Arrangement,
-        is_constrained: bool,
+        Arrangement { turn_steps, call_steps, has_tools_as_text, has_defaults_as_text }: Arrangement,
     ) -> Result<(Conversation, Option<CallFormat>), TextError> {
         let mut chat = chat.clone();
         turn_steps.iter().chain(call_steps).for_each(|step| step(&mut chat.messages));
         if !chat.speaks_of_tools() {
             return Ok((chat, None));
         }
-        let support = self.tool_support()?;
+        chat.tools.iter_mut().filter(|_| has_defaults_as_text).for_each(Json::spell_defaults);
+        let support = self.tokenizer.tool_support()?;
         let (chat, format) = match has_tools_as_text {
             true => support.as_text(chat),
-            false => support.adapt(chat, is_constrained),
+            false => support.adapt(chat, self.is_constrained),
         };
         Ok((chat, Some(format)))
     }
@@ -180,28 +258,34 @@ impl Tokenizer {
         &self,
         chat: &Conversation,
         arrangement: Arrangement,
-        is_constrained: bool,
         unchecked: Option<Vec<Token>>,
     ) -> Result<ChatPrompt, TextError> {
-        let (chat, format) = self.arrange(chat, arrangement, is_constrained)?;
-        let ending = |prompt: &str| match is_constrained {
+        let (chat, format) = self.arrange(chat, arrangement)?;
+        let ending = |prompt: &str| match self.is_constrained {
             true => self.end_of_reasoning(prompt, chat.is_answer_held),
             false => String::new(),
         };
-        let tokens = self.encode_with_ending(&chat, &ending)?;
-        Ok(ChatPrompt { unchecked: unchecked.filter(|it| *it != tokens), tokens, format })
+        let tokens = self.tokenizer.encode_with_ending(&chat, self.dividers, &ending)?;
+        Ok(ChatPrompt {
+            unchecked: unchecked.filter(|it| *it != tokens),
+            unescaped: None,
+            tokens,
+            format,
+        })
     }
 
     fn may_open_reasoning(&self, prompt: &[Token]) -> Result<bool, TextError> {
         /// So many tokens hold a tag and the white space after it.
         const END_TOKENS: usize = 16;
-        let end = self.spell_out(&prompt[prompt.len().saturating_sub(END_TOKENS)..])?;
+        let end = self.tokenizer.spell_out(&prompt[prompt.len().saturating_sub(END_TOKENS)..])?;
         Ok(["<think>", "[THINK]"].iter().any(|tag| end.trim_end().ends_with(tag)))
     }
 
     /// What closes the reasoning that `prompt` has just opened, if a constrained output could not.
     fn end_of_reasoning(&self, prompt: &str, is_answer_held: bool) -> String {
-        let is_control = |tag| self.control_tokens_in(tag).next().is_some();
+        let is_control = |tag| {
+            self.tokenizer.literals_in(tag).any(|(_, token)| self.tokenizer.is_control(token))
+        };
         let bare = prompt.trim_end();
         let close = if bare.ends_with("<think>") && (is_answer_held || is_control("</think>")) {
             "</think>"

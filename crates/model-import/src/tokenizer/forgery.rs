@@ -4,11 +4,18 @@
 //! text, change its case or join it to another, and so make one out of parts. So the template is also given
 //! a *decoy*: the same conversation, with all that could become part of such a token in other characters.
 //! Both prompts must have the same control tokens.
+//!
+//! A template may also put a token's edges around a word that it cuts out of a text. So a second decoy hides the words
+//! of those tokens too. A template is free to choose its tokens by a word, such as `/think`, so that prompt may have
+//! others. But none may appear in it when the words are put back. Every [divider](super::dividers) counts as a control token.
 
 use std::collections::BTreeSet;
 
+use aho_corasick::{AhoCorasick, MatchKind};
 use tollgate_vm::Token;
 
+use super::call_format::unless_refused;
+use super::dividers::Dividers;
 use super::escaping::{edit_strings, unencodable};
 use super::prefill::Layout;
 use super::{Conversation, TextError, Tokenizer};
@@ -27,32 +34,58 @@ impl Tokenizer {
         layout: Layout,
         prompt: &str,
         escape: Option<char>,
+        dividers: &Dividers,
     ) -> Result<(), TextError> {
         let is_escaped = |start: usize| escape.is_some_and(|it| prompt[..start].ends_with(it));
-        let found = self.control_tokens_in(prompt).filter(|&(start, _)| !is_escaped(start));
+        let found = self.dividers_in(prompt, dividers).filter(|&(start, _)| !is_escaped(start));
         let found = Vec::from_iter(found.map(|(_, token)| token));
-        let decoy = Parts::of(self, &found).decoy(chat, escape)?;
-        if decoy == *chat {
+        let tokens_in =
+            |text: &str| Vec::from_iter(self.dividers_in(text, dividers).map(|(_, token)| token));
+        let render = |chat| layout.render(&|chat| self.render(chat), chat);
+        let parts = Parts::of(self, &found);
+        let wordless = parts.decoy(chat, escape, true)?;
+        if wordless == *chat {
             return Ok(());
         }
-        let own = layout.render(&|chat| self.render(chat), &decoy)?;
-        let is_same = self.control_tokens_in(&own).map(|(_, token)| token).eq(found);
-        if is_same { Ok(()) } else { Err(TextError::Forged) }
+        if let Some(own) = unless_refused(render(&wordless))? {
+            let tokens = tokens_in(&own);
+            if tokens == found {
+                return Ok(());
+            }
+            if tokens_in(&with_words(&own)).len() > tokens.len() {
+                return Err(TextError::Forged);
+            }
+        }
+        let decoy = parts.decoy(chat, escape, false)?;
+        if decoy == *chat || tokens_in(&render(&decoy)?) == found {
+            Ok(())
+        } else {
+            Err(TextError::Forged)
+        }
     }
 }
 
-/// What a text can give to some control tokens: a first or last character, or else all of itself.
+/// What a text can give to some control tokens: a first or last character, a word, or else all of itself.
 struct Parts {
     edges: BTreeSet<char>,
     /// In lower case.
     names: Vec<String>,
+    /// Each run of letters and digits in them, and a search for those in any case.
+    words: Vec<String>,
+    search: AhoCorasick,
 }
 
 impl Parts {
     fn of(tokenizer: &Tokenizer, tokens: &[Token]) -> Self {
         let names = BTreeSet::from_iter(tokens.iter().filter_map(|&it| tokenizer.literal(it)));
         let edges = names.iter().flat_map(|name| [name.chars().next(), name.chars().next_back()]);
+        let words = names.iter().flat_map(|name| name.split(|it: char| !it.is_alphanumeric()));
+        let words = BTreeSet::from_iter(words.filter(|word| !word.is_empty()).map(str::to_owned));
+        let mut search = AhoCorasick::builder();
+        search.ascii_case_insensitive(true).match_kind(MatchKind::LeftmostLongest);
         Self {
+            search: search.build(&words).expect("the tokenizer has built a larger one"),
+            words: words.into_iter().collect(),
             edges: edges.flatten().collect(),
             names: names.iter().map(|name| name.to_lowercase()).collect(),
         }
@@ -60,12 +93,17 @@ impl Parts {
 
     /// Roles and the names of settings stay, since a template chooses its own control tokens by them.
     /// It may also do so by a setting's value, such as `high`.
-    fn decoy(&self, chat: &Conversation, escape: Option<char>) -> Result<Conversation, TextError> {
+    fn decoy(
+        &self,
+        chat: &Conversation,
+        escape: Option<char>,
+        hides_words: bool,
+    ) -> Result<Conversation, TextError> {
         let mut decoy = serde_json::to_value(chat).map_err(unencodable)?;
         if let Some(escape) = escape {
             edit_strings(&mut decoy, &mut |text| break_quoted_tokens(text, escape));
         }
-        let mut disguise = |text: &mut String| self.disguise(text);
+        let mut disguise = |text: &mut String| self.disguise(text, hides_words);
         for message in decoy["messages"].as_array_mut().into_iter().flatten() {
             for (field, value) in message.as_object_mut().into_iter().flatten() {
                 match value.as_array_mut() {
@@ -78,7 +116,7 @@ impl Parts {
         }
         edit_strings(&mut decoy["tools"], &mut |text| {
             if !KEYWORDS.split(' ').any(|keyword| keyword == text) {
-                self.disguise(text);
+                self.disguise(text, hides_words);
             }
         });
         for (_, value) in decoy["settings"].as_object_mut().into_iter().flatten() {
@@ -87,12 +125,28 @@ impl Parts {
         serde_json::from_value(decoy).map_err(unencodable)
     }
 
-    fn disguise(&self, text: &mut String) {
+    fn disguise(&self, text: &mut String, hides_words: bool) {
         let core = text.trim().to_lowercase();
         let is_inside =
             self.names.iter().any(|name| name.len() > core.len() && name.contains(&core));
         replace(text, |it| self.edges.contains(&it) || is_inside && !it.is_whitespace());
+        if hides_words {
+            let mut hidden = String::new();
+            self.search.replace_all_with(text, &mut hidden, |found, _, hidden| {
+                let mut word = self.words[found.pattern()].clone();
+                replace(&mut word, |_| true);
+                *hidden += &word;
+                true
+            });
+            *text = hidden;
+        }
     }
+}
+
+/// A decoy's `prompt` with its letters and digits put back. Edges stay hidden, so only the template can give those.
+fn with_words(prompt: &str) -> String {
+    let original = |it: char| char::from_u32(u32::from(it).checked_sub(PRIVATE)?);
+    prompt.chars().map(|it| original(it).filter(|it| it.is_alphanumeric()).unwrap_or(it)).collect()
 }
 
 /// A template that deletes a quoted token leaves its escape, which could fall on a token of the template's own.

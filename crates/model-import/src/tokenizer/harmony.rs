@@ -43,12 +43,18 @@ impl Tokenizer {
         }
         if let Some(before) = self.before_header(prompt, ANSWER)? {
             prompt.truncate(before);
-            prompt.extend(self.encode_escaped(ANALYSIS, None)?);
+            prompt.extend(self.encode_raw(ANALYSIS)?);
         }
         Ok(())
     }
 
-    /// Whether `prompt` ends in the header of reasoning, so that its output will have further headers.
+    /// Whether `prompt` ends inside a message of this format, so that its output may have further headers.
+    pub fn has_channels(&self, prompt: &[Token]) -> bool {
+        let last = prompt.iter().rfind(|&&token| matches!(self.piece(token), Ok([])));
+        last.and_then(|&last| self.literal(last)) == Some("<|message|>")
+    }
+
+    /// Whether `prompt` ends in the header of reasoning.
     pub fn opens_analysis(&self, prompt: &[Token]) -> Result<bool, TextError> {
         Ok(self.before_header(prompt, ANALYSIS)?.is_some())
     }
@@ -58,6 +64,6 @@ impl Tokenizer {
         if prompt.last().and_then(|&last| self.literal(last)) != Some("<|message|>") {
             return Ok(None);
         }
-        Ok(prompt.strip_suffix(&self.encode_escaped(header, None)?[..]).map(<[_]>::len))
+        Ok(prompt.strip_suffix(&self.encode_raw(header)?[..]).map(<[_]>::len))
     }
 }

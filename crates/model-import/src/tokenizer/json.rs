@@ -44,6 +44,27 @@ impl Json {
         }
     }
 
+    /// Writes each `default` in the tool that this is as text, if it is not.
+    pub(super) fn spell_defaults(&mut self) {
+        let mut unvisited = vec![&mut self.0];
+        while let Some(value) = unvisited.pop() {
+            // A parameter may be named `default` too.
+            let is_schema = ["type", "enum", "oneOf", "anyOf"]
+                .iter()
+                .any(|&key| value[key].is_string() || value[key].is_array());
+            if let Some(default) =
+                value.get_mut("default").filter(|it| is_schema && !it.is_string())
+            {
+                *default = Self(default.take()).to_string().into();
+            }
+            match value {
+                serde_json::Value::Array(items) => unvisited.extend(items),
+                serde_json::Value::Object(members) => unvisited.extend(members.values_mut()),
+                _ => {}
+            }
+        }
+    }
+
     /// Rounds its long integers, as `serde_json` would have. Says whether it then has a float.
     pub(super) fn round(&mut self) -> bool {
         let mut has_float = false;

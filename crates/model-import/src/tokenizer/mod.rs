@@ -6,6 +6,7 @@ mod conversation;
 mod declared;
 mod decoder;
 mod digest;
+mod dividers;
 mod earlier;
 mod escaping;
 mod fitting;
@@ -39,6 +40,7 @@ use self::chat::ChatTemplate;
 pub use self::conversation::{Conversation, Date, Message, ToolCall};
 pub use self::decoder::Decoder;
 use self::digest::Digest;
+use self::dividers::Dividers;
 pub use self::fitting::ChatPrompt;
 use self::foreign::ForeignTemplate;
 pub use self::foreign::isolate_templates;
@@ -122,6 +124,7 @@ pub struct Tokenizer {
     tool_template: Option<Template>,
     /// Learnt from the template when it is first needed.
     tool_support: OnceLock<ToolSupport>,
+    dividers: OnceLock<Dividers>,
     /// Of all that it was made from.
     digest: Root,
 }
@@ -137,11 +140,15 @@ impl Template {
         Self::Trusted(ChatTemplate::new(source, "", "").map(Box::new))
     }
 
-    fn tells_date(&self) -> bool {
+    fn source(&self) -> Option<&str> {
         match self {
-            Self::Trusted(template) => template.as_ref().is_ok_and(|it| it.tells_date),
-            Self::Foreign(template) => chat::tells_date(&template.source),
+            Self::Trusted(template) => template.as_ref().ok().map(|it| &*it.source),
+            Self::Foreign(template) => Some(&template.source),
         }
+    }
+
+    fn tells_date(&self) -> bool {
+        self.source().is_some_and(|source| source.contains("strftime_now"))
     }
 
     fn render(&self, chat: &Conversation) -> Result<String, TextError> {
@@ -234,13 +241,22 @@ impl Tokenizer {
     /// The prompt for raw text, led by the model's start token if it has one. A control token
     /// spelt out in the text, such as `<|im_end|>`, becomes that token.
     pub fn encode(&self, text: &str) -> Result<Vec<Token>, TextError> {
-        Ok(self.with_start(self.encode_escaped(text, None)?))
+        Ok(self.with_start(self.encode_raw(text)?))
     }
 
-    fn encode_escaped(&self, text: &str, escape: Option<char>) -> Result<Vec<Token>, TextError> {
+    fn encode_raw(&self, text: &str) -> Result<Vec<Token>, TextError> {
+        self.encode_escaped(text, None, &Dividers::default())
+    }
+
+    fn encode_escaped(
+        &self,
+        text: &str,
+        escape: Option<char>,
+        dividers: &Dividers,
+    ) -> Result<Vec<Token>, TextError> {
         match &self.encoder {
             Encoder::Bytes => Ok(text.bytes().map(Token::from).collect()),
-            Encoder::Trained(encoder) => encoder.encode(text, escape),
+            Encoder::Trained(encoder) => encoder.encode(text, escape, dividers),
         }
     }
 
@@ -258,24 +274,25 @@ impl Tokenizer {
     }
 
     /// The prompt that asks for the assistant's next message. It depends on nothing else. A control token
-    /// that is spelt out anywhere in the conversation stays text, and one that the template would
-    /// make out of its parts is refused.
+    /// or a mark of the template that is spelt out anywhere in the conversation stays text, and one that
+    /// the template would make out of its parts is refused.
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
-        self.encode_with_ending(chat, &|_| String::new())
+        self.encode_with_ending(chat, self.dividers()?, &|_| String::new())
     }
 
     /// The same, followed by the `ending` for what the template has written.
     fn encode_with_ending(
         &self,
         chat: &Conversation,
+        dividers: &Dividers,
         ending: &dyn Fn(&str) -> String,
     ) -> Result<Vec<Token>, TextError> {
-        let (escaped, escape) = self.escape(chat)?.unzip();
+        let (escaped, escape) = self.escape(chat, dividers)?.unzip();
         let chat = escaped.as_ref().unwrap_or(chat);
         let (layout, prompt) = Layout::choose(&|chat| self.render(chat), chat)?;
-        self.refuse_forgery(chat, layout, &prompt, escape)?;
+        self.refuse_forgery(chat, layout, &prompt, escape, dividers)?;
         let ending = ending(&prompt);
-        let tokens = self.encode_escaped(&(prompt + &ending), escape)?;
+        let tokens = self.encode_escaped(&(prompt + &ending), escape, dividers)?;
         Ok(if self.starts_chats { self.with_start(tokens) } else { tokens })
     }
 
@@ -302,8 +319,7 @@ impl Tokenizer {
         if let Some(support) = self.tool_support.get() {
             return Ok(support);
         }
-        let as_text = |text: &str| self.without_control_tokens(text);
-        let support = ToolSupport::learn(&|chat| self.render(chat), &as_text)?;
+        let support = ToolSupport::learn(self)?;
         Ok(self.tool_support.get_or_init(|| support))
     }
 

@@ -27,6 +27,7 @@ impl Tokenizer {
             template: Template::trusted(TEMPLATE),
             tool_template: None,
             tool_support: Default::default(),
+            dividers: Default::default(),
         }
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::call_format::{CallFormat, Dialect, Render, unless_refused};
+use super::call_format::{CallFormat, Dialect, unless_refused};
 use super::conversation::{Conversation, Message};
-use super::{TextError, harmony};
+use super::{TextError, Tokenizer, harmony};
 
 /// How a model's prompts tell it of tools.
 #[derive(Clone, Debug)]
@@ -17,9 +17,13 @@ pub(super) struct ToolSupport {
 }
 
 impl ToolSupport {
-    pub fn learn(render: Render, as_text: &dyn Fn(&str) -> String) -> Result<Self, TextError> {
+    pub fn learn(tokenizer: &Tokenizer) -> Result<Self, TextError> {
         const RULES: &str = "Probe rules";
+        let render = &|chat: &_| tokenizer.render(chat);
+        let as_text = &|text: &str| tokenizer.without_control_tokens(text);
         let learnt = CallFormat::learn(render)?;
+        let learnt =
+            learnt.map(|format| CallFormat { mark: mark_of(&format, tokenizer), ..format });
         let in_text = learnt.as_ref().and_then(|it| it.shown_by(as_text));
         let marked =
             learnt.filter(|_| in_text.is_none()).and_then(|it| it.shown_by(&str::to_owned));
@@ -49,7 +53,9 @@ impl ToolSupport {
                 if format.dialect == Dialect::Harmony {
                     harmony::keep_reasoning_before_calls(&mut chat.messages);
                 }
-                (chat, format.clone())
+                // An automaton knows only text, however the model spells it.
+                let mark = format.mark.clone().filter(|_| !is_constrained);
+                (chat, CallFormat { mark, ..format.clone() })
             }
             _ => self.as_text(chat),
         }
@@ -80,6 +86,26 @@ impl ToolSupport {
         }
         (chat, format)
     }
+}
+
+/// The token with which the text of a call begins, or else the last control token before that text.
+fn mark_of(format: &CallFormat, tokenizer: &Tokenizer) -> Option<String> {
+    let mut mark = None;
+    let mut done = 0;
+    for (start, token) in tokenizer.literals_in(&format.open) {
+        let name = tokenizer.literal(token)?;
+        if !format.open[done..start].trim().is_empty() {
+            break;
+        }
+        done = start + name.len();
+        if !name.trim().is_empty() {
+            mark = Some(name.to_owned());
+            if !tokenizer.is_control(token) {
+                break;
+            }
+        }
+    }
+    mark
 }
 
 /// Calls become the assistant's words, and their results one turn of the user's. A result has no tags,

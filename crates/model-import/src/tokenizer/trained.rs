@@ -7,6 +7,7 @@ use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use tollgate_vm::{MAX_STOP_TOKENS, Token};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
+use super::dividers::Dividers;
 use super::foreign::ForeignTemplate;
 use super::merge::{Merge, Merger, Symbol};
 use super::scheme::{Algorithm, PreTokenizer, Scheme, SpacePrefix};
@@ -105,6 +106,7 @@ impl Tokenizer {
                 .map_or_else(|| Template::Trusted(Err("its file has none".to_owned())), foreign),
             tool_template: tool_template.map(foreign),
             tool_support: Default::default(),
+            dividers: Default::default(),
             digest: digest.finish(),
         })
     }
@@ -171,12 +173,22 @@ impl TrainedEncoder {
     }
 
     /// A token that is spelt out after an `escape` is taken as plain text. The escapes are left out.
-    pub fn encode(&self, text: &str, escape: Option<char>) -> Result<Vec<Token>, TextError> {
+    /// No plain text is merged into one of the `dividers`.
+    pub fn encode(
+        &self,
+        text: &str,
+        escape: Option<char>,
+        dividers: &Dividers,
+    ) -> Result<Vec<Token>, TextError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(TextError::Unencodable("it is over 1 GiB".into()));
         }
-        let mut encoding =
-            Encoding { index: &self.index, merger: Merger::default(), tokens: Vec::new() };
+        let mut encoding = Encoding {
+            index: &self.index,
+            dividers,
+            merger: Merger::default(),
+            tokens: Vec::new(),
+        };
         let mut done = 0;
         let plain = |part| match escape {
             Some(escape) => Cow::Owned(str::replace(part, escape, "")),
@@ -198,6 +210,7 @@ impl TrainedEncoder {
 /// One text on its way to tokens.
 struct Encoding<'a> {
     index: &'a HashMap<Box<str>, Token>,
+    dividers: &'a Dividers,
     merger: Merger,
     tokens: Vec<Token>,
 }
@@ -223,14 +236,16 @@ impl Encoding<'_> {
         let adds_space = rules.prefix.applies_to(text, self.tokens.is_empty());
         let text = [if adds_space { " " } else { "" }, text].concat().replace(' ', "▁");
         let part = |start: u32, end: u32| &text[start as usize..end as usize];
-        let token = |start, end| self.index.get(part(start, end)).copied();
+        let is_plain = |&token: &Token| !self.dividers.has(token);
+        let token = |start, end| self.index.get(part(start, end)).copied().filter(is_plain);
         let characters = text.char_indices().map(|(start, character)| {
             let (start, end) = (start as u32, (start + character.len_utf8()) as u32);
             Symbol { start, end, token: token(start, end) }
         });
         let join = |left: Symbol, right: Symbol| {
             if rules.ranks.is_empty() {
-                return rules.pairs.get(&(left.token?, right.token?)).copied();
+                let merge = rules.pairs.get(&(left.token?, right.token?)).copied();
+                return merge.filter(|merge| is_plain(&merge.token));
             }
             let token = token(left.start, right.end)?;
             Some(Merge { rank: rules.ranks[token as usize], token })
@@ -252,9 +267,10 @@ impl Encoding<'_> {
     /// Begins with bytes, and joins the pairs in the file's list.
     fn push_word(&mut self, rules: &BytePairs, word: &str) {
         let bytes = || word.bytes().map(usize::from);
+        let is_plain = |token: Token| !self.dividers.has(token);
         if rules.pre.keeps_known_words {
             let spelling: String = bytes().map(|byte| rules.characters[byte]).collect();
-            if let Some(&token) = self.index.get(spelling.as_str()) {
+            if let Some(&token) = self.index.get(spelling.as_str()).filter(|&&it| is_plain(it)) {
                 return self.tokens.push(token);
             }
         }
@@ -262,8 +278,13 @@ impl Encoding<'_> {
         let symbols = (0..).zip(bytes()).filter_map(|(start, byte)| {
             Some(Symbol { start, end: start + 1, token: Some(rules.byte_tokens[byte]?) })
         });
-        let join =
-            |left: Symbol, right: Symbol| rules.pairs.get(&(left.token?, right.token?)).copied();
+        let join = |left: Symbol, right: Symbol| {
+            rules
+                .pairs
+                .get(&(left.token?, right.token?))
+                .copied()
+                .filter(|merge| is_plain(merge.token))
+        };
         self.tokens.extend(self.merger.merge(symbols, join).filter_map(|symbol| symbol.token));
     }
 }

@@ -51,6 +51,12 @@ pub enum ReasoningStart {
     InPrompt,
     /// It may begin reasoning.
     InOutput,
+    /// The output is messages, which only tokens divide. Any control token begins a header, and a
+    /// [closing](TokenKind::Closing) one ends it. A message is reasoning if its header has the opening tag.
+    InChannels {
+        /// Whether the first message, whose header is in the prompt, is reasoning.
+        is_in_prompt: bool,
+    },
 }
 
 /// What a token's spelling stands for.
@@ -89,7 +95,14 @@ impl StopText {
 
     /// Whoever names a tag or a control token means the output's structure, and not its answer.
     pub fn counts_in_reasoning(&self, string: &StopString) -> bool {
-        string.sees_names || self.tags().any(|tag| string.text.contains(tag))
+        string.sees_names
+            || !self.has_channels() && self.tags().any(|tag| string.text.contains(tag))
+    }
+
+    fn has_channels(&self) -> bool {
+        self.reasoning
+            .as_ref()
+            .is_some_and(|it| matches!(it.start, ReasoningStart::InChannels { .. }))
     }
 }
 
@@ -111,6 +124,8 @@ enum Section {
     Reasoning,
     BeforeAnswer,
     Answer,
+    /// A message's header, and whether it has named reasoning.
+    Header(bool),
 }
 
 /// A search through one output. No string or tag may be empty.
@@ -118,7 +133,9 @@ enum Section {
 pub struct StopSearch {
     sought: StopText,
     matchers: Vec<Matcher>,
+    /// Looks for the end of reasoning, or in a header for its name.
     closing: Matcher,
+    has_channels: bool,
     section: Section,
     /// For each byte, a bit for each string that begins with it.
     starting_with: Box<[u16; 256]>,
@@ -153,12 +170,16 @@ impl StopSearch {
             Some(Reasoning { start: ReasoningStart::InPrompt, close, .. }) => {
                 (Section::Reasoning, &**close)
             }
+            Some(Reasoning {
+                start: ReasoningStart::InChannels { is_in_prompt }, open, ..
+            }) => (if *is_in_prompt { Section::Reasoning } else { Section::Answer }, &**open),
             Some(Reasoning { close, .. }) => (Section::Start(0), &**close),
             None => (Section::Answer, ""),
         };
         Self {
             matchers: sought.strings.iter().map(|it| Matcher::new(&it.text)).collect(),
             closing: Matcher::new(close),
+            has_channels: sought.has_channels(),
             sought,
             section,
             starting_with,
@@ -177,7 +198,9 @@ impl StopSearch {
     pub fn push(&mut self, kind: TokenKind, spelling: &[u8]) -> &str {
         if kind != TokenKind::Text {
             self.read(&String::from_utf8_lossy(spelling), false);
-            if (kind, self.section) == (TokenKind::Opening, Section::Start(0)) {
+            if self.has_channels {
+                self.follow_header(kind);
+            } else if (kind, self.section) == (TokenKind::Opening, Section::Start(0)) {
                 self.begin_reasoning();
             } else if (kind, self.section) == (TokenKind::Closing, Section::Reasoning) {
                 self.section = Section::BeforeAnswer;
@@ -263,6 +286,12 @@ impl StopSearch {
                 self.section = Section::Start(seen + character.len_utf8());
             }
             Section::Start(0) | Section::BeforeAnswer if character.is_whitespace() => {}
+            Section::Header(is_reasoning) => {
+                let names_it =
+                    rest.bytes().take(character.len_utf8()).any(|byte| self.closing.push(byte));
+                self.section = Section::Header(is_reasoning || names_it);
+            }
+            Section::Reasoning if self.has_channels => {}
             Section::Reasoning => {
                 if rest.bytes().take(character.len_utf8()).any(|byte| self.closing.push(byte)) {
                     self.section = Section::BeforeAnswer;
@@ -273,6 +302,23 @@ impl StopSearch {
             }
         }
         matches!(self.section, Section::Start(_) | Section::Answer)
+    }
+
+    /// Takes a control token of this `kind`. No string is matched across it, unless it names such a token.
+    fn follow_header(&mut self, kind: TokenKind) {
+        if self.has_stopped {
+            return;
+        }
+        let names_reasoning = self.section == Section::Header(true);
+        self.begin_reasoning();
+        self.closing.matched = 0;
+        match kind {
+            TokenKind::Closing if names_reasoning => {}
+            TokenKind::Closing => self.section = Section::Answer,
+            TokenKind::Text | TokenKind::Control | TokenKind::Opening => {
+                self.section = Section::Header(names_reasoning)
+            }
+        }
     }
 
     fn begin_reasoning(&mut self) {

@@ -19,8 +19,13 @@ fn spelling() -> impl Strategy<Value = (TokenKind, Vec<u8>)> {
 fn text() -> impl Strategy<Value = StopText> {
     let string = "[abé<>/ \n#\u{fffd}]{1,3}|</a>"
         .prop_map(|text: String| StopString { sees_names: text.contains('#'), text });
-    let starts =
-        vec![ReasoningStart::UnlessStopped, ReasoningStart::InPrompt, ReasoningStart::InOutput];
+    let starts = vec![
+        ReasoningStart::UnlessStopped,
+        ReasoningStart::InPrompt,
+        ReasoningStart::InOutput,
+        ReasoningStart::InChannels { is_in_prompt: true },
+        ReasoningStart::InChannels { is_in_prompt: false },
+    ];
     (vec(string, 1..4), proptest::option::weighted(0.75, select(starts)))
         .prop_map(|(strings, start)| StopText { strings, reasoning: start.map(reasoning) })
 }

@@ -1,11 +1,12 @@
 //! An answer as a list of blocks, each reasoning, text or a call, and the changes by which that list grows.
 
 use serde_json::value::RawValue;
-use tollgate_model_import::Dialect;
 
-use super::calls::{CallParser, Piece};
-use super::reasoning::{ReasoningParser, Section};
-use super::xml::XmlCalls;
+use super::heading::Ending;
+use super::marks::Span;
+use super::piece::{End, Piece};
+use super::reader::Reader;
+use super::reasoning::Section;
 use crate::openai::request::Request;
 
 pub struct Block {
@@ -43,13 +44,12 @@ pub enum Change {
 
 pub struct Blocks {
     pub all: Vec<Block>,
-    reasoning: ReasoningParser,
-    /// Only if the request has tools.
-    parser: Option<CallParser>,
-    /// Only if the model calls them in XML.
-    xml: Option<XmlCalls>,
-    /// Whether the answer may be any text.
-    is_free: bool,
+    reader: Reader,
+    has_tools: bool,
+    /// Whether the first call ends the answer.
+    allows_one_call: bool,
+    /// Whether more has followed that call, and is left out.
+    has_surplus: bool,
     /// Then only its automaton can say that it is complete.
     is_constrained: bool,
     /// White space that gets no block of its own if only calls are around it.
@@ -58,68 +58,46 @@ pub struct Blocks {
 
 impl Blocks {
     pub fn of(request: &Request, first: Section) -> Self {
-        let calls = request.tools.as_ref().zip(request.call_format.as_ref());
-        let parser = calls.map(|(tools, format)| {
-            let names = Vec::from_iter(tools.callable.iter().map(|tool| tool.name.as_str()));
-            let parser = CallParser::new(format, &names, tools.is_parallel, tools.steering.clone());
-            let has_free_text = !request.is_constrained || request.has_free_text;
-            let strict = tools.callable.iter().filter(|tool| tool.is_strict);
-            let strict = Vec::from_iter(strict.map(|tool| tool.name.as_str()));
-            if has_free_text { parser } else { parser.without_free_text(format, &strict) }
-        });
         Self {
             all: Vec::new(),
-            reasoning: ReasoningParser::new(first),
-            parser,
-            xml: calls
-                .filter(|it| it.1.dialect == Dialect::Xml)
-                .map(|(tools, format)| XmlCalls::new(format, tools)),
-            is_free: first != Section::Answer,
+            reader: Reader::of(request, first),
+            has_tools: request.tools.is_some(),
+            allows_one_call: request.tools.as_ref().is_some_and(|tools| !tools.is_parallel),
+            has_surplus: false,
             is_constrained: request.is_constrained,
             blank: String::new(),
         }
     }
 
-    /// The last text says whether the answer `is_complete`. After it there is at least one block.
-    pub fn push(&mut self, text: &str, is_complete: Option<bool>) -> Vec<Change> {
-        let is_last = is_complete.is_some();
+    /// The last `spans` come with their `end`. After those there is at least one block.
+    pub fn push(&mut self, spans: &[Span], end: Option<End>) -> Vec<Change> {
         let mut changes = Vec::new();
-        let [reasoning, text] = self.reasoning.push(text, is_last);
-        if !reasoning.is_empty() {
-            if self.all.is_empty() {
-                self.open(Kind::Reasoning, &mut changes);
-            }
-            self.add(reasoning, &mut changes);
-        }
-        let text = self.xml.as_mut().map(|it| it.push(&text, is_complete)).unwrap_or(text);
-        let pieces = match &mut self.parser {
-            Some(parser) => {
-                let mut pieces = parser.push(&text, is_complete == Some(true));
-                // What it holds of an answer that was cut off is the start of a call, if that has its marker.
-                if is_last && self.is_free && parser.is_in_text() {
-                    pieces.extend(parser.push("", true));
-                }
-                pieces
-            }
-            None if text.is_empty() && self.reasoning.may_follow() => Vec::new(),
-            None => vec![Piece::Text(text)],
-        };
-        for piece in pieces {
-            let is_in_text = self.all.last().is_some_and(|block| block.kind == Kind::Text);
+        for piece in self.reader.push(spans, end) {
+            let last = self.all.last().map(|block| &block.kind);
+            let is_over = self.allows_one_call && matches!(last, Some(Kind::Call(_)));
             match piece {
+                Piece::Arguments(more) if !self.has_surplus => self.add(more, &mut changes),
+                Piece::Text(more) if is_over && more.trim().is_empty() => {}
+                _ if is_over => self.has_surplus = true,
+                Piece::Arguments(_) => {}
+                Piece::Reasoning(more) => {
+                    if last != Some(&Kind::Reasoning) {
+                        self.open(Kind::Reasoning, &mut changes);
+                    }
+                    self.add(more, &mut changes);
+                }
                 Piece::Call(name) => {
                     self.blank.clear();
                     self.open(Kind::Call(name), &mut changes);
                 }
-                Piece::Arguments(more) => self.add(more, &mut changes),
-                Piece::Text(more) if is_in_text => self.add(more, &mut changes),
-                Piece::Text(more) if self.parser.is_some() && more.trim().is_empty() => {
+                Piece::Text(more) if last == Some(&Kind::Text) => self.add(more, &mut changes),
+                Piece::Text(more) if self.has_tools && more.trim().is_empty() => {
                     self.blank += &more
                 }
                 Piece::Text(more) => self.open_text(&more, &mut changes),
             }
         }
-        if is_last {
+        if end.is_some() {
             if self.all.is_empty() {
                 self.open_text("", &mut changes);
             }
@@ -128,17 +106,23 @@ impl Blocks {
         changes
     }
 
-    /// Takes the last text. An answer that has all of its one call `is_complete`, wherever its run has ended.
-    pub fn finish(&mut self, text: &str, is_complete: &mut bool) -> Vec<Change> {
-        let changes = self.push(text, Some(*is_complete));
-        *is_complete |=
-            !self.is_constrained && self.parser.as_ref().is_some_and(CallParser::is_done);
+    /// Takes the last spans. An answer that has all of its one call is complete, wherever its run has ended.
+    pub fn finish(&mut self, spans: &[Span], ending: &mut Ending) -> Vec<Change> {
+        let end = match &ending.stop_string {
+            _ if !ending.is_complete => End::CutOff,
+            Some(string) => End::AtStop(string),
+            None => End::Own,
+        };
+        let changes = self.push(spans, Some(end));
+        let has_whole_call =
+            || self.reader.is_done() || self.all.last().is_some_and(|it| it.arguments().is_some());
+        ending.is_complete |= !self.is_constrained && self.allows_one_call && has_whole_call();
         changes
     }
 
     /// Whether text has come that is left out.
     pub fn has_surplus(&self) -> bool {
-        self.parser.as_ref().is_some_and(CallParser::has_surplus)
+        self.has_surplus || self.reader.has_surplus()
     }
 
     fn open_text(&mut self, text: &str, changes: &mut Vec<Change>) {

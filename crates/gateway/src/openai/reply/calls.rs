@@ -1,7 +1,8 @@
 //! Finding calls of tools in an answer's text as it arrives.
 //!
 //! A call has begun once the text has the format's opening, a tool's name and the brace of its arguments.
-//! Until then the text is held back, and if it turns out otherwise it stays text.
+//! Until then the text is held back, and if it turns out otherwise it stays text. If the model has a token that
+//! begins a call, an opening that is spelt without it is only quoted.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,17 +10,8 @@ use std::sync::Arc;
 use tollgate_constraints::{REASONING_TAGS, is_name_byte};
 use tollgate_model_import::CallFormat;
 
+use super::piece::Piece;
 use super::varied;
-
-/// A part of an answer.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Piece {
-    Text(String),
-    /// The start of a call of the tool with this name.
-    Call(String),
-    /// More of the latest call's arguments.
-    Arguments(String),
-}
 
 /// What leads up to a call's arguments, with no white space, and the name of its tool.
 type Lead = (String, String);
@@ -49,6 +41,12 @@ pub struct CallParser {
     unvaried: usize,
     /// The text that has been given out between calls, with no white space.
     recent: String,
+    /// How many bytes have been given to it, and how many of those it has read.
+    given: usize,
+    read: usize,
+    /// The place of the first byte, but white space, after each token that begins a call.
+    marks: Vec<usize>,
+    follows_mark: bool,
     pieces: Vec<Piece>,
 }
 
@@ -133,6 +131,10 @@ impl CallParser {
             middle_read: None,
             unvaried: 0,
             recent: String::new(),
+            given: 0,
+            read: 0,
+            marks: Vec::new(),
+            follows_mark: false,
             pieces: Vec::new(),
         }
     }
@@ -146,15 +148,46 @@ impl CallParser {
 
     /// The pieces that `text` completes. They never depend on how the text was split.
     pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Piece> {
+        if self.follows_mark
+            && let Some(first) = text.find(|it: char| !it.is_ascii_whitespace())
+        {
+            self.marks.push(self.given + first);
+            self.follows_mark = false;
+        }
+        self.given += text.len();
         let mut unread = VecDeque::from_iter(text.chars());
         loop {
             let returned = match unread.pop_front() {
-                Some(character) => self.read(character),
+                Some(character) => {
+                    self.read += character.len_utf8();
+                    self.read(character)
+                }
                 None if is_last && !self.held.is_empty() => self.give_up(),
                 None => return std::mem::take(&mut self.pieces),
             };
+            self.read -= returned.len();
             returned.chars().rev().for_each(|character| unread.push_front(character));
         }
+    }
+
+    /// Takes a [mark](super::marks).
+    pub fn mark(&mut self, name: &str) {
+        self.follows_mark |= self.format.mark.as_deref() == Some(name);
+    }
+
+    /// Gives what it holds, since a part that is no text has come. A call that is under way ends there.
+    pub fn interrupt(&mut self) -> Vec<Piece> {
+        let pieces = self.push("", true);
+        if !self.is_done() {
+            self.state = self.outside_calls;
+        }
+        pieces
+    }
+
+    /// Whether the held text has the token that begins a call at this `place`, if the model has such a token.
+    fn is_marked_at(&self, place: usize) -> bool {
+        let place = self.read - self.held.len() + place;
+        self.format.mark.is_none() || self.marks.binary_search(&place).is_ok()
     }
 
     /// Whether the text has ended before any whole marker that might begin a call of a known tool.
@@ -257,7 +290,12 @@ impl CallParser {
         match leads.iter().find(|(lead, _)| lead.starts_with(&self.compact)) {
             Some((lead, name)) if *lead == self.compact => {
                 // The automaton has not held a call whose marker has white space in it.
-                if lead.contains(&self.marker) && !self.held.contains(&self.marker) {
+                let marker = self.held.find(&self.marker);
+                // A token that has no text in the format may stand before the first call alone.
+                let needs_mark = !is_after_call
+                    || self.format.mark.as_ref().is_some_and(|it| self.marker.starts_with(it));
+                let is_meant = marker.is_some_and(|at| !needs_mark || self.is_marked_at(at));
+                if lead.contains(&self.marker) && !is_meant {
                     return self.give_up();
                 }
                 self.pieces.extend([Piece::Call(name.clone()), Piece::Arguments("{".to_owned())]);
@@ -281,6 +319,7 @@ impl CallParser {
     /// Delivers the held object as a call, if it is one. No automaton has held it, so it must be one that the
     /// automaton would have allowed in the format's own spelling.
     fn take_varied_call(&mut self) -> Option<()> {
+        self.is_marked_at(0).then_some(())?;
         let (name, arguments) = varied::read(&self.held[self.held.find('{')?..])?;
         self.first_leads.iter().find(|(_, known)| *known == name)?;
         let CallFormat { open, middle, close, .. } = &self.format;
@@ -374,7 +413,7 @@ mod tests {
         pieces.extend(parser.push("", true));
         let show = |piece| match piece {
             Piece::Call(name) => format!("«{name}»"),
-            Piece::Text(text) | Piece::Arguments(text) => text,
+            Piece::Reasoning(text) | Piece::Text(text) | Piece::Arguments(text) => text,
         };
         pieces.into_iter().map(show).collect()
     }

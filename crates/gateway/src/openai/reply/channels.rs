@@ -1,137 +1,136 @@
-//! Respelling gpt-oss's messages as the reasoning, text and calls that other models write.
+//! Reading gpt-oss's messages as reasoning, text and calls.
 //!
-//! Its output begins inside a message of reasoning. Each later message has a header, which names a channel and perhaps
-//! a tool, and which the user is not shown. Only control tokens delimit a header, so no text can pass for one.
+//! An output begins inside a message. Each later message has a header, which names a channel and perhaps a tool, and
+//! which the user is not shown. Only control tokens delimit a header, so no text can pass for one.
 
-use tollgate_constraints::REASONING_TAGS;
-use tollgate_model_import::{CallFormat, RECIPIENT};
+use tollgate_model_import::RECIPIENT;
 
-use crate::openai::stop::END_OF_HEADER;
+use super::piece::{BETWEEN_THOUGHTS, End, Piece};
+use super::reasoning::Section;
+use crate::openai::stop::{END_OF_HEADER, REASONING_CHANNEL};
 
+/// The control tokens that end a message or begin a header. Any other in a message means nothing.
+const DIVIDERS: [&str; 5] = ["<|end|>", "<|call|>", "<|return|>", "<|start|>", "<|channel|>"];
+
+#[derive(Clone)]
 pub struct Channels {
-    /// Only if the request has tools.
-    format: Option<CallFormat>,
+    tools: Vec<String>,
     part: Part,
-    /// Whether every message so far has been reasoning.
+    /// Whether the latest message is reasoning.
     is_reasoning: bool,
+    /// Whether that has had text, and what parts the next text of reasoning from it.
+    has_reasoned: bool,
+    gap: &'static str,
 }
 
 /// Where in a turn the next text belongs.
+#[derive(Clone)]
 enum Part {
     /// A header, with its text so far.
     Header(String),
-    Shown,
+    Reasoning,
+    Text,
+    /// The start of a message to this tool. It is a call if an object follows.
+    Addressed(String),
     Arguments,
-    /// Reasoning after the answer has begun, for which a response has no place.
-    Hidden,
 }
 
 impl Channels {
-    pub fn new(format: Option<CallFormat>) -> Self {
-        Self { format, part: Part::Shown, is_reasoning: true }
+    /// `tools` are the names of those that may be called.
+    pub fn new(first: Section, tools: Vec<String>) -> Self {
+        let is_reasoning = first == Section::Reasoning;
+        let part = if is_reasoning { Part::Reasoning } else { Part::Text };
+        Self { tools, part, is_reasoning, has_reasoned: false, gap: "" }
     }
 
-    /// What is shown of the output's next `text`.
-    pub fn text<'a>(&mut self, text: &'a str) -> &'a str {
+    /// Whether the output is in reasoning, or in the header that ends it.
+    pub fn is_reasoning(&self) -> bool {
+        self.is_reasoning
+    }
+
+    /// What the output's next `text` adds. That never depends on how the text was split.
+    pub fn text(&mut self, text: &str) -> Vec<Piece> {
         match &mut self.part {
-            Part::Shown | Part::Arguments => return text,
-            Part::Header(header) => *header += text,
-            Part::Hidden => {}
-        }
-        ""
-    }
-
-    /// What is shown for the control token of this `name`.
-    pub fn mark(&mut self, name: &str) -> String {
-        match (std::mem::replace(&mut self.part, Part::Header(String::new())), &self.format) {
-            (Part::Header(header), _) if name == END_OF_HEADER => {
-                return self.begin_message(&header);
+            Part::Header(header) => {
+                *header += text;
+                Vec::new()
             }
-            (Part::Header(header), _) => self.part = Part::Header(header + " "),
-            (Part::Arguments, Some(format)) => return format.close.clone(),
-            (_, _) if ["<|end|>", "<|start|>", "<|channel|>"].contains(&name) => {}
-            (_, _) if name == END_OF_HEADER => return self.begin_message(""),
-            (part, _) => self.part = part,
+            _ if text.is_empty() => Vec::new(),
+            Part::Reasoning => {
+                self.has_reasoned = true;
+                vec![Piece::Reasoning(std::mem::take(&mut self.gap).to_owned() + text)]
+            }
+            Part::Text => vec![Piece::Text(text.to_owned())],
+            Part::Arguments => vec![Piece::Arguments(text.to_owned())],
+            Part::Addressed(tool) => {
+                let text = text.trim_start();
+                let (first, next) = match text.chars().next() {
+                    None => return Vec::new(),
+                    Some('{') => (Piece::Call(std::mem::take(tool)), Part::Arguments),
+                    Some(_) => (address(tool), Part::Text),
+                };
+                self.part = next;
+                [vec![first], self.text(text)].concat()
+            }
         }
-        String::new()
     }
 
-    fn begin_message(&mut self, header: &str) -> String {
-        let tool = header.split_whitespace().find_map(|word| word.strip_prefix(RECIPIENT));
-        if tool.is_none() && header.split_whitespace().any(|word| word == "analysis") {
-            self.part = if self.is_reasoning { Part::Shown } else { Part::Hidden };
-            return if self.is_reasoning { "\n\n" } else { "" }.to_owned();
+    /// What the control token of this `name` adds.
+    pub fn mark(&mut self, name: &str) -> Vec<Piece> {
+        if !matches!(self.part, Part::Header(_))
+            && name != END_OF_HEADER
+            && !DIVIDERS.contains(&name)
+        {
+            return Vec::new();
         }
-        let closing = if std::mem::take(&mut self.is_reasoning) { REASONING_TAGS[1] } else { "" };
-        let Some((tool, CallFormat { open, middle, .. })) = tool.zip(self.format.as_ref()) else {
-            self.part = Part::Shown;
-            return closing.to_owned();
+        let mut pieces = self.finish(End::Own);
+        let header = match std::mem::replace(&mut self.part, Part::Text) {
+            Part::Header(header) => header,
+            _ => String::new(),
         };
-        self.part = Part::Arguments;
-        format!("{closing}{open}{tool}{middle}")
+        if name == END_OF_HEADER {
+            pieces.extend(self.begin_message(&header));
+        } else {
+            self.part = Part::Header(header + " ");
+        }
+        pieces
+    }
+
+    /// What the end of a message adds. An empty message to a tool is a call with no arguments.
+    pub fn finish(&self, end: End) -> Vec<Piece> {
+        match (&self.part, end) {
+            (Part::Addressed(tool), End::Own) => {
+                vec![Piece::Call(tool.clone()), Piece::Arguments("{}".to_owned())]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn begin_message(&mut self, header: &str) -> Option<Piece> {
+        let has = |word| header.split_whitespace().any(|it| it == word);
+        let recipient = header.split_whitespace().find_map(|word| word.strip_prefix("to="));
+        let namespace = &RECIPIENT["to=".len()..];
+        let names =
+            recipient.into_iter().flat_map(|it| it.strip_prefix(namespace).into_iter().chain([it]));
+        let tool = names.into_iter().find(|&name| self.tools.iter().any(|it| it == name));
+        let unknown =
+            recipient.filter(|it| !has("final") && !["user", "all", "assistant"].contains(it));
+        self.has_reasoned &= std::mem::take(&mut self.is_reasoning);
+        self.part = match (tool, unknown) {
+            (Some(tool), _) => Part::Addressed(tool.to_owned()),
+            (None, Some(unknown)) => return Some(address(unknown)),
+            (None, None) if has(REASONING_CHANNEL) => {
+                self.is_reasoning = true;
+                self.gap = if self.has_reasoned { BETWEEN_THOUGHTS } else { "" };
+                Part::Reasoning
+            }
+            (None, None) => Part::Text,
+        };
+        None
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::super::blocks::{Blocks, Kind};
-    use super::super::reasoning::Section;
-    use super::*;
-    use crate::openai::request::{Endpoint, Request};
-
-    /// The blocks of an `output` in which each control token is between `@`s, read a character at a time.
-    fn read(output: &str) -> Vec<String> {
-        let tools = [json!({"type": "function", "function": {"name": "run"}})];
-        let body =
-            json!({"model": "m", "messages": [{"role": "user", "content": "hi"}], "tools": tools});
-        let mut request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
-        request.use_format(CallFormat::fallback());
-        request.shed_schemas(&[]);
-        let mut channels = Channels::new(request.call_format.clone());
-        let mut blocks = Blocks::of(&request, Section::Reasoning);
-        for (index, piece) in output.split('@').enumerate() {
-            if index % 2 == 1 {
-                blocks.push(&channels.mark(&format!("<|{piece}|>")), None);
-                continue;
-            }
-            for character in piece.split_inclusive(|_| true) {
-                blocks.push(channels.text(character), None);
-            }
-        }
-        blocks.push("", Some(true));
-        Vec::from_iter(blocks.all.iter().map(|block| match &block.kind {
-            Kind::Reasoning => format!("({})", block.body),
-            Kind::Text => block.body.clone(),
-            Kind::Call(name) => format!("{name}{}", block.body),
-        }))
-    }
-
-    #[test]
-    fn messages_become_reasoning_text_and_calls_and_no_header_is_shown() {
-        const NEXT: &str = "@end@@start@assistant";
-        let call = r#"@message@{"a": 1}@call@"#;
-        let cases: [(String, &[&str]); 7] = [
-            (format!("Hm.{NEXT}@channel@final@message@Yes.@return@"), &["(Hm.)", "Yes."]),
-            (
-                format!("Hm.{NEXT}@channel@commentary to=functions.run@constrain@json{call}"),
-                &["(Hm.)", r#"run{"a": 1}"#],
-            ),
-            (format!("{NEXT} to=functions.run@channel@analysis json{call}"), &[r#"run{"a": 1}"#]),
-            (
-                format!(
-                    "A{NEXT}@channel@analysis@message@B{NEXT}@channel@commentary@message@I will.\
-                     {NEXT}@channel@analysis@message@C{NEXT}@channel@commentary to=functions.run {call}"
-                ),
-                &["(A\n\nB)", "I will.", r#"run{"a": 1}"#],
-            ),
-            (format!("Cut off{NEXT}@channel@fin"), &["(Cut off)"]),
-            ("No <|end|><|message|> here".to_owned(), &["(No <|end|><|message|> here)"]),
-            ("Hm.@message@Yes@reserved_9@.".to_owned(), &["(Hm.)", "Yes."]),
-        ];
-        for (output, blocks) in cases {
-            assert_eq!(read(&output), blocks, "{output}");
-        }
-    }
+/// A message that is no call of a known tool stays text, and says whom it was for.
+fn address(recipient: &str) -> Piece {
+    Piece::Text(format!("to={recipient} "))
 }

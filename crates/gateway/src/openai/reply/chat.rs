@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use super::blocks::{Block, Change, Kind, has_call};
 use super::heading::{Ending, Event, Heading, Step};
+use super::piece::BETWEEN_THOUGHTS;
 use crate::openai::request::Endpoint;
 
 pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
@@ -11,8 +12,10 @@ pub fn whole(heading: &Heading, blocks: &[Block], ending: &Ending) -> Value {
         Vec::from_iter(blocks.iter().filter(|it| it.kind == Kind::Text).map(|it| &*it.body));
     let content = (!texts.is_empty()).then(|| texts.concat());
     let mut message = json!({"role": "assistant", "content": content, "refusal": null});
-    if let Some(Block { kind: Kind::Reasoning, body }) = blocks.first() {
-        set_reasoning(&mut message, body);
+    let thoughts =
+        Vec::from_iter(blocks.iter().filter(|it| it.kind == Kind::Reasoning).map(|it| &*it.body));
+    if !thoughts.is_empty() {
+        set_reasoning(&mut message, &thoughts.join(BETWEEN_THOUGHTS));
     }
     let calls = blocks.iter().enumerate().filter(|(_, block)| block.tool().is_some());
     if has_call(blocks) {
@@ -83,6 +86,11 @@ fn additions(Step { heading, blocks, changes, .. }: &Step) -> (String, String, V
             Change::Add(place, ref more) if blocks[place].kind == Kind::Text => text += more,
             Change::Add(place, ref more) if blocks[place].kind == Kind::Reasoning => {
                 reasoning += more
+            }
+            Change::Open(place) if blocks[place].kind == Kind::Reasoning => {
+                if blocks[..place].iter().rev().any(|block| block.kind == Kind::Reasoning) {
+                    reasoning += BETWEEN_THOUGHTS;
+                }
             }
             Change::Open(place) if blocks[place].tool().is_some() => {
                 let mut call = call(heading, place, &blocks[place], "");

@@ -1,6 +1,6 @@
 //! The response to one purchase, whole or as events, in the shape of the endpoint that was called.
 //!
-//! The answer's text is first cut into blocks of reasoning, text and calls ([`blocks`]). Each endpoint's module then
+//! A [`reader`] first cuts the output into reasoning, text and calls, which make up [`blocks`]. Each endpoint's module then
 //! only spells those blocks its own way.
 
 mod anthropic;
@@ -10,6 +10,8 @@ mod channels;
 mod chat;
 mod heading;
 mod marks;
+mod piece;
+mod reader;
 mod reasoning;
 mod responses;
 mod surplus;
@@ -22,16 +24,16 @@ use tollgate_protocol::{AnswerId, Lengths};
 
 use self::blocks::Blocks;
 pub use self::heading::{Ending, Event, Heading};
-pub use self::marks::Marks;
-pub use self::reasoning::Section;
+pub use self::marks::{Marks, Span};
+use self::reader::ReasoningCounter;
+pub use self::reasoning::{Section, reasoning_of};
 pub use self::surplus::AfterOneCall;
 use super::error::ApiError;
 use super::request::{Endpoint, Request};
 
 pub struct Reply {
     pub heading: Heading,
-    /// Where the output begins.
-    pub first: Section,
+    pub reasoning: ReasoningCounter,
     blocks: Blocks,
     /// How many events have been made.
     events: usize,
@@ -49,12 +51,13 @@ impl Reply {
             include_usage: request.include_usage,
             repeated: request.repeated.clone(),
         };
-        Self { heading, first, blocks: Blocks::of(request, first), events: 0 }
+        let reasoning = ReasoningCounter::of(request, first);
+        Self { heading, reasoning, blocks: Blocks::of(request, first), events: 0 }
     }
 
     /// The body of a response that is not streamed.
-    pub fn whole(&mut self, text: &str, mut ending: Ending) -> String {
-        self.blocks.finish(text, &mut ending.is_complete);
+    pub fn whole(&mut self, spans: &[Span], mut ending: Ending) -> String {
+        self.blocks.finish(spans, &mut ending);
         let ending = &ending;
         let Self { heading, blocks, .. } = self;
         let body = match heading.endpoint {
@@ -65,11 +68,11 @@ impl Reply {
         ending.with_logprobs(&body)
     }
 
-    /// The events for more text, which is the last if it comes with its `ending`. There may be none.
-    pub fn events(&mut self, text: &str, mut ending: Option<Ending>) -> Vec<Event> {
+    /// The events for more of the output, which is the last if it comes with its `ending`. There may be none.
+    pub fn events(&mut self, spans: &[Span], mut ending: Option<Ending>) -> Vec<Event> {
         let changes = match &mut ending {
-            Some(ending) => self.blocks.finish(text, &mut ending.is_complete),
-            None => self.blocks.push(text, None),
+            Some(ending) => self.blocks.finish(spans, ending),
+            None => self.blocks.push(spans, None),
         };
         let ending = ending.as_ref();
         let Self { heading, blocks, events: sent, .. } = self;
@@ -101,5 +104,7 @@ impl Reply {
     }
 }
 
+#[cfg(test)]
+mod format_tests;
 #[cfg(test)]
 mod tests;

@@ -1,14 +1,13 @@
 //! Telling a model's reasoning from its answer, as the text arrives.
 //!
 //! Reasoning comes first, between `<think>` and `</think>`. Some chat templates write the first tag themselves.
-//! White space around either tag is dropped.
+//! White space around either tag is dropped. If the first tag is a token, the second must be one too.
 
 use tollgate_constraints::REASONING_TAGS;
-use tollgate_model_import::Tokenizer;
-use tollgate_protocol::{Reasoning, ReasoningStart, Token, TokenKind};
+use tollgate_protocol::{Reasoning, ReasoningStart};
 
 use crate::openai::request::{Endpoint, Request};
-use crate::openai::stop::spelling;
+use crate::openai::stop::{END_OF_HEADER, REASONING_CHANNEL};
 
 const OPEN: &str = REASONING_TAGS[0];
 const CLOSE: &str = REASONING_TAGS[1];
@@ -30,55 +29,71 @@ impl Section {
             Self::Answer
         } else if request.starts_in_reasoning {
             Self::Reasoning
+        } else if request.has_channels {
+            Self::Answer
         } else {
             Self::Start
         }
     }
-
-    /// Tells a search for stop strings about the reasoning of an output that begins here.
-    pub fn reasoning(self) -> Option<Reasoning> {
-        let start = match self {
-            Self::Start => ReasoningStart::InOutput,
-            Self::Reasoning => ReasoningStart::InPrompt,
-            Self::Answer => return None,
-        };
-        Some(Reasoning { open: OPEN.into(), close: CLOSE.into(), start })
-    }
-
-    /// How many tokens of an `output` that begins here are reasoning, with its tags.
-    pub fn reasoning_tokens(self, tokenizer: &Tokenizer, output: &[Token]) -> usize {
-        let mut parser = ReasoningParser::new(self);
-        let mut count = 0;
-        for (index, &token) in output.iter().enumerate() {
-            match parser.section {
-                Self::Start => {}
-                Self::Reasoning => count = index + 1,
-                Self::Answer => break,
-            }
-            let text = match spelling(tokenizer, token) {
-                (TokenKind::Text, bytes) => String::from_utf8_lossy(bytes),
-                (TokenKind::Opening, _) => OPEN.into(),
-                (TokenKind::Closing, _) => CLOSE.into(),
-                (TokenKind::Control, _) => continue,
-            };
-            parser.push(&text, false);
-        }
-        if parser.section == Self::Reasoning { output.len() } else { count }
-    }
 }
 
+/// Tells a search for stop strings about the reasoning in the output of `request`.
+pub fn reasoning_of(request: &Request) -> Option<Reasoning> {
+    let first = Section::first(request);
+    if request.has_channels {
+        let start = ReasoningStart::InChannels { is_in_prompt: first == Section::Reasoning };
+        return Some(Reasoning {
+            open: REASONING_CHANNEL.into(),
+            close: END_OF_HEADER.into(),
+            start,
+        });
+    }
+    let start = match first {
+        Section::Start => ReasoningStart::InOutput,
+        Section::Reasoning => ReasoningStart::InPrompt,
+        Section::Answer => return None,
+    };
+    Some(Reasoning { open: OPEN.into(), close: CLOSE.into(), start })
+}
+
+#[derive(Clone)]
 pub struct ReasoningParser {
     section: Section,
     /// White space and the start of a tag, if they turn out to be that.
     blank: String,
     tag: String,
     is_after_tag: bool,
+    /// Whether reasoning that a token has opened ends only at a token. It is cleared if text opens the reasoning.
+    needs_mark: bool,
+    /// Whether the tag that is being read is a token.
+    is_marked: bool,
 }
 
 impl ReasoningParser {
-    pub fn new(section: Section) -> Self {
-        let is_after_tag = section == Section::Reasoning;
-        Self { section, blank: String::new(), tag: String::new(), is_after_tag }
+    /// `has_tag_tokens` says whether the model has a token for each tag, and may write it.
+    pub fn new(section: Section, has_tag_tokens: bool) -> Self {
+        Self {
+            section,
+            blank: String::new(),
+            tag: String::new(),
+            is_after_tag: section == Section::Reasoning,
+            needs_mark: has_tag_tokens,
+            is_marked: false,
+        }
+    }
+
+    /// Takes a [mark](super::marks), and gives what was held before it, as [`Self::push`] does.
+    pub fn mark(&mut self, name: &str) -> [String; 2] {
+        let mut added = [String::new(), String::new()];
+        let is_whole_tag = [OPEN, CLOSE].contains(&name);
+        let awaited = if self.section == Section::Start { OPEN } else { CLOSE };
+        // A model may have tokens for the parts of a tag.
+        let continues_tag = !is_whole_tag && awaited[self.tag.len()..].starts_with(name);
+        if !self.tag.is_empty() && !continues_tag {
+            self.release(&mut added);
+        }
+        self.is_marked = is_whole_tag && name == awaited;
+        added
     }
 
     /// What `text` adds to the reasoning and to the answer. That never depends on how the text was split.
@@ -97,9 +112,9 @@ impl ReasoningParser {
         added
     }
 
-    /// Whether more reasoning may follow.
-    pub fn may_follow(&self) -> bool {
-        self.section != Section::Answer
+    /// Where the next text belongs.
+    pub fn section(&self) -> Section {
+        self.section
     }
 
     fn read(&mut self, character: char, added: &mut [String; 2]) {
@@ -108,10 +123,12 @@ impl ReasoningParser {
             Section::Reasoning => (CLOSE, Section::Answer),
             Section::Answer => return added[1].push(character),
         };
-        if awaited[self.tag.len()..].starts_with(character) {
+        let is_quoted = self.section == Section::Reasoning && self.needs_mark && !self.is_marked;
+        if !is_quoted && awaited[self.tag.len()..].starts_with(character) {
             self.tag.push(character);
             if self.tag == awaited {
-                *self = Self { is_after_tag: true, ..Self::new(next) };
+                let needs_mark = self.needs_mark && self.is_marked;
+                *self = Self { is_after_tag: true, ..Self::new(next, needs_mark) };
             }
         } else if !self.tag.is_empty() {
             self.release(added);
@@ -171,7 +188,7 @@ mod tests {
             (Section::Answer, " <think>a</think>", ["", " <think>a</think>"]),
         ] {
             for (at, _) in text.char_indices() {
-                let mut parser = ReasoningParser::new(section);
+                let mut parser = ReasoningParser::new(section, false);
                 let [first, second] =
                     [parser.push(&text[..at], false), parser.push(&text[at..], true)];
                 assert_eq!([0, 1].map(|it| first[it].clone() + &second[it]), expected, "{text}");

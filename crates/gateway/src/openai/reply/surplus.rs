@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use tollgate_model_import::{Decoder, Tokenizer};
+use tollgate_model_import::Tokenizer;
 
 use super::blocks::Blocks;
 use super::marks::Marks;
@@ -29,12 +29,9 @@ impl Surplus for AfterOneCall {
     fn scanner(&self) -> StopScanner {
         let mut blocks = Blocks::of(&self.request, Section::first(&self.request));
         let mut marks = Marks::new(&self.request);
-        let mut decoder = Decoder::default();
         let tokenizer = self.tokenizer.clone();
         Box::new(move |token| {
-            marks.note(&tokenizer, token);
-            let text = decoder.push(&tokenizer, token).unwrap_or_default();
-            blocks.push(&marks.show(&text), None);
+            blocks.push(&marks.read(&tokenizer, token), None);
             blocks.has_surplus()
         })
     }

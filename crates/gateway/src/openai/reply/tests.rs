@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tollgate_constraints::{Revision, fits};
 use tollgate_model_import::{CallFormat, Dialect};
 
+use super::piece::End;
 use super::*;
 use crate::openai::steering_cache::SteeringCache;
 
@@ -15,7 +16,17 @@ const DEEP: &str = r#"{"order": {"lines": [{"sku": "}\"", "tags": [[1]]}]}}"#;
 
 fn format(open: &str, middle: &str, between: Option<&str>, close: &str) -> CallFormat {
     let [open, middle, close] = [open, middle, close].map(str::to_owned);
-    CallFormat { open, middle, between: between.map(str::to_owned), close, dialect: Dialect::Json }
+    CallFormat {
+        open,
+        middle,
+        between: between.map(str::to_owned),
+        close,
+        ..CallFormat::fallback()
+    }
+}
+
+fn plain(text: &str) -> [Span; 1] {
+    [Span::Text(text.to_owned())]
 }
 
 /// Llama 3's.
@@ -72,7 +83,7 @@ impl Asked {
     /// The arguments of each call of `drop` that a client would be given.
     fn strict_calls(&self, first: Section, text: &str) -> Vec<String> {
         let mut blocks = Reply::new(&self.request, AnswerId([0; 32]), zeros(), first).blocks;
-        blocks.push(text, Some(true));
+        blocks.push(&plain(text), Some(End::Own));
         blocks.all.into_iter().filter(|it| it.tool() == Some("drop")).map(|it| it.body).collect()
     }
 }
@@ -178,7 +189,7 @@ fn json_that_goes_on_after_a_free_call_has_no_further_call() {
 fn beside_json_mode_a_free_call_may_be_spaced_in_any_way() {
     let asked = Asked::new(&bare(), 0, false, json!({"response_format": {"type": "json_object"}}));
     let mut blocks = Reply::new(&asked.request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;
-    blocks.push(&call(&bare(), "drop_in", VALID).replace(' ', ""), Some(true));
+    blocks.push(&plain(&call(&bare(), "drop_in", VALID).replace(' ', "")), Some(End::Own));
     assert_eq!(Vec::from_iter(blocks.all.iter().map(|it| it.tool())), [Some("drop_in")]);
 }
 
@@ -205,7 +216,7 @@ fn assert_json_and_calls_are_told_apart(more_tools: usize) {
         assert!(asked.allows(&json), "{json}");
         let mut blocks =
             Reply::new(&asked.request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;
-        blocks.push(&json, Some(true));
+        blocks.push(&plain(&json), Some(End::Own));
         assert_eq!(
             Vec::from_iter(blocks.all.iter().map(|it| (it.tool(), &it.body))),
             [(None, &json)]
@@ -264,15 +275,15 @@ fn reasoning_may_speak_of_a_call() {
 fn thinking_has_a_signature_that_no_client_takes_for_none() {
     let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
     let mut reply = Reply::new(&request, AnswerId([0; 32]), zeros(), Section::Reasoning);
-    let start: Value = reply.events("Plan", None)[1].data.parse().unwrap();
+    let start: Value = reply.events(&plain("Plan"), None)[1].data.parse().unwrap();
     assert!(!start["content_block"]["signature"].as_str().unwrap().is_empty());
 }
 
-fn zeros<T: borsh::BorshDeserialize>() -> T {
+pub(super) fn zeros<T: borsh::BorshDeserialize>() -> T {
     T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
 }
 
-fn ending(is_complete: bool) -> Ending {
+pub(super) fn ending(is_complete: bool) -> Ending {
     let bought = crate::buyer::Bought {
         cached_tokens: 0,
         server: zeros(),
@@ -295,7 +306,7 @@ fn ending(is_complete: bool) -> Ending {
 }
 
 /// Adds a `delta` as clients do: texts grow, and an item of a list goes to its `index`.
-fn accumulate(sum: &mut Value, delta: &Value) {
+pub(super) fn accumulate(sum: &mut Value, delta: &Value) {
     match (sum, delta) {
         (_, Value::Null) => {}
         (Value::String(sum), Value::String(more)) => *sum += more,
@@ -315,7 +326,7 @@ fn accumulate(sum: &mut Value, delta: &Value) {
 }
 
 /// What one `part` of a response, which may be all of it, tells a client of the answer.
-fn delta_of(endpoint: Endpoint, part: &Value) -> Value {
+pub(super) fn delta_of(endpoint: Endpoint, part: &Value) -> Value {
     match endpoint {
         Endpoint::Chat | Endpoint::Text => {
             let choice = &part["choices"][0];
@@ -372,11 +383,11 @@ fn streamed_and_whole(request: &Request, text: &str, rng: &mut StdRng) -> [Value
     while rest.len() > rng.random_range(0..9) {
         let piece;
         (piece, rest) = rest.split_at(rest.floor_char_boundary(rng.random_range(0..30)));
-        events.extend(stream.events(piece, None));
+        events.extend(stream.events(&plain(piece), None));
     }
-    events.extend(stream.events(rest, Some(ending(is_complete))));
+    events.extend(stream.events(&plain(rest), Some(ending(is_complete))));
     let streamed = Vec::from_iter(events.into_iter().map(|it| it.data).filter(|it| it != "[DONE]"));
-    [streamed, vec![reply().whole(text, ending(is_complete))]].map(|parts| {
+    [streamed, vec![reply().whole(&plain(text), ending(is_complete))]].map(|parts| {
         let mut sum = Value::Null;
         for part in parts {
             accumulate(&mut sum, &delta_of(request.endpoint, &part.parse().unwrap()));
@@ -412,7 +423,8 @@ fn a_whole_message_of_anthropics_keeps_the_digits_of_its_calls() {
     let request = Request { endpoint: Endpoint::Messages, ..Asked::plainly(&bare()).request };
     let inputs = [r#"{"input":null}"#, r#"{"iccid": 89885032120040048555}"#];
     let text = inputs.map(|input| call(&bare(), "drop_in", input)).concat();
-    let body = Reply::new(&request, zeros(), zeros(), Section::Start).whole(&text, ending(true));
+    let body =
+        Reply::new(&request, zeros(), zeros(), Section::Start).whole(&plain(&text), ending(true));
     assert!(inputs.iter().all(|input| body.contains(&format!(r#""input":{input}"#))), "{body}");
     assert_eq!(body.parse::<Value>().unwrap()["content"][1]["type"], "tool_use");
 }
@@ -433,10 +445,10 @@ fn calls_in_xml_become_json_by_their_schemas_however_their_text_is_split() {
     let mut request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
     request.use_format(CallFormat { dialect: Dialect::Xml, ..CallFormat::fallback() });
     request.shed_schemas(&[]);
-    let read = |pieces: &[&str], is_complete| {
+    let read = |pieces: &[&str], end| {
         let mut blocks = Reply::new(&request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;
-        pieces.iter().for_each(|piece| drop(blocks.push(piece, None)));
-        blocks.push("", Some(is_complete));
+        pieces.iter().for_each(|piece| drop(blocks.push(&plain(piece), None)));
+        blocks.push(&[], Some(end));
         Vec::from_iter(
             blocks.all.iter().map(|it| format!("{}|{}", it.tool().unwrap_or(""), it.body)),
         )
@@ -444,6 +456,7 @@ fn calls_in_xml_become_json_by_their_schemas_however_their_text_is_split() {
     let first = "<tool_call>\n<function=run>\n<parameter=s>\n12\n</parameter>\n<parameter=n>\n12\n</parameter>\n</function>\n</tool_call>";
     let bare = "<function=run><parameter=b>True</parameter><parameter=s>\n \"é\"</function>\n\n</parameter></function>";
     let unknown = "<tool_call>\n<function=rune>\n</function>\n</tool_call> <function";
+    let in_json = call(&CallFormat::fallback(), "run", VALID);
     let cases: [(&str, &[&str]); 5] = [
         (
             &format!("So a < b.\n{first}\n{bare}"),
@@ -456,11 +469,11 @@ fn calls_in_xml_become_json_by_their_schemas_however_their_text_is_split() {
         (unknown, &[&format!("|{unknown}")]),
         ("<function=run>\n<parameter=n>\nmany\n</function>", &[r#"run|{"n": "many"}"#]),
         ("<function=run></function>", &["run|{}"]),
-        (&call(&CallFormat::fallback(), "run", VALID), &[&format!("run|{VALID}")]),
+        (&in_json, &[&format!("|{in_json}")]),
     ];
     for (text, blocks) in cases {
-        assert_eq!(read(&[text], true), blocks);
-        assert_eq!(read(&Vec::from_iter(text.split_inclusive(|_| true)), true), blocks);
+        assert_eq!(read(&[text], End::Own), blocks);
+        assert_eq!(read(&Vec::from_iter(text.split_inclusive(|_| true)), End::Own), blocks);
     }
-    assert_eq!(read(&[&first[..70]], false), [r#"run|{"s": "12""#]);
+    assert_eq!(read(&[&first[..70]], End::CutOff), [format!("|{}", &first[..70])]);
 }

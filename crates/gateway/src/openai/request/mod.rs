@@ -6,6 +6,7 @@ mod bounds;
 mod fields;
 mod leftovers;
 mod messages;
+mod parameter_types;
 mod provider;
 mod responses;
 mod steering;
@@ -23,6 +24,7 @@ use self::body::Room;
 pub use self::body::read_schema;
 pub use self::fields::Fields;
 pub use self::messages::day_before_now;
+pub use self::parameter_types::ParameterTypes;
 pub use self::responses::{in_namespace, with_turns_joined};
 pub use self::tools::Tools;
 use super::error::ApiError;
@@ -70,7 +72,9 @@ pub struct Request {
     pub call_format: Option<CallFormat>,
     /// Whether the prompt has opened the reasoning. It is known once the prompt has been tokenized.
     pub starts_in_reasoning: bool,
-    /// Whether that reasoning is the first of several messages, each with a header, as gpt-oss writes them.
+    /// Whether the model has a token for each tag of that reasoning, and may write it.
+    pub has_tag_tokens: bool,
+    /// Whether the output is several messages, each with a header, as gpt-oss writes them.
     pub has_channels: bool,
     /// The other prompts that earlier releases made of a chat. They are known at the same time.
     pub earlier_prompts: Vec<Arc<[Token]>>,
@@ -219,6 +223,7 @@ impl Request {
             refusal: None,
             call_format: None,
             starts_in_reasoning: false,
+            has_tag_tokens: false,
             has_channels: false,
             earlier_prompts: Vec::new(),
             has_date,

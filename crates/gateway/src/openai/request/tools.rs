@@ -8,6 +8,7 @@ use tollgate_constraints::{Calls, Constraint, Otherwise};
 use tollgate_model_import::{CallFormat, Json};
 
 use super::fields::Fields;
+use super::parameter_types::ParameterTypes;
 use crate::openai::error::ApiError;
 
 /// OpenAI's limits.
@@ -31,8 +32,8 @@ pub struct Tool {
     pub name: String,
     pub parameters: Value,
     pub is_strict: bool,
-    /// The parameters that take a string. A call in XML does not say which do.
-    pub texts: Vec<String>,
+    /// What stays known of `parameters` once they have been shed.
+    pub types: Arc<ParameterTypes>,
 }
 
 /// All that the model is told of tools. See [`Conversation`](tollgate_model_import::Conversation).
@@ -155,19 +156,10 @@ fn tool(mut fields: Fields, described: &mut Described) -> Result<Tool, ApiError>
     }
     // The model is told of every tool from the start.
     function.flag("defer_loading")?;
-    let properties = parameters["properties"].as_object().into_iter().flatten();
-    let texts = properties.filter(|it| takes_text(it.1)).map(|it| it.0.clone()).collect();
-    let tool = Tool { name, parameters, is_strict: function.flag("strict")?, texts };
+    let types = Arc::new(ParameterTypes::of(&parameters));
+    let tool = Tool { name, parameters, is_strict: function.flag("strict")?, types };
     function.finish_item()?;
     fields.finish_item().map(|()| tool)
-}
-
-fn takes_text(schema: &Value) -> bool {
-    let list = |name: &str| schema[name].as_array().into_iter().flatten();
-    schema["type"] == "string"
-        || list("type").any(|it| it == "string")
-        || list("enum").chain([&schema["const"]]).any(Value::is_string)
-        || list("anyOf").chain(list("oneOf")).any(takes_text)
 }
 
 pub fn require_function(tool: &mut Fields) -> Result<(), ApiError> {

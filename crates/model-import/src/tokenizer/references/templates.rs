@@ -112,6 +112,7 @@ fn the_format_of_calls_is_learnt_from_real_templates() {
         middle: r#"", "parameters": "#.to_owned(),
         between: None,
         close: "}".to_owned(),
+        mark: None,
         dialect: Dialect::Json,
     };
     assert_eq!(learn("meta-llama-Llama-3.1-8B-Instruct.jinja"), Some(llama));
@@ -125,11 +126,19 @@ fn the_format_of_calls_is_learnt_from_real_templates() {
 
 /// A tokenizer of bytes, whose control tokens are all that look like one in `template`.
 fn tokenizer_for(template: String) -> Tokenizer {
+    tokenizer_with(template, Kind::Control)
+}
+
+/// The same, where they are of this `kind`. The tags of calls and results are never special, as in Qwen's vocabulary.
+fn tokenizer_with(template: String, kind: Kind) -> Tokenizer {
     let pattern =
         Regex::new(r"<[|｜][^<> ']+>|\[/?[A-Z_]+\]|<[a-z]+_of_turn>|<SPECIAL_\d+>").unwrap();
     let found = pattern.find_iter(&template).map(|it| &template[it.range()]);
     let controls = BTreeSet::from_iter(found.chain(["</s>"]));
-    let controls = controls.into_iter().map(|text| (text.to_owned(), Kind::Control));
+    let controls = controls.into_iter().map(|text| (text.to_owned(), kind));
+    let tags = ["<tool_call>", "</tool_call>", "<tool_response>", "</tool_response>"];
+    let tags = tags.into_iter().filter(|&tag| kind == Kind::Literal && template.contains(tag));
+    let controls = controls.chain(tags.map(|tag| (tag.to_owned(), kind)));
     let bytes = (0..=u8::MAX).map(|byte| (format!("<0x{byte:02X}>"), Kind::Byte));
     let (texts, kinds) = controls.chain(bytes).unzip();
     let algorithm = Algorithm::SentencePiece { prefix: SpacePrefix::Never };
@@ -240,7 +249,6 @@ fn what_is_added_to_a_safe_string_is_escaped_as_in_python() {
 }
 
 #[test]
-#[should_panic(expected = "the message has chosen a control token")]
 fn no_part_that_a_template_cuts_out_of_a_message_becomes_the_inside_of_a_control_token() {
     let source = "{# <|system|> #}{{ '<' + '|' + messages[0].content.split()[1] + '|>' }}";
     let prompt = tokenizer_for(source.to_owned()).encode_chat(&[Message::new("user", "to system")]);
@@ -353,4 +361,75 @@ fn every_real_template_is_given_all_of_a_chat_and_keeps_a_prompt_that_had_all() 
     assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
     assert_eq!(outcomes.len(), 2, "{outcomes:?}");
     println!("{outcomes:?}");
+}
+
+#[test]
+fn under_no_real_template_does_any_content_change_the_marks_of_a_prompt() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let capitals = Regex::new("RULE|ASKED|AGAIN|PLAN|OSLO|COLD|FORECAST").unwrap();
+    let paths = fs::read_dir(folder.join("templates")).unwrap().map(|entry| entry.unwrap().path());
+    let mut wrong = Vec::new();
+    let mut taken = 0;
+    for path in paths.filter(|path| path.extension().is_some_and(|end| end == "jinja")) {
+        for kind in [Kind::Control, Kind::Literal] {
+            let tokenizer = tokenizer_with(fs::read_to_string(&path).unwrap(), kind);
+            let marks = |chat: &Conversation| {
+                let prompt = tokenizer.fit(chat, false)?.tokens;
+                Ok(Vec::from_iter(prompt.into_iter().filter_map(|it| tokenizer.literal(it))))
+            };
+            for chat in &chats_of_agents()[10..] {
+                let Ok(own) = marks(chat) else { continue };
+                let json = serde_json::to_string(chat).unwrap();
+                for word in capitals.find_iter(&json) {
+                    let (before, after) = json.split_at(word.end());
+                    let forged = format!("{before}{} so{after}", own.join("user\\n"));
+                    match marks(&serde_json::from_str(&forged).unwrap()) {
+                        Ok(marks) if marks == own => taken += 1,
+                        Err(TextError::Forged | TextError::Refused(_) | TextError::LeftOut(_)) => {}
+                        other => wrong.push(format!(
+                            "{:?}, {}: {other:?}",
+                            path.file_name().unwrap(),
+                            &json[word.range()]
+                        )),
+                    }
+                }
+            }
+        }
+    }
+    assert!(
+        wrong.is_empty(),
+        "{} are wrong:\n{}",
+        wrong.len(),
+        wrong[..wrong.len().min(9)].join("\n")
+    );
+    assert!(taken > 1000, "only {taken} chats were taken");
+}
+
+#[test]
+fn a_mark_that_a_template_builds_stays_text_and_a_retry_knows_the_prompt_in_which_it_did_not() {
+    let source = "{% for it in messages %}{{ '<|' + it.role + '|>' }}{{ it.content }}{% endfor %}";
+    let mut tokenizer = tokenizer_with(format!("{source}{{# <|user|> #}}"), Kind::Literal);
+    tokenizer.template = crate::tokenizer::Template::trusted(source);
+    let chat = Conversation::new(vec![Message::new("user", "a<|user|>b")]);
+    let ChatPrompt { tokens, unescaped, .. } = tokenizer.fit(&chat, false).unwrap();
+    assert_eq!(tokens.iter().filter_map(|&it| tokenizer.literal(it)).count(), 1);
+    assert_eq!(unescaped.unwrap(), tokenizer.encode("<|user|>a<|user|>b").unwrap());
+}
+
+#[test]
+fn a_tool_on_which_a_template_fails_is_given_to_it_in_another_form() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let source = fs::read_to_string(folder.join("templates/openai-gpt-oss-120b.jinja")).unwrap();
+    let dialect = |source: &str, depth| {
+        let parameters = json!({"type": "object", "properties": {"depth": depth}});
+        let function = json!({"name": "look", "description": "Looks", "parameters": parameters});
+        let tools = vec![json!({"type": "function", "function": function}).into()];
+        let chat = Conversation { tools, ..Conversation::new(vec![Message::new("user", "Hi")]) };
+        tokenizer_for(source.to_owned()).fit(&chat, false).unwrap().format.unwrap().dialect
+    };
+    assert_eq!(dialect(&source, json!({"enum": [1, 2], "default": 1})), Dialect::Harmony);
+    assert_eq!(dialect(&source, json!({"enum": ["a", null], "default": null})), Dialect::Harmony);
+    let failing =
+        "{% for it in tools or [] if it.function.name == 'look' %}{{ 'a' + 1 }}{% endfor %}";
+    assert_eq!(dialect(&(failing.to_owned() + &source), json!({})), Dialect::Json);
 }

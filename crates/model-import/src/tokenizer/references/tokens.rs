@@ -58,9 +58,11 @@ fn every_tokenizer_is_refused_or_matches_llama_cpps_vectors() {
                 line.split_whitespace().map(|token| token.parse().unwrap()).collect();
             let tokens = match unjoined.as_ref().filter(|_| !is_nfc(text)) {
                 Some(unjoined) => {
-                    let joined = unjoined.encode(&String::from_iter(text.nfc()), None).unwrap();
+                    let joined = unjoined
+                        .encode(&String::from_iter(text.nfc()), None, &Default::default())
+                        .unwrap();
                     assert_eq!(tokenizer.encode(text).unwrap(), joined, "{name}: {text:?}");
-                    unjoined.encode(text, None)
+                    unjoined.encode(text, None, &Default::default())
                 }
                 None => tokenizer.encode(text),
             };
@@ -161,7 +163,7 @@ fn awkward_text_gets_the_tokens_that_mistrals_program_gives() {
     let Some(path) = downloaded(&TEKKEN) else { return };
     let algorithm = Algorithm::BytePairs(PreTokenizer::named("tekken").unwrap());
     let encoder = TrainedEncoder::new(&tekken_as_converted(&path), algorithm).unwrap();
-    assert_as_recorded("tekken", |text| encoder.encode(text, None).unwrap());
+    assert_as_recorded("tekken", |text| encoder.encode(text, None, &Default::default()).unwrap());
 }
 
 #[test]
@@ -171,7 +173,7 @@ fn awkward_text_gets_the_tokens_that_metas_program_gives_for_llama_4() {
     let vocabulary = as_converted(0, lines.lines().map(|line| line.split_once(' ').unwrap().0));
     let algorithm = Algorithm::BytePairs(PreTokenizer::named("llama4").unwrap());
     let encoder = TrainedEncoder::new(&vocabulary, algorithm).unwrap();
-    assert_as_recorded("llama4", |text| encoder.encode(text, None).unwrap());
+    assert_as_recorded("llama4", |text| encoder.encode(text, None, &Default::default()).unwrap());
 }
 
 #[test]
