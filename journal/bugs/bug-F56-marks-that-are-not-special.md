@@ -17,4 +17,4 @@
 
 **What is left.** A template whose marks are no tokens at all, such as `User:`, gives the model the same tokens for a turn and for a quotation of one.
 
-**Tests.** `under_no_real_template_does_any_content_change_the_marks_of_a_prompt` puts all of a prompt's own marks into each message, argument, result and description, under each of llama.cpp's templates, with the marks special and not. `a_mark_that_a_template_builds_stays_text_and_a_retry_knows_the_prompt_in_which_it_did_not` covers the retry's prompt.
+**Tests.** `under_no_real_template_does_any_content_change_the_marks_of_a_prompt` puts all of a prompt's own marks into each message, argument, result and description, under each of llama.cpp's templates, with the marks special and not. It failed on `36a35853`, and the script now passes. `a_mark_that_a_template_builds_stays_text_and_a_retry_knows_the_prompt_in_which_it_did_not` covers the retry's prompt.

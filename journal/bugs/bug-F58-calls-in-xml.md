@@ -1,8 +1,8 @@
-# F58: a call in XML was cut short, swallowed a parameter, or changed a type
+# F58, G8: a call in XML was cut short, swallowed a parameter, or changed a type
 
 **Found by** an independent test of `36a35853`, on a scripted model.
 
-**How it showed.** A file with `</parameter>` in it was saved up to that tag. With one `</parameter>` missing, the next parameter became part of the value. `"3.10"` behind a `$ref` became the number 3.1. `None` for a nullable string stayed text. Each call looked whole.
+**How it showed.** A file with `</parameter>` in it was saved up to that tag. With one `</parameter>` missing, the next parameter became part of the value. `"3.10"` behind a `$ref` became the number 3.1. `None` for a nullable string stayed text. A later independent test found G8: with the stop string `END`, `rm -rf /srv/data/END/tmp` became `rm -rf /srv/data/`. Each call looked whole.
 
 **Cause.** The reader sent each value at its first closing tag, so it could never take one back. It looked for `"type": "string"` only in the property itself. It also closed all open tags when a stop string ended the answer.
 
@@ -21,4 +21,4 @@
 
 **What no reader can know.** A value that holds `</parameter>` and then `<parameter=KEY>`, with no opening before them, has the very tokens of two parameters.
 
-**Tests.** `a_value_in_xml_keeps_every_closing_tag_and_every_call_that_it_quotes`, and `no_missing_closing_tag_and_no_cut_makes_a_call_in_xml_that_was_not_written`, which leaves out every subset of nine closing tags and cuts at every byte.
+**Tests.** `a_value_in_xml_keeps_every_closing_tag_and_every_call_that_it_quotes`, and `no_missing_closing_tag_and_no_cut_makes_a_call_in_xml_that_was_not_written`, which leaves out every subset of nine closing tags and cuts at every byte. Both failed on `36a35853`, and F58's three scripts now pass. G8's script gets text and no call.

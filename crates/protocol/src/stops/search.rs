@@ -57,6 +57,12 @@ pub enum ReasoningStart {
         /// Whether the first message, whose header is in the prompt, is reasoning.
         is_in_prompt: bool,
     },
+    /// The model has a token for each tag. Reasoning that the prompt or a token has begun ends only at a token, since
+    /// the same tag in pieces is only quoted. A token with a text counts if that text is the whole tag.
+    WithTokens {
+        /// Whether the prompt has begun the reasoning. Otherwise the output may.
+        is_in_prompt: bool,
+    },
 }
 
 /// What a token's spelling stands for.
@@ -100,9 +106,11 @@ impl StopText {
     }
 
     fn has_channels(&self) -> bool {
-        self.reasoning
-            .as_ref()
-            .is_some_and(|it| matches!(it.start, ReasoningStart::InChannels { .. }))
+        matches!(self.start(), Some(ReasoningStart::InChannels { .. }))
+    }
+
+    fn start(&self) -> Option<ReasoningStart> {
+        self.reasoning.as_ref().map(|it| it.start)
     }
 }
 
@@ -136,6 +144,9 @@ pub struct StopSearch {
     /// Looks for the end of reasoning, or in a header for its name.
     closing: Matcher,
     has_channels: bool,
+    /// Whether only a token can end the reasoning, and whether the token that is being read is a whole tag.
+    needs_token: bool,
+    is_whole_tag: bool,
     section: Section,
     /// For each byte, a bit for each string that begins with it.
     starting_with: Box<[u16; 256]>,
@@ -167,9 +178,11 @@ impl StopSearch {
             structural |= u16::from(sought.counts_in_reasoning(string)) << index;
         }
         let (section, close) = match &sought.reasoning {
-            Some(Reasoning { start: ReasoningStart::InPrompt, close, .. }) => {
-                (Section::Reasoning, &**close)
-            }
+            Some(Reasoning {
+                start: ReasoningStart::InPrompt | ReasoningStart::WithTokens { is_in_prompt: true },
+                close,
+                ..
+            }) => (Section::Reasoning, &**close),
             Some(Reasoning {
                 start: ReasoningStart::InChannels { is_in_prompt }, open, ..
             }) => (if *is_in_prompt { Section::Reasoning } else { Section::Answer }, &**open),
@@ -180,6 +193,8 @@ impl StopSearch {
             matchers: sought.strings.iter().map(|it| Matcher::new(&it.text)).collect(),
             closing: Matcher::new(close),
             has_channels: sought.has_channels(),
+            needs_token: matches!(sought.start(), Some(ReasoningStart::WithTokens { .. })),
+            is_whole_tag: false,
             sought,
             section,
             starting_with,
@@ -207,6 +222,8 @@ impl StopSearch {
             }
             return &self.last_read;
         }
+        self.is_whole_tag =
+            self.needs_token && self.sought.tags().any(|it| it.as_bytes() == spelling);
         let mut bytes = std::mem::take(&mut self.unfinished);
         bytes.extend_from_slice(spelling);
         let is_unfinished =
@@ -273,15 +290,18 @@ impl StopSearch {
 
     /// Whether a string that was completed now would be pending.
     fn is_undecided(&self) -> bool {
-        let start = self.sought.reasoning.as_ref().map(|it| it.start);
-        matches!(self.section, Section::Start(_)) && start == Some(ReasoningStart::InOutput)
+        matches!(self.section, Section::Start(_))
+            && self.sought.start() != Some(ReasoningStart::UnlessStopped)
     }
 
     /// Says whether `character`, with which the `rest` of a token begins, may belong to the answer.
     fn follow_section(&mut self, character: char, rest: &str) -> bool {
         let Some(Reasoning { open, .. }) = &self.sought.reasoning else { return true };
         match self.section {
-            Section::Start(seen) if rest.starts_with(&open[seen..]) => self.begin_reasoning(),
+            Section::Start(seen) if rest.starts_with(&open[seen..]) => {
+                self.needs_token &= self.is_whole_tag;
+                self.begin_reasoning();
+            }
             Section::Start(seen) if open[seen..].starts_with(character) => {
                 self.section = Section::Start(seen + character.len_utf8());
             }
@@ -291,7 +311,7 @@ impl StopSearch {
                     rest.bytes().take(character.len_utf8()).any(|byte| self.closing.push(byte));
                 self.section = Section::Header(is_reasoning || names_it);
             }
-            Section::Reasoning if self.has_channels => {}
+            Section::Reasoning if self.has_channels || self.needs_token && !self.is_whole_tag => {}
             Section::Reasoning => {
                 if rest.bytes().take(character.len_utf8()).any(|byte| self.closing.push(byte)) {
                     self.section = Section::BeforeAnswer;

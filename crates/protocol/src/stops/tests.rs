@@ -25,6 +25,8 @@ fn text() -> impl Strategy<Value = StopText> {
         ReasoningStart::InOutput,
         ReasoningStart::InChannels { is_in_prompt: true },
         ReasoningStart::InChannels { is_in_prompt: false },
+        ReasoningStart::WithTokens { is_in_prompt: true },
+        ReasoningStart::WithTokens { is_in_prompt: false },
     ];
     (vec(string, 1..4), proptest::option::weighted(0.75, select(starts)))
         .prop_map(|(strings, start)| StopText { strings, reasoning: start.map(reasoning) })

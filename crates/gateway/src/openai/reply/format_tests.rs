@@ -281,11 +281,14 @@ fn a_stop_string_ends_gpt_oss_in_no_header_and_in_none_of_its_reasoning() {
 }
 
 #[test]
-#[should_panic(expected = "the run has ended in its reasoning")]
 fn a_stop_string_does_not_apply_to_reasoning_that_has_quoted_its_own_end() {
-    let model = Model::new(&TURNS.replace("CALL", JSON), &["<think>", "</think>"], true);
-    let shown = up_to_stop(&model, "«<think>»Is </think> a tag?«</think>»Yeah", "a");
-    assert!(shown.ends_with("Yea"), "the run has ended in its reasoning");
+    for are_control in [true, false] {
+        let model = Model::new(&TURNS.replace("CALL", JSON), &["<think>", "</think>"], are_control);
+        for output in ["«<think>»Is </think> a tag?«</think>»Yeah", "<think>a</think>Yeah"] {
+            let shown = up_to_stop(&model, output, "a");
+            assert!(shown.ends_with("Yea"), "the run has ended after {shown:?}");
+        }
+    }
 }
 
 #[test]

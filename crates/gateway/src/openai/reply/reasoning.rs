@@ -49,9 +49,12 @@ pub fn reasoning_of(request: &Request) -> Option<Reasoning> {
         });
     }
     let start = match first {
+        Section::Answer => return None,
+        _ if request.has_tag_tokens => {
+            ReasoningStart::WithTokens { is_in_prompt: first == Section::Reasoning }
+        }
         Section::Start => ReasoningStart::InOutput,
         Section::Reasoning => ReasoningStart::InPrompt,
-        Section::Answer => return None,
     };
     Some(Reasoning { open: OPEN.into(), close: CLOSE.into(), start })
 }
