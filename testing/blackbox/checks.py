@@ -742,14 +742,15 @@ def logprobs_kept(r):
 
 
 def held_for_refunds(r: Record, server: str) -> tuple[int, int]:
-    """The prices of a server's final answers whose tokens were surely kept when the accounts were read, and of those that may have been."""
+    """The prices and fines of a server's final answers whose tokens were surely kept when the accounts were read, and of those that may have been."""
     retention, least, most = r.of["genesis"][0]["retention"], 0, 0
     read_after = max((end["now"] for end in r.of["census"]), default=0)
     for id, end in r.ends.items():
-        if end["server"] == server and end["status"] == "final" and not end["refunded_by"]:
+        if end["server"] == server and end["status"] == "final" and end["refunded_by"] != server:
+            held = end["price"] + end["collateral"] * r.ledger["terms"]["burn_percent"] // 100
             final_by = min(r.settled_by.get(id, read_after), *(read["now"] for read in r.reads[id] if read["status"] == "final" and "now" in read))
-            least += end["price"] * (r.ledger["now"] < end["closes"] + retention)
-            most += end["price"] * (read_after < final_by + retention + 1000)
+            least += held * (r.ledger["now"] < end["closes"] + retention)
+            most += held * (read_after < final_by + retention + 1000)
     return least, most
 
 

@@ -214,7 +214,7 @@ async def refused_acts(cluster):
     name, excerpt = bytes.fromhex(file["genesis"]["cluster"]), bytes(32) + struct.pack("<III", 0, 1, 7)
     excerpt += signer.public + signer.sign(wire.derive("tollgate 1 excerpt", name + signer.public + excerpt))
     proofs, contradictions = [struct.pack("<BQIII4070x", 4, answer, 0, 0, 4070)] * 8, [struct.pack("<BQ", 5, answer) + excerpt + b"\0"] * 218
-    attacks = [submitting(message(field(1, 1) + field(2, signer.batch(name, acts)) + field(4, 40)) * 8) for acts in (proofs, contradictions)]
+    attacks = [submitting(message(field(1, 1) + field(2, signer.batch(name, acts)) + field(4, 41)) * 8) for acts in (proofs, contradictions)]
     await asyncio.gather(*(keep_dialling(file, replica, None, attack) for replica in "01234" for attack in attacks))
 
 
@@ -225,7 +225,7 @@ async def crumbs(cluster, replica):
 
     async def attack(connection):
         stream = connection.open("Submit")
-        await connection.send(stream, message(field(1, 1) + field(2, batch) + field(4, 40)) * 170)
+        await connection.send(stream, message(field(1, 1) + field(2, batch) + field(4, 41)) * 170)
         while True:
             connection.write((frame(DATA, 0, stream, b"\0") + frame(0xEE, 0, 0, bytes(16000))) * 100)
             await connection.writer.drain()

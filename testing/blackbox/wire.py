@@ -296,7 +296,7 @@ class Line:
         raise Unavailable
 
     def submit(self, batch, timeout):
-        for message in self.messages("Submit", field(1, 1) + field(2, batch) + field(4, 40), timeout, last=False):
+        for message in self.messages("Submit", field(1, 1) + field(2, batch) + field(4, 41), timeout, last=False):
             self._send((0, 1, self.stream, b""))
             return decode("Ack", message)
         raise Unavailable

@@ -18,6 +18,8 @@ const FORMAT_3: u32 = 3;
 const FORMAT_5: u32 = 5;
 /// It had no table of unchecked verdicts, since nothing was withheld from a mirror, and no stop of the clock in its head.
 const FORMAT_7: u32 = 7;
+/// The present one, which the last release wrote too.
+const FORMAT_8: u32 = 8;
 const TABLES: [&str; 11] = [
     "singles",
     "models",
@@ -41,7 +43,10 @@ const TRANSACTION_ROWS: usize = 50_000;
 pub fn convert(old: &Path, new: &Path, genesis: &Genesis) -> Result<()> {
     let Some((old, format)) = open(old)? else { return Ok(()) };
     let (db, mark) = schema::open_to_write(new, genesis)?;
-    for table in TABLES.into_iter().chain(TREE_TABLES.into_iter().filter(|_| format == FORMAT_7)) {
+    let tree_tables = TREE_TABLES.into_iter().filter(|_| format >= FORMAT_7);
+    for table in
+        TABLES.into_iter().chain(tree_tables).chain((format >= FORMAT_8).then_some("unchecked"))
+    {
         let mut names = old.prepare("SELECT name FROM pragma_table_info(?)")?;
         let names = names.query_map([table], |row| row.get(0))?;
         let columns: Vec<String> = names.collect::<rusqlite::Result<_>>()?;
@@ -66,11 +71,11 @@ pub fn convert(old: &Path, new: &Path, genesis: &Genesis) -> Result<()> {
     if schema::single::<Genesis>(&db, "genesis")? != *genesis {
         return Err(Error::Foreign);
     }
-    if format == FORMAT_7 { Ok(()) } else { recopy_pending(&db) }
+    if format >= FORMAT_7 { Ok(()) } else { recopy_pending(&db) }
 }
 
 fn open(directory: &Path) -> Result<Option<(Connection, u32)>> {
-    for format in [FORMAT_7, FORMAT_5] {
+    for format in [FORMAT_8, FORMAT_7, FORMAT_5] {
         match schema::open_format_to_read(directory, format) {
             Err(Error::Absent) => return Ok(None),
             Err(Error::Foreign) => {}
@@ -95,6 +100,7 @@ fn copy_row(
     match (source, &mut values[..]) {
         // It counts the old file's.
         (("singles", _), [Value::Text(name), _]) if name == "checkpoints" => return Ok(()),
+        ((_, FORMAT_8), _) => {}
         (("singles", _), [Value::Text(name), Value::Blob(head)]) if name == "head" => {
             let Head { frontiers, publications, clock_stop, treasury, .. } = Head::default();
             if source.1 != FORMAT_7 {

@@ -192,6 +192,7 @@ impl FarJudge {
             now: LogTime(0),
             games: Page { items: vec![], next: None },
             is_pruned: false,
+            challenge_locks: Default::default(),
             is_public: true,
             signature: None,
             cached_tokens: 0,

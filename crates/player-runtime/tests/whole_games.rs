@@ -66,6 +66,7 @@ impl Market {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = user.identity().sign(client.cluster(), order);
         let claim = Filing::new(

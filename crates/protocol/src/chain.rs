@@ -11,7 +11,7 @@ use crate::{Genesis, LogTime, Root, Seal, Signable};
 
 /// The version of the judge's rules. It changes in every release in which rows, or what an entry does, have
 /// changed. `tollgate-upgrade` must convert the rows of each earlier release.
-pub const RULES_VERSION: u32 = 40;
+pub const RULES_VERSION: u32 = 41;
 
 /// How many terms an epoch has. A judge that is restored from a backup begins in a new one.
 pub const TERMS_PER_EPOCH: u64 = 1 << 20;

@@ -10,7 +10,7 @@ use crate::steps::Steps;
 use crate::{
     AnswerId, AnswerNo, BadPayload, CachedPrefix, ClusterId, Credits, EndPermit, Lengths, LogTime,
     Manifest, Order, OrderForm, OrderHeader, Origin, OutputKey, OutputLeaf, PartyKey, PassLock,
-    Payload, PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed,
+    Payload, PayloadContext, PayloadFacts, PayloadId, Refusal, Root, Salt, Signable, Signed, Speed,
     StopRule, Token,
 };
 
@@ -41,15 +41,20 @@ pub struct Claim {
     pub takes_less: bool,
     /// What the server takes off the price.
     pub cached: Option<CachedPrefix>,
+    /// The speed at which the server defends this answer, if that is not its declared one. It sets the deadlines of the
+    /// server's moves, the answer's part of the cap, and the fees and collateral.
+    pub speed: Option<Speed>,
 }
 
 /// The bit of the encoded `output_len` that stands for [`Claim::takes_less`]. No output is so long.
 const TAKES_LESS: u32 = 1 << 31;
 /// The bit which says that [`Claim::cached`] follows the other fields.
 const HAS_CACHED: u32 = 1 << 30;
-const OUTPUT_LEN: u32 = HAS_CACHED - 1;
+/// The same for [`Claim::speed`], which comes last.
+const HAS_SPEED: u32 = 1 << 29;
+const OUTPUT_LEN: u32 = HAS_SPEED - 1;
 
-/// The fields in their order, but for the last two. A claim that asks its whole price has the encoding that it has always had.
+/// The fields in their order, but for the last three. A claim that uses none of those has the encoding that it has always had.
 impl BorshSerialize for Claim {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self {
@@ -63,13 +68,16 @@ impl BorshSerialize for Claim {
             pass_lock,
             takes_less,
             cached,
+            speed,
         } = self;
         let flagged = (*output_len).min(OUTPUT_LEN)
             | if *takes_less { TAKES_LESS } else { 0 }
-            | if cached.is_some() { HAS_CACHED } else { 0 };
+            | if cached.is_some() { HAS_CACHED } else { 0 }
+            | if speed.is_some() { HAS_SPEED } else { 0 };
         (order, depths, vocabulary, flagged, output_root, start_root, root, pass_lock)
             .serialize(writer)?;
-        cached.map_or(Ok(()), |cached| cached.serialize(writer))
+        cached.map_or(Ok(()), |cached| cached.serialize(writer))?;
+        speed.map_or(Ok(()), |speed| speed.serialize(writer))
     }
 }
 
@@ -82,6 +90,8 @@ impl BorshDeserialize for Claim {
         let output_len = flagged & OUTPUT_LEN;
         let has_cached = flagged & HAS_CACHED != 0;
         let cached = has_cached.then(|| CachedPrefix::deserialize_reader(reader)).transpose()?;
+        let has_speed = flagged & HAS_SPEED != 0;
+        let speed = has_speed.then(|| Speed::deserialize_reader(reader)).transpose()?;
         let takes_less = flagged & TAKES_LESS != 0;
         Ok(Self {
             order,
@@ -94,6 +104,7 @@ impl BorshDeserialize for Claim {
             pass_lock,
             takes_less,
             cached,
+            speed,
         })
     }
 }
@@ -227,6 +238,7 @@ impl Filing {
             pass_lock: PassLock::NONE,
             takes_less: false,
             cached: None,
+            speed: None,
         };
         Self { claim, payload }
     }

@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Credits, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEATS, Refusal};
 
-/// What claims and challenges cost. Every amount is fixed when it is locked, so a change of terms
-/// strands nothing.
+/// What claims and challenges cost. An answer keeps the terms of its claim, so a change applies only to later ones.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -71,6 +70,12 @@ impl Default for Economics {
 }
 
 impl Economics {
+    /// What drawn audits cost a server for each answer on average, if one of them costs `price`.
+    pub fn expected_cost_of(&self, price: Credits) -> Credits {
+        let millionths = u128::from(price.0) * u128::from(self.audit_share_ppm.min(MILLION));
+        Credits(millionths.div_ceil(MILLION.into()) as u64)
+    }
+
     /// Checks that a loser always burns something, a winner always gets something, and a server has
     /// time to renew its offer.
     pub fn check(&self) -> Result<(), Refusal> {

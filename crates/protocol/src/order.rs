@@ -9,8 +9,8 @@ use tollgate_vm::tokens_root;
 
 use crate::signed::{digest, verify};
 use crate::{
-    AnswerId, ClusterId, EarlierOrder, Identity, LogTime, PartyKey, Refusal, Root, Salt, Sampling,
-    Signable, Signed, StopFacts, StopRule, Tariff, Task, Token, WantedLogprobs, encode,
+    AnswerId, ClusterId, Credits, EarlierOrder, Identity, LogTime, PartyKey, Refusal, Root, Salt,
+    Sampling, Signable, Signed, StopFacts, StopRule, Tariff, Task, Token, WantedLogprobs, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
@@ -32,38 +32,42 @@ pub struct Order {
     /// The judge's epoch as the user signs. No claim is accepted in a [history](crate::Charter::epoch) that began
     /// later, since a restore takes log time back, and would otherwise revive every order since the backup.
     pub epoch: u64,
-    /// Whether the answer is audited for certain. The user then pays the price of one replay on top,
-    /// at the terms in force when the claim is filed, and has it back unless the audit is passed.
+    /// Whether the answer is audited for certain. The user then pays the price of one replay on top, and has it back
+    /// unless the audit is passed.
     pub audit: bool,
+    /// The most that the user pays for that replay, as [the terms](crate::Economics::replay_per_work_s) state it. With
+    /// none, it is the highest at which the tariff would be listed.
+    pub replay_price: Option<Credits>,
     /// How many tokens the user has taken off the task's length limit: see [`shortened_to`](Self::shortened_to).
     pub shortened_by: u32,
     /// The [seal](StopRule::seal) of its stop strings, if it has any. The id leaves it out.
     pub stop_seal: Option<Root>,
 }
 
-/// The fields in their order, except that bit 1 of `audit` says whether there is a seal, and bit 2 whether an epoch
-/// other than 0 comes last. An order with neither thus has the encoding that it has always had.
+/// The fields in their order, except that bit 1 of `audit` says whether there is a seal, bit 2 whether an epoch
+/// other than 0 follows that, and bit 3 whether a price of a replay comes last. An order with none of those thus has the encoding that it has always had.
 impl BorshSerialize for Order {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { nonce, server, model, task, tariff, expires_at, shortened_by, .. } = self;
-        let flags =
-            u8::from(self.audit) | u8::from(self.stop_seal.is_some()) << 1 | epoch_flag(self.epoch);
+        let flags = u8::from(self.audit)
+            | u8::from(self.stop_seal.is_some()) << 1
+            | ending_flags(self.epoch, self.replay_price);
         (nonce, server, model, task, tariff, expires_at, flags, shortened_by).serialize(writer)?;
         self.stop_seal.iter().try_for_each(|seal| seal.serialize(writer))?;
-        write_epoch(self.epoch, writer)
+        write_ending(self.epoch, self.replay_price, writer)
     }
 }
 
 impl BorshDeserialize for Order {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (nonce, server, model, task, tariff, expires_at, flags @ 0_u8..8, shortened_by) =
+        let (nonce, server, model, task, tariff, expires_at, flags @ 0_u8..16, shortened_by) =
             BorshDeserialize::deserialize_reader(reader)?
         else {
             return Err(unknown_flags());
         };
         let audit = flags & 1 != 0;
         let stop_seal = (flags & 2 != 0).then(|| Root::deserialize_reader(reader)).transpose()?;
-        let epoch = read_epoch(flags, reader)?;
+        let (epoch, replay_price) = read_ending(flags, reader)?;
         Ok(Self {
             nonce,
             server,
@@ -73,6 +77,7 @@ impl BorshDeserialize for Order {
             expires_at,
             epoch,
             audit,
+            replay_price,
             shortened_by,
             stop_seal,
         })
@@ -80,20 +85,26 @@ impl BorshDeserialize for Order {
 }
 
 const HAS_EPOCH: u8 = 4;
+const HAS_REPLAY_PRICE: u8 = 8;
 
-fn epoch_flag(epoch: u64) -> u8 {
-    if epoch > 0 { HAS_EPOCH } else { 0 }
+fn ending_flags(epoch: u64, replay_price: Option<Credits>) -> u8 {
+    (if epoch > 0 { HAS_EPOCH } else { 0 }) | replay_price.map_or(0, |_| HAS_REPLAY_PRICE)
 }
 
-fn write_epoch(epoch: u64, writer: &mut impl io::Write) -> io::Result<()> {
-    if epoch > 0 { epoch.serialize(writer) } else { Ok(()) }
+fn write_ending(
+    epoch: u64,
+    replay_price: Option<Credits>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    NonZeroU64::new(epoch).iter().try_for_each(|epoch| epoch.serialize(writer))?;
+    replay_price.iter().try_for_each(|price| price.serialize(writer))
 }
 
-fn read_epoch(flags: u8, reader: &mut impl io::Read) -> io::Result<u64> {
-    match flags & HAS_EPOCH {
-        0 => Ok(0),
-        _ => NonZeroU64::deserialize_reader(reader).map(NonZeroU64::get),
-    }
+fn read_ending(flags: u8, reader: &mut impl io::Read) -> io::Result<(u64, Option<Credits>)> {
+    let has = |flag| flags & flag != 0;
+    let epoch = has(HAS_EPOCH).then(|| NonZeroU64::deserialize_reader(reader)).transpose()?;
+    let price = has(HAS_REPLAY_PRICE).then(|| Credits::deserialize_reader(reader)).transpose()?;
+    Ok((epoch.map_or(0, NonZeroU64::get), price))
 }
 
 fn unknown_flags() -> io::Error {
@@ -125,6 +136,7 @@ impl Order {
             expires_at,
             epoch,
             audit,
+            replay_price,
             shortened_by,
             stop_seal,
         } = *self;
@@ -144,6 +156,7 @@ impl Order {
             expires_at,
             epoch,
             audit,
+            replay_price,
             form,
         }
     }
@@ -172,18 +185,20 @@ pub struct OrderHeader {
     pub epoch: u64,
     /// As in the order.
     pub audit: bool,
+    /// As in the order.
+    pub replay_price: Option<Credits>,
     /// How the user signed it.
     pub form: OrderForm,
 }
 
-/// The fields in their order, but for the epoch, which is written as in an [`Order`].
+/// The fields in their order, but for the epoch and the price of a replay, which are written as in an [`Order`].
 impl BorshSerialize for OrderHeader {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { id, server, model, prompt_len, steering_len, max_tokens, tariff, .. } = self;
         (id, server, model, prompt_len, steering_len, max_tokens, tariff).serialize(writer)?;
-        let flags = u8::from(self.audit) | epoch_flag(self.epoch);
+        let flags = u8::from(self.audit) | ending_flags(self.epoch, self.replay_price);
         (self.expires_at, flags, &self.form).serialize(writer)?;
-        write_epoch(self.epoch, writer)
+        write_ending(self.epoch, self.replay_price, writer)
     }
 }
 
@@ -192,9 +207,10 @@ impl BorshDeserialize for OrderHeader {
         let (id, server, model, prompt_len, steering_len, max_tokens, tariff) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (expires_at, flags, form): (_, u8, _) = BorshDeserialize::deserialize_reader(reader)?;
-        if flags & !HAS_EPOCH > 1 {
+        if flags & !(HAS_EPOCH | HAS_REPLAY_PRICE) > 1 {
             return Err(unknown_flags());
         }
+        let (epoch, replay_price) = read_ending(flags, reader)?;
         Ok(Self {
             id,
             server,
@@ -204,7 +220,8 @@ impl BorshDeserialize for OrderHeader {
             max_tokens,
             tariff,
             expires_at,
-            epoch: read_epoch(flags, reader)?,
+            epoch,
+            replay_price,
             audit: flags & 1 != 0,
             form,
         })
@@ -275,6 +292,7 @@ impl EarlierOrder {
             expires_at,
             epoch: 0,
             audit,
+            replay_price: None,
             shortened_by: 0,
             stop_seal: None,
         };
@@ -413,6 +431,7 @@ impl PlacedOrder {
             // A server would decline it for another reason in any later history.
             epoch: u64::MAX,
             audit: false,
+            replay_price: None,
             shortened_by: 0,
             stop_seal: None,
         };
@@ -505,6 +524,7 @@ mod tests {
             audit: true,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         }
     }
 

@@ -278,7 +278,8 @@ pub struct AccountView {
     pub least_move: LeastMove,
     /// The version of its last declaration.
     pub speed_version: u64,
-    /// One [worst move](Manifest::worst_move) for each of its pending answers and open games.
+    /// One [worst move](Manifest::worst_move) for each of its pending answers and open games. An answer with a
+    /// [speed of its own](crate::Claim::speed) counts as the work that takes as long at `speed`.
     pub load: Work,
     /// What it must stay online for: one entry for each model on which it has anything open.
     pub obligations: Vec<Obligation>,
@@ -294,8 +295,8 @@ pub struct AccountView {
     pub standby: Option<PartyKey>,
     /// The version of its last naming of a standby.
     pub standby_version: u64,
-    /// The part of its locked stake that is the price of its final answers whose tokens are still kept.
-    /// A [contradiction](crate::Transaction::Contradict) of one refunds the buyer out of it.
+    /// The part of its locked stake that stands behind its final answers whose tokens are still kept: each one's price,
+    /// which a [contradiction](crate::Transaction::Contradict) refunds, and the fine, which that burns.
     pub held_for_refunds: Credits,
     /// The numbers that its processes have taken.
     pub processes: Processes,
@@ -306,17 +307,13 @@ pub struct AccountView {
     /// All that has been transferred to it, less all that it has transferred or redeemed.
     pub net_transfers: i64,
     /// What it would lose in refunds and fines if all its final answers whose tokens are still kept were contradicted.
+    /// All of it is `held_for_refunds`.
     pub liability: Credits,
     /// Whether no other key had the name of its last offer before it did, among the servers of that model.
     pub owns_name: bool,
 }
 
 impl AccountView {
-    /// The most that it can [transfer](crate::Transaction::Transfer) now.
-    pub fn transferable(&self) -> Credits {
-        self.funds.free_beside(self.liability)
-    }
-
     /// All that the party has been paid, less all that it has paid or lost. Issues and transfers do not count.
     pub fn net_revenue(&self) -> i128 {
         let Funds { balance, escrowed, stake, locked, total_issued, .. } = self.funds;
@@ -376,14 +373,6 @@ pub struct Funds {
     pub total_unstaked: Credits,
 }
 
-impl Funds {
-    /// The part of the balance that can leave the account, if that is to keep enough for a `liability`.
-    pub fn free_beside(&self, liability: Credits) -> Credits {
-        let owned = self.balance + self.stake + self.locked;
-        self.balance.min(owned - liability.min(owned))
-    }
-}
-
 /// A party's history. It steers gateways, and bars nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -422,6 +411,8 @@ pub struct AnswerView {
     pub cached_tokens: u32,
     /// What the server stands to lose.
     pub collateral: Credits,
+    /// The free stake that a challenge takes. It is zero once the answer is settled.
+    pub challenge_locks: Credits,
     /// The challenger who has paid the user the price, and owns the escrow in its place. It is the server
     /// if the answer was contradicted after finality.
     pub refunded_by: Option<PartyKey>,

@@ -177,12 +177,6 @@ pub enum Refusal {
     /// The model is closed to new sales.
     #[error("the operator has retired this model; `tollgate market` lists the others")]
     Retired,
-    /// The account must keep its [liability](crate::AccountView::liability).
-    #[error(
-        "a seller must keep enough for any fines on its latest answers; move less, or wait until \
-         their retention has ended"
-    )]
-    Liable,
     /// The operator has not opened redemptions, or has not opened them again in this history.
     #[error("this market takes no redemptions just now; ask the operator")]
     NotRedeeming,
@@ -242,7 +236,6 @@ impl Refusal {
             | Self::NotIssuer
             | Self::NoAccount
             | Self::TooOften
-            | Self::Liable
             | Self::NotRedeeming
             | Self::Retired
             | Self::NotStandby => Retry::Later,

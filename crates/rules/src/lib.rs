@@ -361,6 +361,12 @@ impl<S: Store> Rules<S> {
         self
     }
 
+    /// Gives every later challenger a game from the start. Tests thus fill a dispute's pages with a small crowd.
+    #[doc(hidden)]
+    pub fn without_backups(&mut self) {
+        self.state.takes_no_backups = true;
+    }
+
     /// Log time.
     pub fn now(&self) -> LogTime {
         self.state.head.now

@@ -15,6 +15,7 @@ use crate::audit::open_audits::OpenAudits;
 use crate::audit::rosters::Rosters;
 use crate::audit::stage::Undrawn;
 use crate::event_buffer::EventBuffer;
+use crate::prices::terms::TermsHistory;
 use crate::rows::Resident;
 use crate::rows::numbers::{AccountNo, ModelNo, TenureNo};
 
@@ -35,14 +36,15 @@ pub(crate) struct State {
     pub rosters: Rosters,
     pub open_audits: OpenAudits,
     pub events: EventBuffer,
+    /// See [`Rules::without_backups`](crate::Rules::without_backups).
+    pub takes_no_backups: bool,
 }
 
 /// The small part of the state that is saved whole.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Head {
     pub now: LogTime,
-    pub terms: Economics,
-    pub terms_version: u64,
+    pub terms: TermsHistory,
     pub models: Vec<Manifest>,
     /// The [longest stretch](Manifest::longest_stretch) of each, which every deadline needs.
     pub stretches: Vec<Work>,
@@ -122,6 +124,12 @@ impl State {
         place.map(|place| ModelNo(place as u32)).ok_or(Refusal::UnknownModel)
     }
 
+    /// The terms of the claim of `answer`.
+    #[inline]
+    pub fn terms_of(&self, answer: &Answer) -> Economics {
+        self.head.terms.of(answer.no)
+    }
+
     pub fn models(&self) -> impl Iterator<Item = ModelNo> {
         (0..self.head.models.len() as u32).map(ModelNo)
     }
@@ -163,12 +171,12 @@ impl State {
 
     /// The signer's account, for a transaction that needs no stake.
     pub fn account_of(&self, signer: Option<AccountNo>) -> Result<AccountNo, Refusal> {
-        signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })
+        signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake() })
     }
 
     /// The signer's account, if it has the stake to take on new risks.
     pub fn bonded(&self, party: Option<AccountNo>) -> Result<AccountNo, Refusal> {
-        let min_stake = self.head.terms.min_stake;
+        let min_stake = self.head.terms.min_stake();
         let is_bonded = |&party: &AccountNo| self.ledger[party].committed() >= min_stake;
         party.filter(is_bonded).ok_or(Refusal::NotBonded { min_stake })
     }

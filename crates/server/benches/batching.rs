@@ -78,6 +78,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         audit: false,
         shortened_by: 0,
         stop_seal: None,
+        replay_price: None,
     };
     let mut answers = 0;
     while Instant::now() < end {

@@ -87,6 +87,7 @@ fn a_sale_keeps_its_prompt_only_for_its_own_buyer() {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let (progress, mut reports) = mpsc::unbounded_channel();
         assert!(batcher.start(Job {

@@ -43,6 +43,7 @@ fn start_runs(
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         assert!(batcher.start(Job {
             id: AnswerId([number as u8; 32]),

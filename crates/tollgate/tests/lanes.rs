@@ -38,6 +38,7 @@ fn a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales() {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {

@@ -24,9 +24,9 @@ use tollgate_wire::{Cluster, Founding};
 use self::converted::{converted_rules, genesis};
 use self::fixtures::Fixture;
 
-const RELEASES: [&str; 4] = ["89623a48", "630d404a", "4071d756", "b373414"];
+const RELEASES: [&str; 5] = ["36a35853", "89623a48", "630d404a", "4071d756", "b373414"];
 const RELEASES_WITHOUT_REPORTS: [&str; 2] = ["4071d756", "b373414"];
-const LAST_THREE_RELEASES: [&str; 3] = ["89623a48", "630d404a", "4071d756"];
+const LAST_FOUR_RELEASES: [&str; 4] = ["36a35853", "89623a48", "630d404a", "4071d756"];
 const LAST_RELEASE: &str = RELEASES[0];
 const NODES: [&str; 6] = ["judge-0", "judge-1", "judge-2", "judge-3", "judge-4", "mirror-0"];
 
@@ -114,6 +114,25 @@ fn every_answer_game_audit_and_credit_of_a_release_is_in_its_converted_backup() 
 }
 
 #[test]
+fn the_fine_for_an_answer_that_was_final_before_the_upgrade_is_locked_until_its_tokens_go() {
+    for fixture in ["36a35853", "89623a48"].map(Fixture::unpack) {
+        let mut rules = converted_rules(&fixture, "last.backup");
+        let views = fixture.answers().map(|(_, old)| answer(&rules, &old["id"]));
+        let finals = Vec::from_iter(views.filter(|it| it.status == Status::Final));
+        let held = |rules: &Rules<_>| match rules.query(&Query::Account(finals[0].server)) {
+            Reply::Account(Some(account)) => account.held_for_refunds,
+            other => panic!("{other:?}"),
+        };
+        let due = finals.iter().map(|it| it.receipt.price + it.collateral.percent(50));
+        assert_eq!(held(&rules), due.sum());
+        while rules.now().0 < 3 * genesis(&fixture).settings.retention_ms {
+            rules.tick(u64::MAX);
+        }
+        assert_eq!(held(&rules), Credits::ZERO);
+    }
+}
+
+#[test]
 fn a_seat_of_a_release_owes_reports_on_every_open_window_with_its_whole_allowance() {
     for fixture in RELEASES_WITHOUT_REPORTS.map(Fixture::unpack) {
         let rules = converted_rules(&fixture, "last.backup");
@@ -156,7 +175,7 @@ fn no_answer_that_is_pending_at_an_upgrade_is_behind_the_frontier() {
 
 #[test]
 fn log_time_stands_still_for_one_grace_even_across_a_restart() {
-    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_FOUR_RELEASES.map(Fixture::unpack) {
         let genesis = genesis(&fixture);
         let mut rules = converted_rules(&fixture, "last.backup");
         let stopped_at = rules.now();
@@ -206,7 +225,7 @@ fn an_old_backup_is_restored_as_the_rows_that_an_upgrade_makes_of_it() {
 
 #[test]
 fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
-    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_FOUR_RELEASES.map(Fixture::unpack) {
         let refusal = upgrade(&fixture, "earlier.backup").err().unwrap();
         assert!(refusal.contains("mirror-0: it has followed the judge on"), "{refusal}");
         fs::rename(fixture.path("earlier.backup"), fixture.path("last.backup")).unwrap();
@@ -220,7 +239,7 @@ fn a_backup_that_lacks_what_any_disk_holds_is_refused_and_nothing_changes() {
 
 #[test]
 fn a_copy_of_a_local_market_is_not_converted_by_its_originals_backup_unasked() {
-    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_FOUR_RELEASES.map(Fixture::unpack) {
         let upgrade = Upgrade::of_local_market(&fixture.path("market")).unwrap();
         let refusal = upgrade.run(None, Some(&fixture.path("last.backup"))).err().unwrap();
         assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
@@ -232,7 +251,7 @@ fn a_copy_of_a_local_market_is_not_converted_by_its_originals_backup_unasked() {
 fn a_disk_that_the_old_program_has_marked_as_lost_stays_lost_and_no_other_does() {
     // It knows of no replica and no order, and calls its disk blank.
     const RECORD_OF_A_LOST_DISK: &[u8] = &[0; 12];
-    for (release, lost) in LAST_THREE_RELEASES.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
+    for (release, lost) in LAST_FOUR_RELEASES.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
         let fixture = Fixture::unpack(release);
         let backup = fixture.path("last.backup");
         let taken_at = Conversion::open(&backup, &genesis(&fixture)).unwrap().position();
@@ -256,7 +275,7 @@ fn a_disk_that_the_old_program_has_marked_as_lost_stays_lost_and_no_other_does()
 
 #[test]
 fn a_mirror_that_is_ahead_of_the_backup_is_told_how_to_keep_its_archive_and_can() {
-    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_FOUR_RELEASES.map(Fixture::unpack) {
         let mirror = fixture.path("market/data/mirror-0");
         let upgrade = Upgrade::of_host(&fixture.path("market"), &mirror, None).unwrap();
         let refusal = upgrade.run(None, Some(&fixture.path("earlier.backup"))).err().unwrap();
@@ -285,7 +304,7 @@ fn a_judge_that_the_old_binary_has_founded_on_empty_directories_is_not_converted
 
 #[test]
 fn an_old_judge_that_waits_for_a_salvage_fails_the_upgrade_with_the_way_on() {
-    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_FOUR_RELEASES.map(Fixture::unpack) {
         let (dir, data) = (fixture.path("market"), fixture.path("market/data/judge-0"));
         let probes = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut cluster = Cluster::read(&Founding::cluster_path(&dir)).unwrap();
@@ -408,7 +427,9 @@ fn an_upgrade_is_not_undone_on_a_replica_that_has_only_a_snapshot_of_what_came_a
 
 #[test]
 fn an_undo_keeps_the_list_of_receipts_only_if_the_old_judge_cannot_outdate_it() {
-    for (release, is_kept) in [("89623a48", true), ("630d404a", true), ("4071d756", false)] {
+    for (release, is_kept) in
+        [("36a35853", true), ("89623a48", true), ("630d404a", true), ("4071d756", false)]
+    {
         let fixture = Fixture::unpack(release);
         let list = upgrade(&fixture, "last.backup").unwrap().unwrap().backup.unwrap().receipts;
         undo(&fixture).unwrap();
@@ -418,7 +439,7 @@ fn an_undo_keeps_the_list_of_receipts_only_if_the_old_judge_cannot_outdate_it() 
 
 #[test]
 fn a_damaged_short_or_foreign_backup_is_refused_and_nothing_changes() {
-    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_FOUR_RELEASES.map(Fixture::unpack) {
         let whole = fs::read(fixture.path("last.backup")).unwrap();
         let flipped = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
         for (bytes, why) in [
@@ -441,7 +462,7 @@ fn a_damaged_short_or_foreign_backup_is_refused_and_nothing_changes() {
 
 #[test]
 fn a_directory_that_is_in_use_or_of_the_other_role_is_refused() {
-    for fixture in LAST_THREE_RELEASES.map(Fixture::unpack) {
+    for fixture in LAST_FOUR_RELEASES.map(Fixture::unpack) {
         assert!(upgrade_host(&fixture, "judge-1", None).err().unwrap().contains("--secrets"));
         assert!(upgrade_host(&fixture, "mirror-0", Some(1)).err().unwrap().contains("a mirror's"));
         let running = fs::File::open(fixture.path("market/data/judge-3/state")).unwrap();

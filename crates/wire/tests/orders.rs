@@ -93,6 +93,7 @@ fn order(user: &Identity) -> PlacedOrder {
         audit: false,
         shortened_by: 0,
         stop_seal: None,
+        replay_price: None,
     };
     user.place(ClusterId([0; 32]), order)
 }

@@ -41,6 +41,7 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
         audit: false,
         shortened_by: 0,
         stop_seal: None,
+        replay_price: None,
     };
     let sale = Connections::new(reach)
         .at(user.key(), endpoint)

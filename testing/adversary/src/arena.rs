@@ -95,6 +95,7 @@ impl Arena {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         self.user.sign(self.genesis.cluster, order)
     }

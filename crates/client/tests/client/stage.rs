@@ -431,6 +431,7 @@ fn view(claim: Transcript) -> AnswerView {
         now: LogTime(0),
         games: Page { items: vec![], next: None },
         is_pruned: false,
+        challenge_locks: Default::default(),
         is_public: true,
         signature: None,
         cached_tokens: 0,
@@ -474,6 +475,7 @@ pub fn piece(server: &Party) -> Transaction {
         audit: false,
         shortened_by: 0,
         stop_seal: None,
+        replay_price: None,
     };
     Transaction::from(Claim {
         order: server.identity().sign(CLUSTER, order).header(CLUSTER),
@@ -485,6 +487,7 @@ pub fn piece(server: &Party) -> Transaction {
         root,
         pass_lock: PassLock::NONE,
         takes_less: false,
+        speed: None,
         cached: None,
     })
 }

@@ -185,6 +185,7 @@ impl Market {
             now: self.now,
             games: Page { items: vec![], next: None },
             is_pruned: false,
+            challenge_locks: Default::default(),
             is_public: true,
             signature: None,
             cached_tokens: 0,

@@ -232,6 +232,7 @@ impl Square {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         adapt(&mut order);
         user.place(self.client.cluster(), order)

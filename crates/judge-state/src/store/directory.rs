@@ -7,7 +7,7 @@ use std::path::Path;
 
 /// Changes with the layout of the directory, with the encoding of the log or of its commands, and in every
 /// release that has new rules. `tollgate upgrade` converts a directory that has a lower number.
-pub const FORMAT: u32 = 9;
+pub const FORMAT: u32 = 10;
 const PREFIX: &str = "format-";
 
 /// Marks `data` as being in this release's format, unless it is marked as being in another.

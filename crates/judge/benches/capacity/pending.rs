@@ -169,6 +169,7 @@ impl Shop {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let signer = party(SERVERS + random.random_range(0..USERS));
         let order = Signed { body, signer, signature: [0; 64] };

@@ -159,6 +159,7 @@ impl TestMarket {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = user.sign(self.cluster, order);
         Filing::new(self.cluster, &order, &self.manifest, prompt, output, made_up(nonce, 0))

@@ -171,6 +171,7 @@ impl World {
             audit,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = identity(USER).sign(CLUSTER, order);
         let Filing { claim, payload } =

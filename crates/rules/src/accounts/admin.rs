@@ -8,7 +8,6 @@ use tollgate_protocol::{
 
 use crate::accounts::ledger::Sells;
 use crate::accounts::raises::Raise;
-use crate::prices::tariff::least_tariff;
 use crate::rows::numbers::AccountNo;
 use crate::state::State;
 
@@ -21,7 +20,7 @@ impl State {
     }
 
     pub fn unstake(&mut self, signer: Option<AccountNo>, total: Credits) -> Result<(), Refusal> {
-        let (funds, min_stake) = (self.funds(signer), self.head.terms.min_stake);
+        let (funds, min_stake) = (self.funds(signer), self.head.terms.min_stake());
         let amount = increase(funds.total_unstaked, total)?;
         let party = self.ledger.covering(signer, Fund::Stake, amount)?;
         // Otherwise one least stake could be passed round to buy any number of guaranteed shares.
@@ -149,7 +148,7 @@ impl State {
         self.ledger.set_offer(party, offer, self.head.now);
         let account = &mut self.ledger[party];
         account.offer_version = version;
-        account.offer_expires_at = self.head.now.after(self.head.terms.offer_lifetime_ms);
+        account.offer_expires_at = self.head.now.after(self.head.terms.offer_lifetime_ms());
         Ok(())
     }
 
@@ -188,7 +187,7 @@ impl State {
             return Err(Refusal::Retired);
         }
         let manifest = self.manifest(self.find_model(offer.model)?);
-        let least = least_tariff(self.head.terms, manifest, self.ledger[seller].clock.speed);
+        let least = self.head.terms.least_tariff(manifest, self.ledger[seller].clock.speed);
         if offer.tariff.covers(least) { Ok(()) } else { Err(Refusal::Underpriced { least }) }
     }
 
@@ -239,10 +238,12 @@ impl State {
         terms: Economics,
     ) -> Result<(), Refusal> {
         self.require_operator(signer)?;
-        if version <= self.head.terms_version {
+        if version <= self.head.terms.version() {
             return Err(Refusal::Repeated);
         }
-        (self.head.terms_version, self.head.terms) = (version, terms);
+        let first_kept = self.spared.first().copied().unwrap_or(self.head.pruning_cursor);
+        let next = AnswerNo(self.head.counts.claimed);
+        self.head.terms.amend((version, terms), self.head.now, [first_kept, next]);
         Ok(())
     }
 

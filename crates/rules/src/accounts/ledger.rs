@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Credits, Fund, Funds, LeastMove, LogTime, Offer, PartyKey, Processes, Record, Refusal,
+    Credits, Fund, Funds, LeastMove, LogTime, Offer, PartyKey, Processes, Record, Refusal, Work,
 };
 
 use crate::accounts::names::{Names, TakenName};
@@ -59,8 +59,8 @@ pub(crate) struct Account {
     pub net_transfers: i64,
     /// Its transfers so far have used up its [share](crate::accounts::payments) of log time until then.
     pub paced_until: LogTime,
-    /// The collateral of the answers whose price is in `held_for_refunds`. A fine is a share of that.
-    pub finable: Credits,
+    /// What the audits of its final answers have taken from its stake, and it has not yet had the takings to put back.
+    pub audits_unrepaid: Credits,
     /// That of its last offer, which it may have withdrawn. See [`Self::name`].
     name: Option<Box<TakenName>>,
     #[borsh(skip)]
@@ -94,7 +94,7 @@ impl Account {
             least_move: LeastMove::default(),
             net_transfers: 0,
             paced_until: LogTime(0),
-            finable: Credits::ZERO,
+            audits_unrepaid: Credits::ZERO,
             name: None,
             is_changed: false,
             is_reported: false,
@@ -127,8 +127,15 @@ impl Account {
 
     /// What counts toward the least stake. Fees do, so that a party stops being bonded only by losing
     /// or by unstaking, and never by what an opponent does. They buy no bond cheaply, being burned.
+    ///
+    /// Audits that are yet to be repaid count too, but only for a tenth: an accomplice may have had their price.
     pub fn committed(&self) -> Credits {
-        self.staked() + self.fees_advanced
+        self.staked() + self.fees_advanced + self.audits_unrepaid.min(self.staked().percent(10))
+    }
+
+    /// See [`AccountView::load`](tollgate_protocol::AccountView::load).
+    pub fn load(&self) -> Work {
+        self.obligations.load(self.clock.speed)
     }
 
     /// So much of the fees that it has advanced is repaid, or belongs to a game that it has lost.
@@ -257,6 +264,7 @@ impl Ledger {
         self.transfer((party, STAKE), (party, BALANCE), amount);
         self[party].funds.total_unstaked += amount;
         self[party].fees_advanced = Credits::ZERO;
+        self[party].audits_unrepaid = Credits::ZERO;
     }
 
     /// Moves credits from one balance to another, for nothing in return.
@@ -300,12 +308,29 @@ impl Ledger {
         self[server].fees_advanced += price;
     }
 
-    /// Pays for an answer out of an escrow. What `server` has `advanced` for its audit goes back to its stake.
-    pub fn pay(&mut self, payer: AccountNo, server: AccountNo, price: Credits, advanced: Credits) {
-        let restaked = advanced.min(price);
-        self.transfer((payer, ESCROWED), (server, STAKE), restaked);
-        self.release(payer, server, price - restaked);
-        self[server].write_off_fees(advanced);
+    /// Pays for an answer out of an escrow. What `server` has `advanced` for its audit goes back to its stake. An audit
+    /// can cost more than its answer, so that comes out of the balance.
+    ///
+    /// If the price `covers_audits` on average, the next prices repay what is left. Otherwise the server has chosen to
+    /// lose it, and could pass its stake to an accomplice's seat while it stays bonded.
+    pub fn pay(
+        &mut self,
+        payer: AccountNo,
+        server: AccountNo,
+        price: Credits,
+        advanced: Credits,
+        covers_audits: bool,
+    ) {
+        self.release(payer, server, price);
+        let earlier = self[server].audits_unrepaid;
+        let owed = earlier + advanced;
+        if owed > Credits::ZERO {
+            let restaked = owed.min(self[server].funds.balance);
+            self.transfer((server, BALANCE), (server, STAKE), restaked);
+            self[server].audits_unrepaid =
+                (owed - restaked).min(if covers_audits { owed } else { earlier });
+            self[server].write_off_fees(advanced);
+        }
     }
 
     pub fn lock(&mut self, party: AccountNo, amount: Credits) {
@@ -316,20 +341,31 @@ impl Ledger {
         self.transfer((party, LOCKED), (party, STAKE), amount);
     }
 
-    /// Locks the price of an answer that has just been paid for.
-    pub fn hold(&mut self, server: AccountNo, price: Credits) {
-        self.lock(server, price);
-        self[server].held_for_refunds += price;
+    /// Locks `amount` against a late contradiction: from the free stake, and then from the balance.
+    pub fn hold(&mut self, server: AccountNo, amount: Credits) {
+        let from_stake = amount.min(self[server].funds.stake);
+        self.lock(server, from_stake);
+        if amount > from_stake {
+            self.transfer((server, BALANCE), (server, LOCKED), amount - from_stake);
+        }
+        self[server].held_for_refunds += amount;
     }
 
-    pub fn release_held(&mut self, server: AccountNo, price: Credits) {
-        self.unlock(server, price);
-        self[server].held_for_refunds -= price;
+    pub fn release_held(&mut self, server: AccountNo, amount: Credits) {
+        self.unlock(server, amount);
+        self[server].held_for_refunds -= amount;
     }
 
-    pub fn refund_held(&mut self, server: AccountNo, user: AccountNo, price: Credits) {
-        self.award(server, user, price);
-        self[server].held_for_refunds -= price;
+    pub fn forfeit_held(
+        &mut self,
+        server: AccountNo,
+        payer: AccountNo,
+        price: Credits,
+        fine: Credits,
+    ) {
+        self.award(server, payer, price);
+        self.burn(server, fine);
+        self[server].held_for_refunds -= price + fine;
     }
 
     /// Gives some of what `from` has locked to another party.
@@ -380,15 +416,6 @@ impl Ledger {
         self.change(from, |funds| funds.locked -= amount);
         self.burned += amount;
         self.assert_conserved();
-    }
-
-    /// Destroys `amount` of a party's free stake and then of its balance, as far as they go.
-    pub fn fine(&mut self, party: AccountNo, amount: Credits) {
-        let Funds { stake, balance, .. } = self[party].funds;
-        let amount = amount.min(stake + balance);
-        self.lock(party, amount.min(stake));
-        self.transfer((party, BALANCE), (party, LOCKED), amount - amount.min(stake));
-        self.burn(party, amount);
     }
 
     /// Stops the replica if the source holds less than `amount`: callers have checked that.

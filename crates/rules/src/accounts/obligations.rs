@@ -5,7 +5,7 @@
 //! come and go.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{LogTime, Obligation, Root, Side, Work};
+use tollgate_protocol::{LogTime, Obligation, Root, Side, Speed, Work};
 
 use crate::answers::answer::Answer;
 use crate::clock::narrow;
@@ -17,6 +17,8 @@ use crate::rows::numbers::ModelNo;
 pub(crate) struct Obligations {
     entries: InlineVec<Entry>,
     load_us: u128,
+    /// The time for one worst move on each answer whose claim has stated a speed. Those are not in `load_us`.
+    timed_us: u128,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -38,7 +40,7 @@ pub(crate) struct Burden {
 
 impl Burden {
     pub fn of(side: Side, answer: &Answer) -> Self {
-        Self::of_one(answer.model, answer.worst_move(side), answer.window_closes_at)
+        Self::of_one(answer.model, answer.load(side).0, answer.window_closes_at)
     }
 
     /// That of one answer, on which the party's dearest move is `worst_move`.
@@ -77,6 +79,7 @@ impl Obligations {
     /// The party has claimed `answer`, has challenged it, or owes its audit.
     pub fn open(&mut self, side: Side, answer: &Answer) {
         self.open_all(side, Burden::of(side, answer));
+        self.timed_us += u128::from(answer.load(side).1.0);
     }
 
     /// The same for several answers at once.
@@ -98,7 +101,9 @@ impl Obligations {
         let place = self.place(answer.model).expect("only what was opened is closed");
         let entry = &mut self.entries[place];
         *entry.count(side) -= 1;
-        self.load_us -= u128::from(answer.worst_move(side).0);
+        let (work, time) = answer.load(side);
+        self.load_us -= u128::from(work.0);
+        self.timed_us -= u128::from(time.0);
         if entry.answers + entry.games == 0 {
             self.entries.remove(place);
         }
@@ -112,9 +117,13 @@ impl Obligations {
         self.entries.is_empty()
     }
 
-    /// One worst move for each pending answer and each open game, at floor speed.
-    pub fn load(&self) -> Work {
-        narrow(self.load_us)
+    /// One worst move for each pending answer and each open game, at floor speed. An answer with a speed of its
+    /// own counts as the work that would take as long at the `declared` one.
+    pub fn load(&self, declared: Speed) -> Work {
+        narrow(
+            self.load_us
+                + self.timed_us.saturating_mul(declared.floors().into()).min(u64::MAX.into()),
+        )
     }
 
     pub fn view(&self, root_of: impl Fn(ModelNo) -> Root) -> Vec<Obligation> {

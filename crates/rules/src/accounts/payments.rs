@@ -61,9 +61,6 @@ impl State {
         amount: Credits,
     ) -> Result<AccountNo, Refusal> {
         let from = self.ledger.covering(signer, Fund::Balance, amount)?;
-        if self.ledger[from].funds().free_beside(self.liability(from)) < amount {
-            return Err(Refusal::Liable);
-        }
         let now = self.head.now;
         let paced_until = self.ledger[from].paced_until.max(now).after(TRANSFER_EVERY_MS);
         if paced_until.since(now) > TRANSFERS_AT_ONCE * TRANSFER_EVERY_MS {
@@ -71,13 +68,6 @@ impl State {
         }
         self.ledger[from].paced_until = paced_until;
         Ok(from)
-    }
-
-    /// A [fine](crate::answers::late_refund) falls on free credits, so a transfer must not carry those off.
-    /// The prices that are held go to the buyers first, and so cover none of it.
-    pub fn liability(&self, party: AccountNo) -> Credits {
-        let account = &self.ledger[party];
-        account.held_for_refunds + account.finable.percent(self.head.terms.burn_percent)
     }
 
     fn check_is_new(&self, payer: Option<AccountNo>, payment: &Payment) -> Result<(), Refusal> {

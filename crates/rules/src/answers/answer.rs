@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Credits, Lengths, LogTime, PassLock, Receipt, Root, Side, Status,
+    AnswerId, AnswerNo, Credits, Lengths, LogTime, PassLock, Receipt, Root, Side, Speed, Status,
     StopFacts, Work,
 };
 
@@ -44,8 +44,8 @@ pub(crate) struct Answer {
     pub flags: Flags,
 }
 
-/// The end of an answer's row: a byte with a bit for each field, and then the optional ones that are there. A new
-/// field thus needs no row to be rewritten.
+/// The end of an answer's row: a byte with a bit for each field, and then the optional ones that are there. No row
+/// had to be rewritten for a new field, but the byte is now full.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Flags {
     /// Whether anything has kept it pending past its window: see [`retention`](crate::answers::retention).
@@ -53,7 +53,8 @@ pub(crate) struct Flags {
     pub is_late: bool,
     /// See [`Claim::is_cut_short`](tollgate_protocol::Claim::is_cut_short).
     pub is_cut_short: bool,
-    /// Whether its price is held for a [late refund](crate::answers::late_refund). Earlier releases held none.
+    /// Whether credits are held for a [late refund](crate::answers::late_refund). That ends with a contradiction, and
+    /// the earliest releases held none.
     pub is_refundable: bool,
     /// None if it was claimed under a release that had the tokens in the log.
     pub sealed: Option<Sealed>,
@@ -61,6 +62,10 @@ pub(crate) struct Flags {
     pub stops: Option<StopFacts>,
     /// How many tokens of its prompt were billed as cached.
     pub cached_tokens: Option<u32>,
+    /// The part of those credits that its server lacked at an upgrade.
+    pub unheld: Option<Credits>,
+    /// See [`Claim::speed`](tollgate_protocol::Claim::speed).
+    pub speed: Option<Speed>,
 }
 
 /// What a row keeps of a claim's header because the rules never see the task.
@@ -77,36 +82,45 @@ impl BorshSerialize for Flags {
                 .map(u8::from);
         let stops = u8::from(self.stops.is_some());
         let cached = u8::from(self.cached_tokens.is_some());
-        (late | cut_short << 1 | refundable << 2 | sealed << 3 | stops << 4 | cached << 5)
-            .serialize(writer)?;
+        let [unheld, speed] = [self.unheld.is_some(), self.speed.is_some()].map(u8::from);
+        let bits = [late, cut_short, refundable, sealed, stops, cached, unheld, speed];
+        bits.into_iter().rfold(0, |byte, bit| byte << 1 | bit).serialize(writer)?;
         self.sealed.map_or(Ok(()), |sealed| sealed.serialize(writer))?;
         self.stops.map_or(Ok(()), |stops| stops.serialize(writer))?;
-        self.cached_tokens.map_or(Ok(()), |tokens| tokens.serialize(writer))
+        self.cached_tokens.map_or(Ok(()), |tokens| tokens.serialize(writer))?;
+        self.unheld.map_or(Ok(()), |credits| credits.serialize(writer))?;
+        self.speed.map_or(Ok(()), |speed| speed.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Flags {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        match u8::deserialize_reader(reader)? {
-            bits @ 0..64 => Ok(Self {
-                is_late: bits & 1 != 0,
-                is_cut_short: bits & 2 != 0,
-                is_refundable: bits & 4 != 0,
-                sealed: (bits & 8 != 0).then(|| Sealed::deserialize_reader(reader)).transpose()?,
-                stops: (bits & 16 != 0)
-                    .then(|| StopFacts::deserialize_reader(reader))
-                    .transpose()?,
-                cached_tokens: (bits & 32 != 0)
-                    .then(|| u32::deserialize_reader(reader))
-                    .transpose()?,
-            }),
-            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an answer has unknown flags")),
-        }
+        let bits = u8::deserialize_reader(reader)?;
+        let has = |bit: u8| bits >> bit & 1 != 0;
+        Ok(Self {
+            is_late: has(0),
+            is_cut_short: has(1),
+            is_refundable: has(2),
+            sealed: has(3).then(|| Sealed::deserialize_reader(reader)).transpose()?,
+            stops: has(4).then(|| StopFacts::deserialize_reader(reader)).transpose()?,
+            cached_tokens: has(5).then(|| u32::deserialize_reader(reader)).transpose()?,
+            unheld: has(6).then(|| Credits::deserialize_reader(reader)).transpose()?,
+            speed: has(7).then(|| Speed::deserialize_reader(reader)).transpose()?,
+        })
     }
 }
 
 impl Answer {
-    /// What it adds to the load of its server, or of each challenger.
+    /// What it adds to the load of its server, or of each challenger: either work, or time at its own speed.
+    #[inline]
+    pub fn load(&self, side: Side) -> (Work, Work) {
+        match self.flags.speed {
+            Some(speed) if side == Side::Server => (Work(0), speed.time_for(self.worst_move(side))),
+            Some(_) | None => (self.worst_move(side), Work(0)),
+        }
+    }
+
+    /// The most that `side` has to compute for one move, at floor speed.
     pub fn worst_move(&self, side: Side) -> Work {
         self.worst_moves[usize::from(side == Side::Challenger)]
     }

@@ -5,8 +5,8 @@
 
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, Claim, ClaimSummary, Credits, Effect, Event, Expiry, Fund, Lengths, Manifest,
-    PayloadFacts, PayloadId, Refusal, Side, Status, Work,
+    AnswerNo, Claim, ClaimSummary, Credits, Economics, Effect, Event, Expiry, Fund, Lengths,
+    Manifest, OrderHeader, PayloadFacts, PayloadId, Refusal, Side, Speed, Status, Work,
 };
 
 use crate::accounts::ledger::Sells;
@@ -14,7 +14,7 @@ use crate::answers::answer::{Answer, Flags, Sealed};
 use crate::audit::stage::{Cause, Commission, Undrawn};
 use crate::rows::numbers::AccountNo;
 use crate::state::State;
-use crate::{Quote, audit_price};
+use crate::{Quote, audit_price, least_tariff};
 
 impl State {
     pub fn claim(&mut self, signer: Option<AccountNo>, claim: &Claim) -> Result<Effect, Refusal> {
@@ -46,9 +46,13 @@ impl State {
 
         let (settings, lengths) = (&self.genesis.settings, claim.lengths());
         let price = order.tariff.price_with(lengths, claim.cached);
-        let commission = (order.audit || self.head.terms.audit_share_ppm > 0).then(|| Commission {
+        let no = AnswerNo(self.head.counts.claimed);
+        let terms = self.head.terms.of(no);
+        let audit_terms =
+            if order.audit { self.agreed_terms(terms, order, manifest)? } else { terms };
+        let commission = (order.audit || terms.audit_share_ppm > 0).then(|| Commission {
             unused: [0; 32],
-            price: audit_price(self.head.terms, manifest, lengths),
+            price: audit_price(audit_terms, manifest, lengths),
             cause: if order.audit { Cause::Ordered } else { Cause::Drawn },
             refunded_by: None,
         });
@@ -56,15 +60,15 @@ impl State {
         let user = self.ledger.find(claim.order.signer);
         let least = if claim.takes_less { Credits::ZERO } else { price };
         let user = self.ledger.covering(user, Fund::Balance, least + for_audit)?;
-        let speed = self.ledger[server].clock.speed;
+        let speed = claim.speed.unwrap_or(self.ledger[server].clock.speed);
         let least_move = self.ledger[server].least_move.of_next(manifest);
         let collateral =
-            Quote::with_least_move(settings, self.head.terms, manifest, lengths, speed, least_move)
+            Quote::with_least_move(settings, terms, manifest, lengths, speed, least_move)
                 .collateral_for(order.tariff.price(lengths), order.audit);
         self.ledger.covering(Some(server), Fund::Stake, collateral)?;
 
         let answer = Answer {
-            no: AnswerNo(self.head.counts.claimed),
+            no,
             id,
             user,
             server,
@@ -90,6 +94,8 @@ impl State {
                 sealed: Some(Sealed { max_tokens: order.max_tokens, pass_lock: claim.pass_lock }),
                 stops: order.form.stop_facts(),
                 cached_tokens: claim.cached.map(|it| it.tokens),
+                unheld: None,
+                speed: claim.speed,
             },
         };
         self.check_cap(server, Side::Server, &answer)?;
@@ -101,6 +107,25 @@ impl State {
             self.head.undrawn.insert(answer.no, undrawn);
         }
         Ok(Effect::Claimed(Box::new(answer.receipt())))
+    }
+
+    /// The `terms` by which an ordered audit is priced. It costs no more than its order allows, whatever the operator
+    /// has decided since. An order that states no price of a replay allows one that its tariff pays for.
+    fn agreed_terms(
+        &self,
+        terms: Economics,
+        order: &OrderHeader,
+        manifest: &Manifest,
+    ) -> Result<Economics, Refusal> {
+        let least = || least_tariff(terms, manifest, Speed::new(u64::MAX));
+        match order.replay_price {
+            Some(most) if self.head.terms.honours_replay_price(most, self.head.now) => {
+                Ok(Economics { replay_per_work_s: terms.replay_per_work_s.min(most), ..terms })
+            }
+            None if order.tariff.covers(least()) => Ok(terms),
+            // The buyer signs a new order, as for any that has come too late.
+            Some(_) | None => Err(Refusal::Expired),
+        }
     }
 
     pub fn summary(&self, answer: &Answer) -> ClaimSummary {
@@ -140,7 +165,9 @@ impl State {
     pub fn check_cap(&self, party: AccountNo, side: Side, answer: &Answer) -> Result<(), Refusal> {
         let settings = &self.genesis.settings;
         let account = &self.ledger[party];
-        let load = Work(account.obligations.load().0.saturating_add(answer.worst_move(side).0));
+        let (Work(work), Work(time)) = answer.load(side);
+        let added = work.saturating_add(time.saturating_mul(account.clock.speed.floors()));
+        let load = Work(account.load().0.saturating_add(added));
         if load > settings.cap(account.clock.speed) {
             return Err(Refusal::OverCap { needed: settings.least_speed(load) });
         }
@@ -153,7 +180,7 @@ impl State {
         match self.genesis.settings.cap(account.clock.speed) {
             // A load saturates there.
             Work(u64::MAX) => u128::MAX,
-            Work(cap) => (cap + 1).saturating_sub(account.obligations.load().0).into(),
+            Work(cap) => (cap + 1).saturating_sub(account.load().0).into(),
         }
     }
 

@@ -52,7 +52,7 @@ impl<S: Store> Rules<S> {
             };
             charge(Unit::Step, 1);
             if commission.cause == Cause::Ordered
-                || entropy.draws(no, self.state.head.terms.audit_share_ppm)
+                || entropy.draws(no, self.state.head.terms.of(no).audit_share_ppm)
             {
                 budget.spend(Budget::ROW);
                 return self.assign(no, Some(commission), entropy, observer);

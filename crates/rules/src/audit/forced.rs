@@ -26,12 +26,12 @@ impl State {
         let undrawn = self.head.undrawn.get(&answer.no);
         if answer.audit.is_some()
             || undrawn.is_some_and(|it| it.commission.cause == Cause::Ordered)
-            || !self.expects_a_seat(answer.model)
+            || !self.expects_a_seat(answer)
         {
             return Credits::ZERO;
         }
         self.head.undrawn.remove(&answer.no);
-        let price = audit_price(self.head.terms, self.manifest(answer.model), answer.lengths);
+        let price = audit_price(self.terms_of(answer), self.manifest(answer.model), answer.lengths);
         let commission = Commission {
             unused: [0; 32],
             price: price.min(forfeit),

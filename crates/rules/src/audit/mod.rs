@@ -206,7 +206,7 @@ impl State {
     fn give_audit_up(&mut self, answer: &mut Answer) {
         let turn = answer.audit.as_ref().expect("it is open").turn();
         if self.awaits_a_seat(answer.model, turn) {
-            let pause_ms = self.head.terms.audit_wait_ms / LOOKS_A_WAIT;
+            let pause_ms = self.terms_of(answer).audit_wait_ms / LOOKS_A_WAIT;
             let pause_ms = pause_ms.max(self.genesis.settings.response_window_ms);
             answer.audit.as_mut().expect("it is open").lapses_at = self.head.now.after(pause_ms);
             return;
@@ -239,7 +239,7 @@ impl State {
 
     /// Gives `answer` an audit, whose stage the caller then [advances](Self::advance_audit).
     fn open_audit(&mut self, answer: &mut Answer, commission: Commission) {
-        let lapses_at = self.head.now.after(self.head.terms.audit_wait_ms);
+        let lapses_at = self.head.now.after(self.terms_of(answer).audit_wait_ms);
         let lapses_at = lapses_at.max(answer.window_closes_at);
         let audit = Audit { commission, lapses_at, auditor: None, stage: Stage::Waiting };
         answer.audit = Some(Box::new(audit));

@@ -23,7 +23,6 @@ use tollgate_protocol::{
 use crate::answers::answer::Answer;
 use crate::answers::reports::SeatId;
 use crate::audit::auditor::{Awaited, List, Seat, Tenure};
-use crate::prices::quote::seat_bond;
 use crate::rows::numbers::{AccountNo, ModelNo, TenureNo};
 use crate::state::State;
 
@@ -75,7 +74,7 @@ impl State {
             self.check_may_sit(party, model)?;
         }
         if is_taken && seat.tenure.is_none() {
-            let bond = seat_bond(self.head.terms, self.manifest(model));
+            let bond = self.head.terms.seat_bond(self.manifest(model));
             self.ledger.covering(Some(party), Fund::Stake, bond)?;
             self.ledger.lock(party, bond);
             self.head.last_tenure.0 += 1;
@@ -201,10 +200,12 @@ impl State {
         self.set_seat(party, model, Seat { tenure, ..seat });
     }
 
-    /// Whether an audit on `model` may find a seat: one is held or still at work, or was lost so lately that
+    /// Whether an audit of `answer` may find a seat: one is held or still at work, or was lost so lately that
     /// its party may come back.
-    pub(super) fn expects_a_seat(&self, model: ModelNo) -> bool {
-        let wait_ms = self.head.terms.audit_wait_ms.max(self.genesis.settings.challenge_window_ms);
+    pub(super) fn expects_a_seat(&self, answer: &Answer) -> bool {
+        let model = answer.model;
+        let wait_ms =
+            self.terms_of(answer).audit_wait_ms.max(self.genesis.settings.challenge_window_ms);
         let lost_at = self.finality.seat_lost_at.get(&model);
         let has_any = |list| self.rosters.first(list, model, SequenceNo(u64::MAX)).is_some();
         self.finality.frontiers.seats_held(model) > 0
@@ -255,7 +256,7 @@ impl State {
         let ration = match account.auditor.as_ref().and_then(|auditor| auditor.permit) {
             Some(Permit { is_granted: true, .. }) => MOST_SEATS,
             Some(Permit { is_granted: false, .. }) => 0,
-            None => self.head.terms.seat_ration,
+            None => self.head.terms.seat_ration(),
         };
         let others =
             self.finality.frontiers.seats_held(model) - usize::from(self.has_seat(party, model));
@@ -265,7 +266,7 @@ impl State {
 
     fn is_swamped(&self, party: AccountNo) -> bool {
         let account = &self.ledger[party];
-        account.clock.speed.time_for(account.obligations.load()).ms() > MOST_SEAT_LOAD_MS
+        account.clock.speed.time_for(account.load()).ms() > MOST_SEAT_LOAD_MS
     }
 
     /// Audits cost a seat nothing to owe, so one that declared a low speed and sat on them could hold
@@ -338,12 +339,12 @@ impl State {
     pub fn lose_seat_defence(
         &mut self,
         party: AccountNo,
-        model: ModelNo,
+        answer: &Answer,
         damages: Credits,
     ) -> Credits {
-        let held = self.end_tenure(party, model);
-        let bond = held + self.end_seat_game(party, model);
-        if bond == Credits::ZERO { bond } else { self.burn_seat_bond(party, bond, damages) }
+        let held = self.end_tenure(party, answer.model);
+        let bond = held + self.end_seat_game(party, answer.model);
+        if bond == Credits::ZERO { bond } else { self.burn_seat_bond(party, answer, bond, damages) }
     }
 
     /// Gives the bond that was withheld for the game.
@@ -378,14 +379,20 @@ impl State {
         bond: Credits,
         damages: Credits,
     ) {
-        let damages = self.burn_seat_bond(auditor, bond, damages);
+        let damages = self.burn_seat_bond(auditor, answer, bond, damages);
         self.ledger.award(auditor, answer.server, damages);
     }
 
     /// Burns all of a bond but the winner's `damages`, which it gives: a greater prize would pay for attacks
     /// on auditors.
-    fn burn_seat_bond(&mut self, party: AccountNo, bond: Credits, damages: Credits) -> Credits {
-        let damages = damages.min(bond - bond.percent(self.head.terms.burn_percent));
+    fn burn_seat_bond(
+        &mut self,
+        party: AccountNo,
+        answer: &Answer,
+        bond: Credits,
+        damages: Credits,
+    ) -> Credits {
+        let damages = damages.min(bond - bond.percent(self.terms_of(answer).burn_percent));
         self.ledger.burn(party, bond - damages);
         self.ledger[party].record.seats_lost += 1;
         self.head.counts.seats_lost += 1;
@@ -409,7 +416,7 @@ impl State {
             model: self.manifest(model).root(),
             seats: self.rosters.of(model).len() as u32,
             waiting: self.open_audits.count_waiting(model),
-            seat_bond: seat_bond(self.head.terms, self.manifest(model)),
+            seat_bond: self.head.terms.seat_bond(self.manifest(model)),
             frontier: self.finality.frontiers.position(model, self.head.now),
             only_seat: self.finality.frontiers.only_seat(model).map(|party| self.ledger[party].key),
         };

@@ -7,6 +7,7 @@
 //! ```
 //!
 //! `owed` is the computing of all the party's moves at floor speed, and `speed` is what it has declared.
+//! A server's moves on an answer whose claim has stated a speed are divided by that one instead.
 //! Its threads are free of other work after one `stretch`. They share the moves out, but one move is
 //! one thread's, so the `largest` is not divided: it counts once for being last, and once for each of
 //! three crashes.
@@ -141,6 +142,19 @@ impl Clock {
         // A server may also challenge, and its picks then take their turn among its dissections.
         self.schedule.add(now, effort, self.speed);
         debt
+    }
+
+    /// The `effort` and the `stretch` to [owe](Self::owe) a move at, if its claim has stated its own `speed`.
+    ///
+    /// Its share of the threads' time then counts as delivery, which the declared speed does not divide. It is still
+    /// one thread's, so it gets the rest of its computing once, and a crash can lose all of that.
+    pub fn at_own_speed(&mut self, speed: Speed, effort: Effort, stretch: Work) -> (Effort, Work) {
+        let Effort { computing, delivery } = effort;
+        let shared = speed.time_for(computing);
+        self.backlog.largest = self.backlog.largest.max(computing);
+        let delivery = Work(delivery.0.saturating_add(shared.0));
+        let stretch = Work(stretch.0.saturating_add(computing.0 - shared.0));
+        (Effort { computing: Work(0), delivery }, stretch)
     }
 
     /// As [`owe`](Self::owe), for a move that no honest party owes, and that buys its dissections no time.

@@ -136,6 +136,11 @@ impl State {
         let stretch = self.stretch(answer.model);
         let clock = &mut self.ledger[account(player.id)].clock;
         let (settings, now) = (&self.genesis.settings, self.head.now);
+        let is_servers = (account(player.id), player.id.side) == (answer.server, Side::Server);
+        let (effort, stretch) = match answer.flags.speed {
+            Some(speed) if is_servers => clock.at_own_speed(speed, effort, stretch),
+            Some(_) | None => (effort, stretch),
+        };
         match player.deposit {
             // A volunteer's allowance would otherwise have grown since it enrolled.
             Risk::Defence(_) | Risk::SeatDefence(_) if is_called => {

@@ -31,7 +31,7 @@ pub(crate) struct Dispute {
     pub challenges: u32,
     /// The sum of [`fees_of`](Self::fees_of) over the games that have not been lost.
     pub fees_advanced: Credits,
-    /// One for each version of the terms under which games have started.
+    /// What a challenger puts at risk. Earlier releases added one more for each change of the terms.
     pub deposits: InlineVec<Deposit>,
     /// Whether volunteers have been asked for in the present contest.
     pub is_server_late: bool,
@@ -154,13 +154,9 @@ impl Dispute {
         Ok(self.player(standby_id(server, contest.claim))?.or(own))
     }
 
-    /// The deposit for a new game and its place in the list, if it is there. A dispute that has seen the
-    /// terms amended more often than a game can count keeps the last.
-    pub fn current_deposit(&self, terms_version: u64) -> Option<(u16, Deposit)> {
-        let is_full = self.deposits.len() > u16::MAX.into();
-        let last =
-            self.deposits.last().filter(|last| last.terms_version == terms_version || is_full);
-        last.map(|&last| ((self.deposits.len() - 1) as u16, last))
+    /// The deposit for a new game, if one has started before.
+    pub fn deposit_for_newcomers(&self) -> Option<Deposit> {
+        self.deposits.first().copied()
     }
 
     /// What any challenger had to put at risk when this one started.

@@ -78,7 +78,7 @@ impl State {
     #[inline(always)]
     fn take_on(&mut self, tab: &mut Tab, terms: &Terms, rank: u32) -> Option<Challenge> {
         let Terms { deposit, window_closes_at, worst_move, model, .. } = *terms;
-        let at_risk = deposit.bond + deposit.reserve;
+        let at_risk = deposit.locked();
         if self.head.now >= window_closes_at || tab.at_risk + at_risk > tab.stake {
             return None;
         }
@@ -143,9 +143,8 @@ impl State {
     #[inline(always)]
     pub fn follow_in_duel(&mut self, duel: &mut Duel, tab: &mut Tab) -> Option<Effect> {
         let rank = duel.challengers();
-        let is_plain = duel.terms.deposit.terms_version == self.head.terms_version
-            && Backups::takes_rank(rank)
-            && !duel.is_due(self.head.now);
+        let is_plain =
+            !self.takes_no_backups && Backups::takes_rank(rank) && !duel.is_due(self.head.now);
         let challenge = is_plain.then(|| self.take_on(tab, &duel.terms, rank))??;
 
         duel.backups.insert(tab.party, challenge);

@@ -52,13 +52,12 @@ impl State {
         if audit.is_none() && !reads_all {
             self.check_may_read(self.ledger[challenger].key, answer)?;
         }
-        let current = dispute.current_deposit(self.head.terms_version);
-        let (place, deposit) =
-            current.unwrap_or_else(|| (dispute.deposits.len() as u16, self.new_deposit(answer)));
-        let at_risk = if audit.is_some() { Credits::ZERO } else { deposit.bond + deposit.reserve };
+        let current = dispute.deposit_for_newcomers();
+        let deposit = current.unwrap_or_else(|| self.new_deposit(answer));
+        let at_risk = if audit.is_some() { Credits::ZERO } else { deposit.locked() };
         self.ledger.covering(signer, Fund::Stake, at_risk)?;
         let challenge = Challenge {
-            deposit: place,
+            deposit: 0,
             rank: dispute.challenges,
             // The cap refuses no challenge, or a flood could shut every watcher out. One that goes past
             // it pushes the challenger's deadlines beyond the horizon, and so has more to lose. But it
@@ -136,7 +135,8 @@ impl State {
         challenge: Challenge,
     ) -> Option<Effect> {
         let contest = dispute.tree.contest()?;
-        if !(dispute.backups.has_room_for(id, challenge) && dispute.tree.add_backup()) {
+        let has_room = !self.takes_no_backups && dispute.backups.has_room_for(id, challenge);
+        if !(has_room && dispute.tree.add_backup()) {
             return None;
         }
         dispute.backups.insert(account(id), challenge);
@@ -315,7 +315,7 @@ impl State {
         let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
         Quote::with_least_move(
             settings,
-            self.head.terms,
+            self.terms_of(answer),
             manifest,
             answer.lengths,
             speed,
@@ -329,10 +329,10 @@ impl State {
     }
 
     pub fn new_deposit(&self, answer: &Answer) -> Deposit {
-        let Quote { fee, reserve, bond, .. } =
-            self.quote(answer, self.ledger[answer.server].clock.speed, self.least_move(answer));
+        let speed = answer.flags.speed.unwrap_or(self.ledger[answer.server].clock.speed);
+        let Quote { fee, reserve, bond, .. } = self.quote(answer, speed, self.least_move(answer));
         let fees = self.bisection(answer.model).defender_move_bound(answer.lengths);
-        Deposit { terms_version: self.head.terms_version, bond, fee, reserve, fees }
+        Deposit { unused: 0, bond, fee, reserve, fees }
     }
 }
 

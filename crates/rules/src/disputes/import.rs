@@ -214,8 +214,8 @@ impl State {
     fn import_money(&self, dispute: &mut Dispute, earlier: &EarlierDispute) {
         // A reserve held a fee for every round.
         let fees = self.bisection(dispute.answer.model).round_bound(dispute.answer.lengths);
-        for &(terms_version, [bond, fee, reserve]) in &earlier.deposits {
-            dispute.deposits.push(Deposit { terms_version, bond, fee, reserve, fees });
+        for &(_, [bond, fee, reserve]) in &earlier.deposits {
+            dispute.deposits.push(Deposit { unused: 0, bond, fee, reserve, fees });
         }
         dispute.fees_advanced = earlier.fees_advanced;
         dispute.payout = earlier.payout.as_ref().map(|payout| {

@@ -55,7 +55,8 @@ pub(crate) struct Defence {
 /// What a challenge puts at risk: see [`Quote`](crate::Quote).
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Deposit {
-    pub terms_version: u64,
+    /// Earlier releases kept the version of the terms here.
+    pub unused: u64,
     pub bond: Credits,
     pub fee: Credits,
     pub reserve: Credits,
@@ -64,6 +65,11 @@ pub(crate) struct Deposit {
 }
 
 impl Deposit {
+    /// What a challenge locks.
+    pub fn locked(self) -> Credits {
+        self.bond + self.reserve
+    }
+
     /// What is at risk in one game. Its reserve is what is left of the fees that were set aside.
     pub fn left(self, challenge: Challenge, fees_left: u8) -> Self {
         if challenge.is_backed_by_seat {

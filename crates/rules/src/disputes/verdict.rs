@@ -74,11 +74,11 @@ impl State {
             }
             Risk::Defence(_) if party == server => {}
             Risk::Defence(defence) | Risk::SeatDefence(defence) => {
-                let burned = defence.bond.percent(self.head.terms.burn_percent);
+                let burned = defence.bond.percent(self.terms_of(&dispute.answer).burn_percent);
                 let mut award = defence.bond - burned;
                 let mut unburned = None;
                 if matches!(player.deposit, Risk::SeatDefence(_)) {
-                    award = self.lose_seat_defence(party, dispute.answer.model, award);
+                    award = self.lose_seat_defence(party, &dispute.answer, award);
                 } else if by == By::Timeout {
                     unburned = Some(burned);
                 } else {
@@ -115,7 +115,8 @@ impl State {
         let Deposit { bond, reserve, .. } = dispute.deposit(challenge, player.fees_left);
         // A game past its challenger's cap pays for the time that it added with all that it locked.
         let lost = if challenge.is_over_cap { bond + reserve } else { bond };
-        let burned = lost.percent(self.head.terms.burn_percent);
+        let burn_percent = self.terms_of(&dispute.answer).burn_percent;
+        let burned = lost.percent(burn_percent);
         let mut unburned = None;
         if by == By::Timeout {
             unburned = Some(burned - self.force_audit(&mut dispute.answer, challenger, burned));
@@ -126,7 +127,7 @@ impl State {
         self.ledger.unlock(challenger, bond + reserve - lost);
         // The server is owed, once, what any other lost game would have brought it.
         let listed = dispute.listed_deposit(challenge).bond - bond;
-        let mut damages = listed - listed.percent(self.head.terms.burn_percent);
+        let mut damages = listed - listed.percent(burn_percent);
         if self.auditor_of(&dispute.answer) == Some(challenger) {
             self.forfeit_seat(challenger, &dispute.answer, std::mem::take(&mut damages));
         }
@@ -155,7 +156,8 @@ impl State {
     pub fn pay_disputed(&mut self, dispute: &mut Dispute) {
         let answer = &mut dispute.answer;
         if let Some(volunteer) = dispute.defended_by.filter(|&it| it != answer.server) {
-            let price = audit_price(self.head.terms, self.manifest(answer.model), answer.lengths);
+            let price =
+                audit_price(self.terms_of(answer), self.manifest(answer.model), answer.lengths);
             let price = price.min(answer.collateral);
             self.ledger.award(answer.server, volunteer, price);
             answer.collateral -= price;
@@ -172,14 +174,15 @@ impl State {
         self.close(dispute, reward, auditor);
     }
 
-    /// The answer is final: the server gets the price, and all of its collateral that is not held for a refund.
+    /// The answer is final: the server gets the price, and all of its collateral that is not held against a contradiction.
     pub fn pay(&mut self, answer: &mut Answer) {
         assert!(answer.window_closes_at <= self.head.now, "nothing is paid for in its window");
         assert!(!self.awaits_reports(answer), "nothing is paid for before its seats have reported");
         answer.flags.is_late |=
             self.finality.frontiers.was_late_for(answer.model, answer.window_closes_at);
         let advanced = Self::audit_price_advanced(answer);
-        self.ledger.pay(answer.payer(), answer.server, answer.price, advanced);
+        let covers_audits = answer.price >= self.terms_of(answer).expected_cost_of(advanced);
+        self.ledger.pay(answer.payer(), answer.server, answer.price, advanced, covers_audits);
         self.ledger.unlock(answer.server, answer.collateral);
         self.ledger[answer.server].record.paid += 1;
         self.head.counts.paid += 1;
@@ -192,7 +195,7 @@ impl State {
     pub fn overturn(&mut self, answer: &mut Answer, by: By) -> Credits {
         self.note_pending(answer);
         self.repay_pass(answer);
-        let burned = answer.collateral.percent(self.head.terms.burn_percent);
+        let burned = self.fine_for(answer);
         self.ledger.release(answer.payer(), answer.payer(), answer.price);
         self.ledger.burn(answer.server, burned);
         self.ledger[answer.server].write_off_fees(Self::audit_price_advanced(answer));
@@ -201,6 +204,11 @@ impl State {
         self.settle(answer, Status::Overturned(by));
         self.record(answer);
         answer.collateral - burned
+    }
+
+    /// What is burned of the collateral if `answer` falls, or is contradicted once it is final.
+    pub fn fine_for(&self, answer: &Answer) -> Credits {
+        answer.collateral.percent(self.terms_of(answer).burn_percent)
     }
 
     pub fn settle(&mut self, answer: &mut Answer, status: Status) {

@@ -10,6 +10,7 @@ use crate::audit::open_audits::OpenAudits;
 use crate::audit::rosters::Rosters;
 use crate::disputes::dispute::Dispute;
 use crate::event_buffer::EventBuffer;
+use crate::prices::terms::TermsHistory;
 use crate::rows::{FIRST_GAMES, FIRST_TOKENS, Resident, Rows, Store, Table};
 use crate::state::{Finality, Head, State};
 use crate::{ForeignStore, Rules};
@@ -49,7 +50,7 @@ impl<S: Store> Rules<S> {
         let mut ledger = Ledger::new(issued, burned);
         store.each(Table::Accounts, |account| _ = ledger.push(account));
         ledger.redeemed = store.read(Table::Singles, b"redeemed").unwrap_or_default();
-        let first = || Head { terms: genesis.terms, ..Head::default() };
+        let first = || Head { terms: TermsHistory::new(genesis.terms), ..Head::default() };
         let mut finality: Finality = store.read(Table::Singles, b"finality").unwrap_or_default();
         let mut state = State {
             rows: Resident::default(),
@@ -65,6 +66,7 @@ impl<S: Store> Rules<S> {
             spared: super::records::spared_answers(&store),
             agenda: BTreeSet::new(),
             events: EventBuffer::default(),
+            takes_no_backups: false,
         };
         Ok(Self { dispute_cache: DisputeCache::open(&store, &mut state), state, store })
     }

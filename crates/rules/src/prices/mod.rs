@@ -2,3 +2,4 @@
 
 pub(crate) mod quote;
 pub(crate) mod tariff;
+pub(crate) mod terms;

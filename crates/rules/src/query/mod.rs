@@ -6,7 +6,7 @@ mod tree;
 use std::iter;
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, ClaimNote, KeptClaim, Overview, Page,
+    AccountView, AnswerNo, AnswerRef, AnswerView, ClaimNote, Credits, KeptClaim, Overview, Page,
     PurchaseView, Query, Reader, Refusal, Reply, Scope, Status,
 };
 
@@ -92,8 +92,8 @@ impl<S: Store> Rules<S> {
         Overview {
             now: head.now,
             settings: self.state.genesis.settings,
-            terms: head.terms,
-            terms_version: head.terms_version,
+            terms: head.terms.of(self.next_answer()),
+            terms_version: head.terms.version(),
             counts: head.counts,
             first_open: self.state.first_open(),
             pruned_before: head.pruned_before,
@@ -119,7 +119,7 @@ impl<S: Store> Rules<S> {
             speed: account.clock.speed,
             least_move: account.least_move,
             speed_version: account.clock.speed_version,
-            load: account.obligations.load(),
+            load: account.load(),
             obligations: account.obligations.view(|model| self.state.manifest(model).root()),
             offer_version: account.offer_version,
             offer: account.offer.as_deref().cloned(),
@@ -133,7 +133,7 @@ impl<S: Store> Rules<S> {
             seats: self.state.seat_views(no),
             permit: auditor.and_then(|auditor| auditor.permit),
             net_transfers: account.net_transfers,
-            liability: self.state.liability(no),
+            liability: account.held_for_refunds,
         }
     }
 
@@ -147,12 +147,12 @@ impl<S: Store> Rules<S> {
         };
         let disputed = self.unpruned(answer.no, |dispute| {
             let games = self.games(dispute, games_from);
-            (dispute.status(state), dispute.answer.clone(), games)
+            (dispute.status(state), dispute.answer.clone(), games, dispute.deposit_for_newcomers())
         });
         let refunded_by = answer.refunded_by;
         let no_games = Page { items: Vec::new(), next: None };
-        let (status, answer, games) =
-            disputed.unwrap_or((state.undisputed_status(&answer), answer, no_games));
+        let (status, answer, games, first_deposit) =
+            disputed.unwrap_or((state.undisputed_status(&answer), answer, no_games, None));
         Some(AnswerView {
             receipt: answer.receipt(),
             status,
@@ -162,6 +162,12 @@ impl<S: Store> Rules<S> {
             lengths: answer.lengths,
             cached_tokens: answer.flags.cached_tokens.unwrap_or(0),
             collateral: answer.collateral,
+            challenge_locks: match status {
+                Status::Pending => {
+                    first_deposit.unwrap_or_else(|| state.new_deposit(&answer)).locked()
+                }
+                Status::Final | Status::Overturned(_) => Credits::ZERO,
+            },
             refunded_by: refunded_by.or(answer.refunded_by).map(|payer| state.ledger[payer].key),
             audit: state.audit_view(&answer),
             now: self.now(),

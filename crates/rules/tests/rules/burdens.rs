@@ -150,6 +150,8 @@ fn the_audit_of_an_answer_that_was_sold_for_nothing_stops_counting_as_stake() {
     let (mut room, truth) = (audited(&[WATCHER]), Run::honest());
     let min_stake = room.overview().terms.min_stake;
     room.must(SERVER, Transaction::Unstake { total: STAKE - min_stake });
+    // A balance would be staked in place of what the audit has taken.
+    room.must(SERVER, crate::payments::transfer(RIVAL, (STAKE - min_stake).0, "all"));
     let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
     let order = Order { tariff, ..room.order(task()) };
     room.must(SERVER, claim(order, &OUTPUT, &truth));

@@ -56,6 +56,10 @@ pub struct Harness<S = MemoryStore> {
     /// The seats that have been taken. While they last, they report twice a window as the harness waits.
     pub reporting: Vec<(Party, Root)>,
     reported_at: LogTime,
+    /// The terms from each answer on.
+    terms: Vec<(AnswerNo, Economics)>,
+    contradicted: Vec<AnswerNo>,
+    pub takes_followers: bool,
 }
 
 macro_rules! ask {
@@ -95,12 +99,25 @@ impl<S: Store + Clone> Harness<S> {
 
     /// Another judge in the same state.
     pub fn fork(&mut self) -> Self {
-        let rules = Rules::open(self.rows(), &self.genesis).unwrap();
-        Self { rules, genesis: self.genesis.clone(), reporting: self.reporting.clone(), ..*self }
+        let mut rules = Rules::open(self.rows(), &self.genesis).unwrap();
+        if !self.takes_followers {
+            rules.without_backups();
+        }
+        Self {
+            rules,
+            genesis: self.genesis.clone(),
+            reporting: self.reporting.clone(),
+            terms: self.terms.clone(),
+            contradicted: self.contradicted.clone(),
+            ..*self
+        }
     }
 
     pub fn restart(&mut self) {
         self.rules = Rules::open(self.rows(), &self.genesis).unwrap();
+        if !self.takes_followers {
+            self.rules.without_backups();
+        }
     }
 }
 
@@ -129,6 +146,9 @@ impl<S: Store> Harness<S> {
             orders: 0,
             reporting: Vec::new(),
             reported_at: LogTime(0),
+            terms: vec![(AnswerNo(0), terms)],
+            contradicted: Vec::new(),
+            takes_followers: true,
         };
         room.must(OPERATOR, Transaction::Register(Box::new(manifest.clone())));
         for party in (1..parties).map(Party) {
@@ -147,7 +167,20 @@ impl<S: Store> Harness<S> {
         {
             self.reporting.push((party, model));
         }
-        self.rules.transact(party.key(), transaction)
+        let effect = self.rules.transact(party.key(), transaction)?;
+        match transaction {
+            Transaction::Amend { terms, .. } => {
+                self.terms.push((self.rules.next_answer(), **terms))
+            }
+            Transaction::Contradict(it) => self.contradicted.push(it.discrepancy.answer),
+            _ => {}
+        }
+        Ok(effect)
+    }
+
+    /// Those that were in force at the claim of `answer`.
+    pub fn terms_of(&self, answer: AnswerNo) -> Economics {
+        self.terms.iter().rfind(|(from, _)| *from <= answer).unwrap().1
     }
 
     pub fn must(&mut self, party: Party, transaction: Transaction) -> Effect {
@@ -171,7 +204,8 @@ impl<S: Store> Harness<S> {
 
     /// Whoever joins a dispute after this has a game from the start, and does not follow.
     pub fn stop_following(&mut self) {
-        self.amend(|_| ());
+        self.takes_followers = false;
+        self.rules.without_backups();
     }
 
     pub fn bisection(&self) -> Bisection<'static> {
@@ -242,6 +276,7 @@ impl<S: Store> Harness<S> {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         }
     }
 
@@ -361,7 +396,7 @@ impl<S: Store> Harness<S> {
         );
     }
 
-    /// The prices of a server's final answers that can still be contradicted, since their tokens are kept.
+    /// The prices and fines of a server's final answers that can still be contradicted, since their tokens are kept.
     fn refundable(&self, server: PartyKey) -> Credits {
         let live = self.rules.live_answers();
         if !live.recent.is_empty() && !self.rules.has_deferred() {
@@ -370,8 +405,12 @@ impl<S: Store> Harness<S> {
         }
         let kept = (live.recent.start.0..live.recent.end.0).map(AnswerNo).chain(live.late);
         kept.map(|no| self.answer(no))
-            .filter(|it| (it.server, it.status, it.refunded_by) == (server, Status::Final, None))
-            .map(|it| it.receipt.price)
+            .filter(|it| (it.server, it.status) == (server, Status::Final))
+            .filter(|it| !self.contradicted.contains(&it.receipt.answer))
+            .map(|it| {
+                it.receipt.price
+                    + it.collateral.percent(self.terms_of(it.receipt.answer).burn_percent)
+            })
             .sum()
     }
 
@@ -381,7 +420,7 @@ impl<S: Store> Harness<S> {
         assert_eq!(self.overview().counts.open_games, 0);
         for account in (1..self.parties).map(|party| self.account(Party(party))) {
             assert_eq!(account.held_for_refunds, self.refundable(account.key), "{account:?}");
-            assert!(account.held_for_refunds > Credits::ZERO || account.liability == Credits::ZERO);
+            assert_eq!(account.held_for_refunds, account.liability);
             let at_risk = account.funds.locked - account.held_for_refunds;
             let left = [at_risk.0, account.funds.escrowed.0, account.owed_work.0];
             assert_eq!(account.recent.challenged, 0);

@@ -133,7 +133,7 @@ impl Riot {
             now,
             quote,
             burn_percent: self.steady.overview().terms.burn_percent,
-            terms_version: self.steady.overview().terms_version,
+            takes_followers: self.steady.takes_followers,
         }
     }
 
@@ -156,6 +156,10 @@ impl Riot {
     }
 
     fn amend(&mut self) {
+        if self.rng.random_ratio(1, 3) {
+            self.steady.stop_following();
+            self.forgetful.stop_following();
+        }
         let terms = Box::new(Economics {
             bond: Credits(self.rng.random_range(0..5000)),
             collateral_multiple: self.rng.random_range(0..200),

@@ -7,6 +7,7 @@ mod audit_properties;
 mod auditing;
 mod audits;
 mod burdens;
+mod changed_terms;
 mod charter;
 mod claims;
 mod clocks;

@@ -142,7 +142,7 @@ fn a_change_of_terms_strands_nothing() {
 }
 
 #[test]
-fn games_on_one_answer_each_keep_the_terms_under_which_they_started() {
+fn games_on_one_answer_all_have_the_terms_of_its_claim() {
     let mut room = Harness::new();
     let answer = room.sell(&Run::honest());
     let locked = |quote: tollgate_rules::Quote| quote.bond + quote.reserve - quote.fee;
@@ -154,14 +154,14 @@ fn games_on_one_answer_each_keep_the_terms_under_which_they_started() {
     room.challenge(RIVAL, answer);
     room.restart();
     let funds = [WATCHER, RIVAL].map(|party| room.account(party).funds.locked);
-    assert_eq!(funds, [before, before + Credits(7)]);
+    assert_eq!(funds, [before; 2]);
     room.play_out(answer, &[(SERVER, &Run::honest())]);
     room.wait(SETTINGS.challenge_window_ms);
     room.assert_at_rest();
 }
 
 #[test]
-fn an_answer_that_is_challenged_under_more_terms_than_a_game_can_count_strands_nothing() {
+fn an_answer_that_is_challenged_under_65_000_amendments_strands_nothing() {
     let parties = u32::from(u16::MAX) + 10;
     let mut room = Harness::with(SETTINGS, parties);
     let answer = room.sell(&Run::honest());
@@ -170,12 +170,8 @@ fn an_answer_that_is_challenged_under_more_terms_than_a_game_can_count_strands_n
         room.must(OPERATOR, Transaction::Amend { version: party.0.into(), terms });
         room.challenge(party, answer);
     }
-    // Each locks the bond of its own terms, until a game can count no more of them.
-    let locked = |version: u16, later: u32| {
-        room.account(Party(WATCHER.0 + u32::from(version) + later)).funds.locked.0
-    };
-    let last = locked(0, 0) + u64::from(u16::MAX);
-    assert_eq!([locked(u16::MAX, 0), locked(u16::MAX, 1)], [last; 2]);
+    let locked = |party| room.account(Party(party)).funds.locked;
+    assert_eq!(locked(parties - 1), locked(WATCHER.0));
     room.wait(SETTINGS.challenge_window_ms);
     room.assert_at_rest();
 }
@@ -251,7 +247,8 @@ fn only_stake_that_is_not_at_risk_can_be_withdrawn() {
         Refusal::NotBonded { .. }
     ));
     room.wait(SETTINGS.challenge_window_ms);
-    room.must(SERVER, Transaction::Unstake { total: STAKE - PRICE });
+    let held = room.account(SERVER).held_for_refunds;
+    room.must(SERVER, Transaction::Unstake { total: STAKE - held });
     assert!(!room.rules.is_bonded(SERVER.key()));
     room.wait(SETTINGS.retention_ms);
     room.must(SERVER, all.clone());

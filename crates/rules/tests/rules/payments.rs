@@ -22,7 +22,7 @@ fn deposit(to: Party, amount: u64, reference: &str) -> Transaction {
     Transaction::Deposit(payment(to, amount, reference))
 }
 
-fn transfer(to: Party, amount: u64, reference: &str) -> Transaction {
+pub fn transfer(to: Party, amount: u64, reference: &str) -> Transaction {
     Transaction::Transfer(payment(to, amount, reference))
 }
 
@@ -117,14 +117,14 @@ fn a_seller_cannot_transfer_what_a_late_contradiction_would_cost_it() {
     assert_eq!(room.status(answer), Status::Final);
     room.must(SERVER, Transaction::Unstake { total: room.account(SERVER).funds.stake });
     room.restart();
-    let free = room.account(SERVER).transferable();
-    assert_eq!(free, STAKE - fine);
-    assert_eq!(room.refusal(SERVER, &transfer(RIVAL, free.0 + 1, "a")), Refusal::Liable);
+    let free = STAKE - fine;
+    let refusal = room.refusal(SERVER, &transfer(RIVAL, free.0 + 1, "a"));
+    assert!(matches!(refusal, Refusal::Unfunded { .. }), "{refusal}");
     room.must(SERVER, transfer(RIVAL, free.0, "a"));
-    let left = room.account(SERVER).funds;
-    assert_eq!(left.balance + left.stake, fine, "a fine takes only these");
+    assert_eq!(room.account(SERVER).funds.locked, PRICE + fine);
     room.wait(SETTINGS.retention_ms + 1);
-    room.must(SERVER, transfer(RIVAL, fine.0, "b"));
+    room.must(SERVER, Transaction::Unstake { total: STAKE });
+    room.must(SERVER, transfer(RIVAL, (PRICE + fine).0, "b"));
     room.assert_at_rest();
 }
 

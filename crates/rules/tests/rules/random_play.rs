@@ -519,6 +519,7 @@ impl RandomPlay {
             audit: self.rng.random_ratio(1, 3),
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let user = *[USER, USER, server, self.rogue()].choose(&mut self.rng).unwrap();
         let order = signed(user, order);

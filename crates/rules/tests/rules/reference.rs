@@ -23,7 +23,7 @@ pub struct Day {
     pub now: LogTime,
     pub quote: Quote,
     pub burn_percent: u8,
-    pub terms_version: u64,
+    pub takes_followers: bool,
 }
 
 pub struct Reference {
@@ -33,6 +33,10 @@ pub struct Reference {
     whole: Span,
     window_closes_at: LogTime,
     collateral: Credits,
+    /// The terms of the claim, which no later ones replace.
+    quote: Quote,
+    burn_percent: u8,
+    is_fined: bool,
     settled: Status,
     /// The settlement that a transaction has just called for.
     due: Option<By>,
@@ -48,8 +52,7 @@ pub struct Reference {
     timeouts: Vec<(PartyKey, Credits, Credits)>,
     /// In the order in which they came.
     challengers: Vec<PartyKey>,
-    /// The lead, and the version of the terms under which a challenger can follow it.
-    lead: Option<(PartyKey, u64)>,
+    lead: Option<PartyKey>,
     /// Whether the lead has taken more than a window over a move that it has made.
     was_lead_slow: bool,
     /// Whose escrow holds the price.
@@ -107,6 +110,9 @@ impl Reference {
             whole: Span::of_run(NodeIndex(NODES), start_root(), claimed),
             window_closes_at: day.now.after(settings.challenge_window_ms),
             collateral: day.quote.collateral(PRICE),
+            quote: day.quote,
+            burn_percent: day.burn_percent,
+            is_fined: false,
             settled: Status::Pending,
             due: None,
             assertions: vec![],
@@ -172,16 +178,16 @@ impl Reference {
         if self.settled == Status::Pending {
             return Err(Refusal::Busy { retry_after_ms: 100 });
         }
-        if self.payer != USER.key() {
+        if self.is_fined {
             return Err(Refusal::Repeated);
         }
         let is_spared = is_taken && !self.games.is_empty();
         if day.now >= self.window_closes_at.after(self.retention_ms) && !is_spared {
             return Err(Refusal::Settled(Status::Final));
         }
-        self.payer = SERVER.key();
-        *self.gains.entry(USER.key()).or_default() += PRICE.0 as i64;
-        self.lose(SERVER.key(), PRICE + self.collateral.percent(day.burn_percent));
+        self.is_fined = true;
+        *self.gains.entry(self.payer).or_default() += PRICE.0 as i64;
+        self.lose(SERVER.key(), PRICE + self.collateral.percent(self.burn_percent));
         Ok(Effect::Accepted)
     }
 
@@ -195,22 +201,22 @@ impl Reference {
             None => {}
         }
         let ahead = self.games.values().filter(|game| !game.is_lost).count() as u32;
-        let follows = self.lead.is_some_and(|(_, terms)| terms == day.terms_version);
+        let follows = self.lead.is_some() && day.takes_followers;
         let is_following = follows && self.challengers.len() < 512;
         if ahead == 0 {
             let claim = self.assertions.len();
             let sides = [Side::Server, Side::Challenger];
             self.assertions.extend(sides.map(|side| Assertion::new(claim, side, self.whole)));
             self.contest = Some(claim + 1);
-            self.lead = Some((by, day.terms_version));
+            self.lead = Some(by);
             self.was_lead_slow = false;
         }
         let at = self.contest.unwrap();
         self.games.insert(
             by,
-            Game { at, quote: day.quote, is_lost: false, has_timed_out: false, is_following },
+            Game { at, quote: self.quote, is_lost: false, has_timed_out: false, is_following },
         );
-        self.charge(by, day.quote.fee);
+        self.charge(by, self.quote.fee);
         self.challengers.push(by);
         if refunds && self.payer == USER.key() {
             self.payer = by;
@@ -265,7 +271,7 @@ impl Reference {
         }
         self.assertions[no].backers.insert(by);
         self.was_lead_slow |= self.lead_owed_ms(day) > self.response_window_ms
-            && (self.lead.map(|(lead, _)| lead), side) == (Some(by), Side::Challenger);
+            && (self.lead, side) == (Some(by), Side::Challenger);
         self.clocks.remove(&(by, side, to));
         if let Some(game) = self.games.get_mut(&by).filter(|_| side == Side::Challenger) {
             (game.at, game.is_following) = (no, false);
@@ -338,7 +344,7 @@ impl Reference {
             Event::Called { .. } => {
                 let is_slow =
                     self.was_lead_slow || self.lead_owed_ms(day) > self.response_window_ms;
-                let (lead, _) = self.lead.take().expect("backups are called once");
+                let lead = self.lead.take().expect("backups are called once");
                 assert!(self.games[&lead].is_lost || is_slow);
                 self.games.values_mut().for_each(|game| game.is_following = false);
             }
@@ -383,14 +389,14 @@ impl Reference {
     }
 
     fn lead_owed_ms(&self, day: Day) -> u64 {
-        let clock = self.lead.and_then(|(lead, _)| self.clock_of(lead));
+        let clock = self.lead.and_then(|lead| self.clock_of(lead));
         clock.map_or(0, |(since, _)| day.now.since(since))
     }
 
     /// Whether anyone may still be following, once the deferred steps are done.
     pub fn is_lead_brisk(&self, day: Day) -> bool {
         // A move on the toy model takes far less than the tenth.
-        self.lead.is_some_and(|(lead, _)| !self.games[&lead].is_lost)
+        self.lead.is_some_and(|lead| !self.games[&lead].is_lost)
             && self.lead_owed_ms(day) <= self.response_window_ms / 10 * 11
     }
 
@@ -404,7 +410,7 @@ impl Reference {
         let game = self.games.get_mut(&challenger).unwrap();
         (game.is_lost, game.has_timed_out) = (true, by == By::Timeout);
         self.fees.remove(&challenger);
-        let award = bond - bond.percent(day.burn_percent);
+        let award = bond - bond.percent(self.burn_percent);
         if by == By::Timeout {
             self.timeouts.push((challenger, bond, award));
         } else {
@@ -421,7 +427,7 @@ impl Reference {
         });
         assert_eq!(by, cause);
         self.lose(SERVER.key(), self.collateral);
-        let rest = self.repay_fees(self.collateral - self.collateral.percent(day.burn_percent));
+        let rest = self.repay_fees(self.collateral - self.collateral.percent(self.burn_percent));
         match self.challengers.iter().find(|challenger| !self.games[challenger].is_lost) {
             Some(&finder) => self.win(finder, rest),
             None if by == By::Contradiction => self.win(USER.key(), rest),

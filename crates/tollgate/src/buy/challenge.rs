@@ -14,7 +14,6 @@ use tollgate_protocol::{
     AnswerNo, AnswerRef, Credits, Funds, Manifest, Outcome, PendingMove, Refusal, Scope, Side,
     Status, Total, Transaction, Transcript, Turn,
 };
-use tollgate_rules::Quote;
 use tollgate_service::say;
 
 use super::stake::withdrawable;
@@ -41,19 +40,8 @@ pub async fn challenge(
     if patiently(client, pending_move(party, answer)).await?.is_none() {
         check_fitness(engine.model(), &manifest)?;
         engine.self_test()?;
-        let server = patiently(client, client.account(transcript.server)).await?;
-        let (speed, least_move) = server.map(|it| (it.speed, it.least_move)).unwrap_or_default();
-        let least_move = least_move.of(answer, &manifest);
-        let settings = &client.genesis().settings;
-        let quote = Quote::with_least_move(
-            settings,
-            terms,
-            &manifest,
-            transcript.lengths(),
-            speed,
-            least_move,
-        );
-        let at_risk = quote.bond + quote.reserve;
+        let view = patiently(client, client.answer(AnswerRef::No(answer))).await?;
+        let at_risk = view.context("the judge has lost the answer")?.challenge_locks;
         before =
             enter(party, terms.min_stake, at_risk, async || begin(party, answer).await).await?;
     }

@@ -112,7 +112,7 @@ impl Withdrawal {
             let party = client.party(identity);
             let account = patiently(client, client.account(party.key())).await?;
             let account = account.with_context(|| format!("{} has no account", party.key()))?;
-            let amount = credits.map_or(account.transferable(), Credits);
+            let amount = credits.map_or(account.funds.balance, Credits);
             ensure!(amount > Credits::ZERO || credits.is_some(), "no credits are free to move");
             let redemption = |memo: &str| Redemption { amount, reference, memo: memo.to_owned() };
             let sign = |(): &(), expiry: Expiry| match &purpose {

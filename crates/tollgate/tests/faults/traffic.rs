@@ -195,6 +195,7 @@ impl Parties {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = self.user.sign(self.client.cluster(), order);
         Filing::new(

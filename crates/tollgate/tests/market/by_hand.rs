@@ -112,6 +112,7 @@ impl Hand {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);
@@ -138,6 +139,7 @@ impl Hand {
                 audit: false,
                 shortened_by: 0,
                 stop_seal: None,
+                replay_price: None,
             };
             let seller = Connections::new(Reach::anywhere()).at(server.key(), &offer.endpoint);
             let sale = seller.sell(user.place(client.cluster(), order), PROMPT.to_vec());

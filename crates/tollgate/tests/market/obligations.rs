@@ -55,6 +55,7 @@ fn claim_on(dir: &Path, client: &Client, manifest: &Manifest) -> Filing {
         audit: false,
         shortened_by: 0,
         stop_seal: None,
+        replay_price: None,
     };
     let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
     Filing::new(client.cluster(), &order, manifest, &TOKENS, &TOKENS, prompt_root)

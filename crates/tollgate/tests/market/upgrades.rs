@@ -108,7 +108,7 @@ fn goes_on(fixture: &Fixture, release: &str) {
     let mut up = tollgate(&dir, "up --port 0 --cheater-play prompt");
     up.env("TOLLGATE_CACHE", fixture.path("cache")).stdout(Stdio::null());
     let mut local = Local::start(&dir, &mut up);
-    if ["89623a48", "630d404a"].contains(&release) {
+    if ["36a35853", "89623a48", "630d404a"].contains(&release) {
         // Its gateway logged these under two addresses.
         for (name, old) in fixture.answers() {
             let list = || local.api("answers?limit=100", None)["data"].take();
@@ -175,6 +175,11 @@ fn goes_on_despite_kills(release: &str) -> Fixture {
     let fixture = upgraded_despite_kills(release);
     goes_on(&fixture, release);
     fixture
+}
+
+#[test]
+fn a_market_of_36a35853_goes_on_whole_after_an_upgrade_that_is_killed_again_and_again() {
+    goes_on_with_its_receipts_and_bookmarks("36a35853");
 }
 
 #[test]

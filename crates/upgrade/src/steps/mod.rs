@@ -14,6 +14,7 @@ mod rules_30;
 mod rules_35;
 mod rules_38;
 mod rules_39;
+mod rules_40;
 mod scratch;
 mod spill;
 
@@ -39,12 +40,13 @@ struct Step {
 }
 
 /// In order. Each leads to [`FORMAT`], or to where a later one begins.
-const STEPS: [Step; 5] = [
+const STEPS: [Step; 6] = [
     Step { from: 10, to: 30, convert: rules_10::convert },
     Step { from: 30, to: 35, convert: rules_30::convert },
     Step { from: 35, to: FORMAT, convert: rules_35::convert },
     Step { from: 38, to: FORMAT, convert: rules_38::convert },
     Step { from: 39, to: FORMAT, convert: rules_39::convert },
+    Step { from: 40, to: FORMAT, convert: rules_40::convert },
 ];
 
 /// Each answer's number with its payload's id and stored form, in ascending order.
@@ -91,6 +93,16 @@ impl State {
     /// Adds or replaces a single value.
     pub fn put(&mut self, key: &'static [u8], value: Vec<u8>) {
         self.singles.insert(key.into(), value.into());
+    }
+
+    /// The same state, with each row passed through `convert`.
+    fn map_rows(self, convert: fn(Row) -> io::Result<Row>) -> io::Result<Self> {
+        let singles = self.singles.into_iter().map(|(key, value)| {
+            convert(Row { table: SINGLES, key, value }).map(|row| (row.key, row.value))
+        });
+        let old = self.others;
+        let others = move || Ok(Box::new(old()?.map(move |row| convert(row?))) as _);
+        Ok(Self { singles: singles.collect::<io::Result<_>>()?, others: Box::new(others), ..self })
     }
 
     /// Takes the rows from `version` of the rules to this release's.

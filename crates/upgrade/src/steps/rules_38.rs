@@ -13,7 +13,7 @@ use tollgate_rules::{GENESIS, Rules, Table};
 use tollgate_wire::Row;
 
 use super::scratch::Scratch;
-use super::{State, rules_39};
+use super::{State, rules_39, rules_40};
 
 const ACCOUNTS: u8 = Table::Accounts as u8;
 
@@ -43,7 +43,7 @@ pub fn convert(mut state: State) -> io::Result<State> {
         let rest = rest.map(move |row| rules_39::convert_row(convert_dispute(row?, now)));
         Ok(Box::new(accounts.clone().into_iter().map(Ok).chain(rest)) as _)
     };
-    Ok(State { singles, others: Box::new(others), payloads: state.payloads })
+    rules_40::hold_fines(State { singles, others: Box::new(others), payloads: state.payloads })
 }
 
 /// An upgrade keeps every watcher away, so volunteers count as having been called at that moment. The

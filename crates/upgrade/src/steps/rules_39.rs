@@ -1,17 +1,15 @@
 //! From version 39 of the rules to this release's.
 //!
-//! Each row is converted by itself, in [`convert_row`]. The steps from 35 and 38 pass their rows through that
-//! too, before the rules see them. So a change to a row of this release's needs one more arm there, and no
-//! change to another step.
+//! Each row is converted by itself, in [`convert_row`]. The steps from 35 and 38 pass their rows through that too.
 
 use std::io;
 
 use tollgate_protocol::LogTime;
-use tollgate_rules::{FORMAT, GENESIS, Table};
+use tollgate_rules::Table;
 use tollgate_wire::Row;
 
 use super::rewriter::Rewriter;
-use super::{SINGLES, State};
+use super::{SINGLES, State, rules_40};
 
 /// The single value that says what answers and timeouts wait for.
 pub const FINALITY: &[u8] = b"finality";
@@ -22,33 +20,17 @@ const ACCOUNTS: u8 = Table::Accounts as u8;
 const NEVER: LogTime = LogTime(u64::MAX);
 
 pub fn convert(state: State) -> io::Result<State> {
-    let singles = state.singles.into_iter().map(|(key, value)| {
-        convert_row(Row { table: SINGLES, key, value }).map(|row| (row.key, row.value))
-    });
-    let old = state.others;
-    let others = move || Ok(Box::new(old()?.map(|row| convert_row(row?))) as _);
-    Ok(State {
-        singles: singles.collect::<io::Result<_>>()?,
-        others: Box::new(others),
-        payloads: state.payloads,
-    })
+    rules_40::hold_fines(state.map_rows(convert_row)?)
 }
 
 /// What a row of version 39 is in this release.
 pub fn convert_row(row: Row) -> io::Result<Row> {
     let walk = match (row.table, &row.key[..]) {
-        (SINGLES, GENESIS) => genesis,
         (SINGLES, FINALITY) => finality,
         (ACCOUNTS, _) => account,
-        _ => return Ok(row),
+        _ => return rules_40::convert_row(row),
     };
-    Ok(Row { value: Rewriter::row(&row.value, walk)?.into(), ..row })
-}
-
-fn genesis(row: &mut Rewriter) -> io::Result<()> {
-    row.take::<u32>()?;
-    row.add(FORMAT)?;
-    row.keep_rest()
+    rules_40::convert_row(Row { value: Rewriter::row(&row.value, walk)?.into(), ..row })
 }
 
 /// It has declared no least time for its moves, and has had no part in a transfer. Any name is its offer's.

@@ -68,6 +68,7 @@ async fn refused_as_late(challenge_window_ms: u64, is_closed: bool) -> Refused {
         audit: false,
         shortened_by: 0,
         stop_seal: None,
+        replay_price: None,
     };
     let order = user.identity().place(client.cluster(), order).order;
     let manifest = tollgate_player::manifest(&model, "tiny");

@@ -161,5 +161,5 @@ refusals! {
     Oversized, BadSignature, Repeated, NotOperator, UnknownModel, UnknownAnswer, Expired, WrongRoot,
     Late, GameOver, OutOfTurn, BadProof, NoContradiction, BadPass, NoSeat, SellerAndAuditor,
     Overtaken, Forgotten, Moot, UnknownDissection, NotAdmitted, NotBuyer, Pruned, NotStandby,
-    NotIssuer, ReferenceUsed, NoAccount, TooOften, Retired, Liable, NotRedeeming
+    NotIssuer, ReferenceUsed, NoAccount, TooOften, Retired, NotRedeeming
 }

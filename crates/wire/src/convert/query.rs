@@ -69,7 +69,7 @@ messages! {
 
     AnswerView => AnswerView {
         receipt, status, user, server, model, lengths, collateral, refunded_by, audit, now, games,
-        is_pruned, is_public, signature, cached_tokens
+        is_pruned, is_public, signature, cached_tokens, challenge_locks
     }
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at

@@ -36,9 +36,9 @@ use crate::service::Method;
 use crate::{Sign, frames};
 
 /// The protocol's name in a TLS handshake.
-pub const LINE_PROTOCOL: &[u8] = b"tollgate-line-40";
+pub const LINE_PROTOCOL: &[u8] = b"tollgate-line-41";
 const _: () = assert!(
-    tollgate_protocol::RULES_VERSION == 40,
+    tollgate_protocol::RULES_VERSION == 41,
     "events travel as these rules encode them, so other rules need another name"
 );
 

@@ -88,6 +88,7 @@ impl Storm {
                 audit: false,
                 shortened_by: 0,
                 stop_seal: None,
+                replay_price: None,
             };
             let order = user.sign(CLUSTER, order);
             let claim =

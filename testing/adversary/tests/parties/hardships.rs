@@ -308,6 +308,7 @@ fn order(test_market: &TestMarket, user: &Party, tariff: Tariff, input: &[Token]
         audit: false,
         shortened_by: 0,
         stop_seal: None,
+        replay_price: None,
     };
     user.identity().place(test_market.client.cluster(), order)
 }

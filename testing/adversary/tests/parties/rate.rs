@@ -88,6 +88,7 @@ async fn claim_many(test_market: &TestMarket) -> [Vec<AnswerNo>; 2] {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
         let claim = Filing::new(

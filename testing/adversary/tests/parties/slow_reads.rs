@@ -53,6 +53,7 @@ async fn claim_long_answers(test_market: &TestMarket, count: usize) -> Vec<Answe
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = user.identity().sign(test_market.client.cluster(), order);
         let claim = Filing::new(

@@ -85,6 +85,7 @@ impl TestMarket {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let answer = (self.cheat.forge(order.id(self.client.cluster()), task, prompt))

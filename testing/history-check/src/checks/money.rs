@@ -63,6 +63,8 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
 pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
     let (multiple, end_us) =
         (evidence.history.run.genesis.terms.collateral_multiple, evidence.history.end_us);
+    let burn_percent = i128::from(evidence.history.run.genesis.terms.burn_percent);
+    let fine = |view: &View| i128::from(view.collateral) * burn_percent / 100;
     let mut volunteers_pay = BTreeMap::<_, i128>::new();
     let mut refundable = BTreeMap::<_, [i128; 2]>::new();
     let mut sales = BTreeMap::<_, Vec<_>>::new();
@@ -81,7 +83,7 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
         *volunteers_pay.entry(view.server).or_default() += i128::from(pay);
         let sums = refundable.entry(view.server).or_default();
         for (sum, is_held) in sums.iter_mut().zip(is_price_held(evidence, dossier, view)) {
-            *sum += if is_held { view.receipt.price.into() } else { 0 };
+            *sum += if is_held { i128::from(view.receipt.price) + fine(view) } else { 0 };
         }
         let has_won = dossier.games().any(|game| game.winner == Some(Side::Server));
         sales.entry(view.server).or_default().push((view, has_won));
@@ -117,12 +119,9 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
             i128::from(*locked) == at_risk,
             "{key} has {locked} locked, and not {at_risk}"
         );
-        let burn_percent = i128::from(evidence.history.run.genesis.terms.burn_percent);
         let contradicted = sales.iter().filter(|(it, _)| it.is_refunded_late());
         let earned = paid
-            - contradicted
-                .map(|(it, _)| i128::from(it.collateral) * burn_percent / 100)
-                .sum::<i128>()
+            - contradicted.map(|(it, _)| fine(it)).sum::<i128>()
             - volunteers_pay[key]
             - sum(Status::Overturned, |it| it.collateral)
             - sales.iter().map(|(it, _)| i128::from(it.paid_for_audit())).sum::<i128>();
@@ -134,10 +133,10 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
-/// A final answer's price stays locked until its retention ends, and is released within a response window of
+/// A final answer's price and fine stay locked until its retention ends, and is released within a response window of
 /// that. Says whether it was surely locked when the accounts were read, and whether it may have been.
 fn is_price_held(evidence: &Evidence, dossier: &Dossier, last: &View) -> [bool; 2] {
-    let is_refundable = last.status == Status::Final && last.refunded_by.is_none();
+    let is_refundable = last.status == Status::Final && !last.is_refunded_late();
     let (Some(settlement), [before, after], true) =
         (dossier.settlement(), &evidence.log.overviews[..], is_refundable)
     else {

@@ -184,7 +184,6 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::NoAccount => "no_account",
         Refusal::TooOften => "too_often",
         Refusal::Retired => "retired",
-        Refusal::Liable => "liable",
         Refusal::NotRedeeming => "not_redeeming",
         Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::Overtaken => "overtaken",

@@ -95,6 +95,7 @@ impl Wish {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         }
     }
 }

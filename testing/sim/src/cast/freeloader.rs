@@ -40,6 +40,7 @@ impl Actor {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let short = full.shortened_to(1).expect("it orders several tokens");
 

@@ -124,6 +124,7 @@ impl Schemer {
             audit: false,
             shortened_by: 0,
             stop_seal: None,
+            replay_price: None,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let claim = Filing::new(

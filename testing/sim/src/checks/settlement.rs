@@ -28,8 +28,13 @@ pub fn check_books(
     for account in accounts {
         let (node, funds) = (history.hosts[&account.key], account.funds);
         let seated = account.seats.iter().filter(|seat| seat.is_taken).map(|seat| seat.bond).sum();
-        let is_refundable = |it: &&AnswerView| it.server == account.key && !it.is_refunded();
-        let refundable = answers.iter().filter(is_refundable).map(|it| it.receipt.price).sum();
+        let is_refundable = |it: &&AnswerView| {
+            (it.server, it.status) == (account.key, Status::Final)
+                && it.refunded_by != Some(it.server)
+        };
+        let burn_percent = world.scenario.genesis.terms.burn_percent;
+        let held_for = |it: &AnswerView| it.receipt.price + it.collateral.percent(burn_percent);
+        let refundable = answers.iter().filter(is_refundable).map(held_for).sum();
         let held = if world.scenario.outlasts_retention() { Credits::ZERO } else { refundable };
         let is_held = account.held_for_refunds == held;
         require!(history.story, Conservation, is_held, "{node} should hold {held}: {account:?}");

@@ -52,7 +52,14 @@ pub struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     /// The order to sign `now`, for at most `limit` tokens.
-    pub(super) fn order(&self, listing: &Listing, limit: u32, now: LogTime, epoch: u64) -> Order {
+    pub(super) fn order(
+        &self,
+        listing: &Listing,
+        audit_terms: Option<Economics>,
+        limit: u32,
+        now: LogTime,
+        epoch: u64,
+    ) -> Order {
         let full = Order {
             nonce: self.nonce,
             server: listing.server,
@@ -62,6 +69,7 @@ impl<'a> Plan<'a> {
             expires_at: now.after(self.lifetime_ms(self.task.max_tokens)),
             epoch,
             audit: self.is_audited,
+            replay_price: audit_terms.map(|it| it.replay_per_work_s),
             shortened_by: 0,
             stop_seal: self.stop_rule.as_ref().map(|rule| rule.seal(self.task.salt)),
         };

@@ -85,7 +85,8 @@ impl Buying<'_> {
     fn record_order(&mut self, visit: Box<Visit>) -> State {
         let now = self.now.moment;
         let limit = self.limit.current();
-        let order = self.plan.order(&visit.listing, limit, now.log, self.now.epoch);
+        let order =
+            self.plan.order(&visit.listing, visit.audit_terms, limit, now.log, self.now.epoch);
         let most = self.plan.cost(order.tariff, visit.audit_terms).of(limit);
         let request = Request::Record { most, expires_at: order.expires_at };
         self.ask(request, State::Visiting(visit, Step::Recording(order.into(), now)))

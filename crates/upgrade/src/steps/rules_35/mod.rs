@@ -24,7 +24,7 @@ use tollgate_wire::Row;
 use self::disputes::Disputes;
 use super::scratch::Scratch;
 use super::spill::{Source, Spill};
-use super::{State, rules_39};
+use super::{State, rules_39, rules_40};
 
 const ACCOUNTS: u8 = 1;
 /// The tables of games are the last, and this is the first of them.
@@ -76,7 +76,7 @@ pub fn convert(mut state: State) -> io::Result<State> {
     let old = Arc::new(state.others);
     let old_rows = old.clone();
     sources.push(Box::new(move || Ok(between_accounts_and_games(old_rows()?))));
-    Ok(State {
+    rules_40::hold_fines(State {
         singles,
         others: Box::new(move || merge(&sources)),
         payloads: Box::new(move || tokens::payloads(context.clone(), &old)),

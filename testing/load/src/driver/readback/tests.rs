@@ -72,6 +72,7 @@ fn answer(run: &Run, is_wrong: bool, status: Status) -> (Ticket, AnswerView) {
         now: LogTime(2),
         games: Page { items: vec![], next: None },
         is_pruned: false,
+        challenge_locks: Default::default(),
         is_public: true,
         signature: None,
         cached_tokens: 0,

@@ -47,6 +47,7 @@ impl Reader {
             now: LogTime(0),
             games: Page { items: vec![], next: None },
             is_pruned: false,
+            challenge_locks: Default::default(),
             is_public: false,
             signature: None,
             cached_tokens: 0,
