@@ -10,6 +10,7 @@ mod backoff;
 mod calls;
 mod cluster;
 mod convert;
+mod dial;
 mod directory;
 mod file;
 mod first_key_file;

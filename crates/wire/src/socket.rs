@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::future::ready;
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,7 +16,7 @@ use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -24,6 +25,7 @@ use tollgate_listener::count_sent;
 use tonic::transport::{Channel, Endpoint, Uri};
 
 use crate::cluster::tls_name;
+use crate::dial;
 use crate::padding::{Echo, PADDED_HTTP2, Padded, Received};
 use crate::{Cluster, LINE_PROTOCOL, ReplicaId, ReplicaSecrets, STREAM_WINDOW_BYTES, TicketKey};
 
@@ -34,6 +36,9 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 /// grant. TCP would repeat them ever more slowly, so further attempts are started beside the first.
 /// They thin out, because a replica that is only busy has to serve them all.
 const ATTEMPTS_AT_MS: [u64; 4] = [0, 200, 600, 1400];
+
+/// A replica gives a peer this long to take a connection, once it has the peer's addresses.
+const PEER_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The most that TLS encrypts ahead of the socket, and so writes at once. Every write is a system call
 /// that may wake the receiver, and by default a full entry would take five.
@@ -117,18 +122,26 @@ fn connect(
     received: Option<Received>,
 ) -> impl Fn() -> BoxFuture<'static, io::Result<TlsStream<Socket>>> + use<> {
     let address = Arc::<str>::from(address);
+    let is_peer = received.is_none();
+    let attempt = move |addresses| {
+        let socket = Socket::open(addresses, replica, key.clone(), received.clone());
+        let tls = tls.clone();
+        let has_ticket = key.is_some();
+        async move {
+            let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
+            let stream = tls.connect(name, socket.await?).await;
+            let mut stream = stream.map_err(|error| explain(error, has_ticket))?;
+            stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+            Ok(stream)
+        }
+    };
     move || {
-        first_attempt(|| {
-            let socket = Socket::open(address.clone(), replica, key.clone(), received.clone());
-            let tls = tls.clone();
-            let has_ticket = key.is_some();
-            async move {
-                let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
-                let stream = tls.connect(name, socket.await?).await;
-                let mut stream = stream.map_err(|error| explain(error, has_ticket))?;
-                stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-                Ok(stream)
-            }
+        let address = address.clone();
+        let attempt = attempt.clone();
+        Box::pin(async move {
+            let addresses = dial::resolve(&address).await?;
+            let connecting = first_attempt(|| attempt(addresses.clone()));
+            if is_peer { timeout(PEER_DIAL_TIMEOUT, connecting).await? } else { connecting.await }
         })
     }
 }
@@ -177,13 +190,12 @@ type Polled<T> = Poll<io::Result<T>>;
 
 impl Socket {
     async fn open(
-        address: Arc<str>,
+        addresses: Arc<[SocketAddr]>,
         replica: ReplicaId,
         key: Option<TicketKey>,
         received: Option<Received>,
     ) -> io::Result<Self> {
-        let stream = TcpStream::connect(&*address).await?;
-        stream.set_nodelay(true)?;
+        let stream = dial::connect(addresses).await?;
         #[cfg(target_os = "linux")]
         if received.is_some() {
             // A kernel that lacks the option is only slower to give up.
@@ -250,7 +262,7 @@ async fn a_partys_socket_counts_what_arrives_and_gives_up_on_what_is_never_ackno
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, received) = (port.local_addr().unwrap().to_string(), Received::default());
+    let (address, received) = ([port.local_addr().unwrap()], Received::default());
     let mut socket = Socket::open(address.into(), 0, None, Some(received.clone())).await.unwrap();
     port.accept().await.unwrap().0.write_all(&[0; 100]).await.unwrap();
     socket.read_exact(&mut [0; 100]).await.unwrap();

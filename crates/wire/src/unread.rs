@@ -13,10 +13,11 @@ use std::task::{Context, Poll, ready};
 
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 use tollgate_listener::Framing;
 use tonic::transport::{Channel, Endpoint, Error, Uri};
+
+use crate::dial;
 
 /// Eight full windows of an honest server's long frames. Each keeps a buffer of 16 to 32 KiB.
 const MOST_FRAMES: usize = 2048;
@@ -36,8 +37,7 @@ impl Unread {
             let (host, port) = (url.host().unwrap_or_default(), url.port_u16().unwrap_or(80));
             let address = format!("{host}:{port}");
             async move {
-                let socket = TcpStream::connect(address).await?;
-                socket.set_nodelay(true)?;
+                let socket = dial::connect(dial::resolve(&address).await?).await?;
                 unread.0.store(0, Relaxed);
                 let (reader, writer) = socket.into_split();
                 let reader = Counted { reader, frames: Framing::http2_from_server(), unread };

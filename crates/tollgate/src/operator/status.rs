@@ -181,7 +181,10 @@ pub fn occupant(cluster: &Cluster, at: &Addresses) -> Option<Occupant> {
 
 fn status(http: &str) -> Option<Status> {
     let request = ureq::get(format!("http://{http}/v1/status"));
-    let response = request.config().proxy(None).timeout_global(Some(TIMEOUT)).build().call();
+    // A lookup has the system's own limit, since a dead name server costs each one 5 s.
+    let limit = Some(TIMEOUT);
+    let config = request.config().proxy(None).timeout_connect(limit).timeout_send_request(limit);
+    let response = config.timeout_recv_response(limit).timeout_recv_body(limit).build().call();
     serde_json::from_reader(response.ok()?.into_body().into_reader()).ok()
 }
 

@@ -100,15 +100,10 @@ impl Dialler {
             tracing::warn!(%uri, "not dialled: the address is neither public nor in an allowed network");
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let mut failure =
-            io::Error::other("this key has named too many addresses that are not its own");
-        for address in addresses.into_iter().filter(|&address| is_admitted(address)) {
-            match TcpStream::connect(address).await {
-                Ok(socket) => return socket.set_nodelay(true).map(|()| socket),
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure)
+        let admitted = addresses.into_iter().filter(|&address| is_admitted(address));
+        let refusal =
+            || io::Error::other("this key has named too many addresses that are not its own");
+        crate::dial::connect_to_any(admitted).await.ok_or_else(refusal)?
     }
 
     async fn dial_tls(

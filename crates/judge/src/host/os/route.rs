@@ -46,7 +46,6 @@ pub fn connect_as(
     let at = cluster.replicas[peer as usize].clone();
     let tune = |endpoint: Endpoint| {
         endpoint
-            .connect_timeout(PING)
             .http2_keep_alive_interval(PING)
             .keep_alive_timeout(PING_TIMEOUT)
             // Otherwise a connection that fell idle in a partition would be used after it, with TCP still backing off.
