@@ -10,6 +10,7 @@ pub mod device;
 #[allow(dead_code, reason = "other crates' tests use the rest")]
 mod far_judge;
 pub mod link;
+mod meanings;
 pub mod obligations;
 pub mod patience;
 pub mod raise;

@@ -7,12 +7,15 @@ use anyhow::Context;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_client::{Client, Party};
-use tollgate_model::{Model, Revision};
+use tollgate_model::Model;
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_player::Unfit;
 use tollgate_player_runtime::check_fitness;
 use tollgate_protocol::{Credits, Manifest, PartyKey};
 use tollgate_service::Probes;
+
+use crate::meanings::{Market, held_by};
+pub use crate::meanings::{name_among, revision};
 
 /// How long a party that is too slow, or short of credits, waits before it looks again.
 pub const RETRY: Duration = Duration::from_secs(2);
@@ -24,33 +27,15 @@ pub fn manifest(model: &ModelName, name: &str) -> anyhow::Result<Manifest> {
     Ok(Manifest { tokenizer: Some(catalog.tokenizer(model)?.digest()), ..manifest })
 }
 
-/// The model called `name`, and the judge's manifest of it.
-pub async fn load(client: &Client, name: ModelName) -> anyhow::Result<(Arc<Model>, Manifest)> {
-    let model = weights(client, name).await?;
+/// The model that `name` means for `key`, and the judge's manifest of it.
+pub async fn load(
+    client: &Client,
+    name: ModelName,
+    key: PartyKey,
+) -> anyhow::Result<(Arc<Model>, Manifest)> {
+    let model = weights(client, name, key).await?;
     let manifest = registered(client, &model).await?;
     Ok((model, manifest))
-}
-
-/// What `name` means in a market that has registered these `models`.
-pub fn name_among<'a>(
-    name: &ModelName,
-    models: impl IntoIterator<Item = &'a Manifest>,
-) -> ModelName {
-    let models = Vec::from_iter(models);
-    let name = name.in_market(models.iter().map(|it| (it.name.as_str(), it.root(), revision(it))));
-    let own = match models[..] {
-        [only] => Some(only),
-        _ => models.into_iter().find(|manifest| manifest.name == name.title()),
-    };
-    match own {
-        Some(manifest) if !Model::has_byte_inputs(&manifest.graph) => name.before_byte_inputs(),
-        _ => name,
-    }
-}
-
-/// The revision of a registered model's routines.
-pub fn revision(manifest: &Manifest) -> Revision {
-    Model::revision_of(&manifest.graph, manifest.vocabulary, manifest.context)
 }
 
 /// The files that the operator has recorded for `name`, if that is no more than a title. Otherwise it is `name`.
@@ -74,40 +59,46 @@ pub async fn name_in_market(client: &Client, name: &ModelName, title: &str) -> M
     name_among(name, client.models().await.iter().filter(|model| model.name == title))
 }
 
-/// The model that is called `name` in the market of `client`.
-pub async fn weights(client: &Client, name: ModelName) -> anyhow::Result<Arc<Model>> {
+/// What `name` is to mean when it is registered under a new title. Files whose weights the market has from before
+/// inputs of 8 bits keep those, so that the servers which run them can sell the new title.
+pub fn name_to_register(name: &ModelName, models: &[Manifest]) -> anyhow::Result<ModelName> {
+    let earlier = name.before_byte_inputs();
+    let mut older = models.iter().filter(|it| !Model::has_byte_inputs(&it.graph)).peekable();
+    if earlier == *name || older.peek().is_none() {
+        return Ok(name.clone());
+    }
+    let catalog = Catalog::from_env();
+    let vocabulary = catalog.model(name)?.shape().vocabulary;
+    let alike = Vec::from_iter(older.filter(|it| it.vocabulary as usize == vocabulary));
+    if alike.is_empty() {
+        return Ok(name.clone());
+    }
+    let root = catalog.model(&earlier)?.root();
+    Ok(if alike.iter().any(|it| it.root() == root) { earlier } else { name.clone() })
+}
+
+/// The model that `name` means for `key` in the market of `client`. It is the one on which the key has anything,
+/// whatever the operator has registered since.
+pub async fn weights(
+    client: &Client,
+    name: ModelName,
+    key: PartyKey,
+) -> anyhow::Result<Arc<Model>> {
     let name = source_of(client, &name).await;
     if name.before_byte_inputs() == name {
         return import(name).await;
     }
-    let models = client.models().await;
-    if let Some(namesake) = models.iter().find(|manifest| manifest.name == name.title()) {
-        return import(name_among(&name, [namesake])).await;
-    }
-    // It has been registered under a name other than its own, or not yet. Any model of its size may be it.
-    let likeliest =
-        name.in_market(models.iter().map(|it| (it.name.as_str(), it.root(), revision(it))));
-    let model = import(likeliest.clone()).await?;
-    let is_registered = |model: &Model| models.iter().any(|it| it.root() == model.root());
-    if is_registered(&model) {
-        return Ok(model);
-    }
-    let mut tried = vec![likeliest];
-    for manifest in models.iter().filter(|it| it.vocabulary as usize == model.shape().vocabulary) {
-        let meaning = match (revision(manifest), name.before_the_hub()) {
-            (Revision::First, legacy @ ModelName::LegacyGguf(_)) => legacy,
-            (Revision::First, _) => continue,
-            _ => name_among(&name, [manifest]),
-        };
-        if !tried.contains(&meaning) {
-            let earlier = import(meaning.clone()).await?;
-            if is_registered(&earlier) {
-                return Ok(earlier);
-            }
-            tried.push(meaning);
-        }
-    }
-    Ok(model)
+    let (models, account, charter) =
+        tokio::join!(client.models(), client.account(key), client.charter());
+    let market =
+        Market { models, held: account.as_ref().map(held_by).unwrap_or_default(), charter };
+    let search = move || {
+        let catalog = Catalog::from_env();
+        let tokenizer = |name: &ModelName| Some(catalog.tokenizer(name).ok()?.digest());
+        let import = |name: &ModelName| catalog.model(name).map(|model| (model.root(), model));
+        market.find(&name, tokenizer, import)
+    };
+    Ok(spawn_blocking(search).await??.into())
 }
 
 async fn import(name: ModelName) -> anyhow::Result<Arc<Model>> {
@@ -219,27 +210,6 @@ mod tests {
             stake(&party, None, 10, &Probes::default()).await;
             let (sent, _) = judge.transactions.lock().unwrap().pop().unwrap();
             assert_eq!(sent, Transaction::Stake { total: Credits(total * 1000) });
-        }
-    }
-
-    #[test]
-    fn a_name_keeps_the_precision_that_its_market_registered() {
-        use tollgate_model::{Precision, Shape};
-
-        let registered = |name, precision| {
-            let shape = Shape { precision, revision: Revision::Second, ..Shape::TINY };
-            tollgate_player::outline(&shape, name).unwrap()
-        };
-        let earlier = registered("hf:a/b", Precision::Blocks);
-        let later = registered("hf:a/c", Precision::ByteInputs);
-        for (name, models, meaning) in [
-            ("hf:a/b", vec![&later, &earlier], "hf:a/b+q8"),
-            ("hf:a/c", vec![&earlier, &later], "hf:a/c"),
-            ("hf:a/b+q4", vec![&earlier], "hf:a/b+q4"),
-            ("renamed.gguf", vec![&earlier], "renamed.gguf+q8"),
-            ("hf:a/new", vec![], "hf:a/new"),
-        ] {
-            assert_eq!(name_among(&name.parse().unwrap(), models).to_string(), meaning);
         }
     }
 }

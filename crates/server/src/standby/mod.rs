@@ -92,8 +92,8 @@ async fn start(
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key(), Part::Standby(args.server[0]));
-    let (model, manifest) = load(&client, args.model).await?;
     let server = args.server[0];
+    let (model, manifest) = load(&client, args.model, server).await?;
     pledge::check(&party, server).await?;
 
     let obligations = Obligations { client: client.clone(), key: server, side: Side::Server };

@@ -10,7 +10,7 @@ use tollgate_protocol::{Decision, Edition, Manifest};
 use super::Office;
 use super::audits::confirm;
 use crate::output::Output;
-use crate::party::{manifest, name_among, source_of};
+use crate::party::{manifest, name_among, name_to_register, source_of};
 use crate::patience::patiently;
 
 /// Admit a model to the market
@@ -46,7 +46,10 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let client = operator.client();
     let editions = patiently(client, client.editions()).await?;
     let model = patiently(client, source_of(client, &args.model)).await?;
-    let model = name_among(&model, editions.iter().filter(|model| model.name == name));
+    let model = match editions.iter().find(|edition| edition.name == name) {
+        Some(edition) => name_among(&model, [edition]),
+        None => name_to_register(&model, &editions)?,
+    };
     let catalog = Catalog::from_env();
     catalog.check_meaning(&model)?;
     let manifest = manifest(&model, &name)?;

@@ -214,7 +214,7 @@ async fn start(
     let part = Part::Watcher { needs_access: lot.is_some() };
     let account = Account::publish(probes, &client, party.key(), part);
     let has_file = !matches!(args.model, ModelName::Tiny);
-    let model = weights(&client, args.model).await?;
+    let model = weights(&client, args.model, key).await?;
     // Games wait for these, and each round trip comes out of the allowance.
     let (manifest, overview, view, access) = tokio::join!(
         registered(&client, &model),
