@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
     Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Charter, ClaimNote, Edition,
-    GameHistory, Identity, LateServer, LogTime, Manifest, Overview, Page, PartyKey, PendingMove,
-    PurchaseView, Query, ReadRequest, Reader, Redeemed, Refusal, Reply, Scope, Staffing,
-    Transcript,
+    GameHistory, Identity, LateServer, LogTime, Manifest, Overview, OwedMoves, Page, PartyKey,
+    PendingMove, PurchaseView, Query, ReadRequest, Reader, Redeemed, Refusal, Reply, Scope,
+    SequenceNo, Staffing, Transcript,
 };
 use tollgate_wire::{ReplicaId, Unavailable};
 
@@ -21,6 +23,8 @@ use crate::{Client, RETRY_PAUSE};
 
 /// The most answers that one query names, so that a long list is not sent again with every page.
 const NAMED_ANSWERS: usize = 1024;
+/// With replicas 150 ms away, so many pages list ten thousand owed moves a second. Deadlines count on a thousand.
+const OWED_PAGES_AT_ONCE: usize = 8;
 /// How often a reader that is not admitted asks again.
 pub(crate) const ADMISSION_POLL: Duration = Duration::from_secs(1);
 /// For how much log time a signed read is good.
@@ -412,28 +416,39 @@ impl Client {
     async fn shown_transcripts(&self, mut answers: Vec<AnswerNo>) -> Shown {
         let mut shown = Shown::default();
         while !answers.is_empty() {
-            let named = answers.len().min(NAMED_ANSWERS);
-            match self.query_transcripts(&[], &answers[..named]).await.1 {
-                Reply::Transcripts(Page { items, next }) => {
-                    shown.found.extend(items);
-                    answers.drain(..next.map_or(named, |covered| named.min(covered as usize)));
-                }
-                Reply::Missing(missing) => {
-                    let missing = BTreeSet::from_iter(missing);
-                    answers.retain(|answer| !missing.contains(answer));
-                    shown.is_any_missing = true;
-                }
-                Reply::Refused(refusal) => {
-                    self.warn_once(shown.refusal.get_or_insert(refusal));
-                    answers.drain(..named);
-                }
-                other => {
-                    log_stray(&other);
-                    sleep(RETRY_PAUSE).await;
-                }
-            }
+            self.show_page(&mut answers, &mut shown).await;
         }
         shown
+    }
+
+    /// The transcripts that one query brings of `answers`. Those that it has not come to are left there.
+    pub async fn page_of_transcripts(&self, answers: &mut Vec<AnswerNo>) -> Vec<Transcript> {
+        let mut shown = Shown::default();
+        self.show_page(answers, &mut shown).await;
+        shown.found
+    }
+
+    async fn show_page(&self, answers: &mut Vec<AnswerNo>, shown: &mut Shown) {
+        let named = answers.len().min(NAMED_ANSWERS);
+        match self.query_transcripts(&[], &answers[..named]).await.1 {
+            Reply::Transcripts(Page { items, next }) => {
+                shown.found.extend(items);
+                answers.drain(..next.map_or(named, |covered| named.min(covered as usize)));
+            }
+            Reply::Missing(missing) => {
+                let missing = BTreeSet::from_iter(missing);
+                answers.retain(|answer| !missing.contains(answer));
+                shown.is_any_missing = true;
+            }
+            Reply::Refused(refusal) => {
+                self.warn_once(shown.refusal.get_or_insert(refusal));
+                answers.drain(..named);
+            }
+            other => {
+                log_stray(&other);
+                sleep(RETRY_PAUSE).await;
+            }
+        }
     }
 
     /// One page of the notes of claims, `from` one on.
@@ -446,22 +461,73 @@ impl Client {
         ask!(self, Query::Overturned(from) => Overturned)
     }
 
-    /// Every contest whose server has been late, and is still in play.
-    pub async fn late_servers(&self) -> Vec<LateServer> {
-        let page = |scope| async move {
-            let Scope::From(first) = scope else { unreachable!("no answers are named") };
-            ask!(self, Query::LateServers(first) => LateServers)
-        };
-        all_pages(Scope::From(AnswerNo(0)), page).await
+    /// One page of the contests whose server has been late, and is still in play, `from` one answer on.
+    pub async fn late_servers(&self, from: AnswerNo) -> Page<LateServer> {
+        ask!(self, Query::LateServers(from) => LateServers)
     }
 
-    /// Where all of a party's open games in `scope` stand.
+    /// Where all of a party's open games in `scope` stand. That takes a round trip for each page, so whoever has
+    /// a deadline must ask for [`owed_moves`](Self::owed_moves).
     pub async fn pending_moves(&self, party: PartyKey, scope: Scope) -> Vec<PendingMove> {
-        all_pages(scope, |scope| self.pending_move_page(party, scope)).await
+        let mut all = vec![];
+        self.list_pending_moves(party, scope, |_, page| all.extend(page)).await;
+        all
     }
 
-    async fn pending_move_page(&self, party: PartyKey, scope: Scope) -> Page<PendingMove> {
-        ask!(self, Query::PendingMoves { party, scope: scope.clone() } => PendingMoves)
+    /// Gives the same to `take` a page at a time, with the named answers that the page covers.
+    pub async fn list_pending_moves(
+        &self,
+        party: PartyKey,
+        scope: Scope,
+        mut take: impl FnMut(&[AnswerNo], Vec<PendingMove>),
+    ) {
+        let page = async |scope: Scope| ask!(self, Query::PendingMoves { party, scope: scope.clone() } => PendingMoves);
+        match scope {
+            Scope::From(first) => {
+                let mut from = Some(first);
+                while let Some(first) = from {
+                    let Page { items, next } = page(Scope::From(first)).await;
+                    take(&[], items);
+                    from = next.map(AnswerNo);
+                }
+            }
+            Scope::Only(answers) => {
+                let mut rest = &answers[..];
+                while !rest.is_empty() {
+                    let named = rest.len().min(NAMED_ANSWERS);
+                    let Page { items, next } = page(Scope::Only(rest[..named].to_vec())).await;
+                    let covered;
+                    (covered, rest) =
+                        rest.split_at(next.map_or(named, |it| named.min(it as usize)));
+                    take(covered, items);
+                }
+            }
+        }
+    }
+
+    /// Gives `take` the moves and audits that `party` owes on the account of `debtor`, a page at a time. The
+    /// earliest pages are asked for first, and they come faster than the judge is bound to take moves in.
+    pub async fn owed_moves(
+        &self,
+        party: PartyKey,
+        debtor: PartyKey,
+        mut take: impl FnMut(Vec<PendingMove>),
+    ) {
+        let page = |(from, before)| async move {
+            ask!(self, Query::OwedMoves { party, debtor, from, before } => OwedMoves)
+        };
+        let mut parts = BTreeSet::from([(SequenceNo(0), SequenceNo(u64::MAX))]);
+        let mut under_way = FuturesUnordered::new();
+        loop {
+            while under_way.len() < OWED_PAGES_AT_ONCE
+                && let Some(part) = parts.pop_first()
+            {
+                under_way.push(page(part));
+            }
+            let Some(OwedMoves { items, bounds }) = under_way.next().await else { return };
+            parts.extend(bounds.windows(2).map(|pair| (pair[0], pair[1])));
+            take(items);
+        }
     }
 }
 
@@ -472,31 +538,4 @@ struct Shown {
     /// Why it has withheld a whole page, if it has.
     refusal: Option<Refusal>,
     is_any_missing: bool,
-}
-
-async fn all_pages<T, F: Future<Output = Page<T>>>(
-    scope: Scope,
-    page: impl Fn(Scope) -> F,
-) -> Vec<T> {
-    let mut all = vec![];
-    match scope {
-        Scope::From(first) => {
-            let mut from = Some(first);
-            while let Some(first) = from {
-                let Page { items, next } = page(Scope::From(first)).await;
-                all.extend(items);
-                from = next.map(AnswerNo);
-            }
-        }
-        Scope::Only(answers) => {
-            let mut rest = &answers[..];
-            while !rest.is_empty() {
-                let named = rest.len().min(NAMED_ANSWERS);
-                let Page { items, next } = page(Scope::Only(rest[..named].to_vec())).await;
-                all.extend(items);
-                rest = &rest[next.map_or(named, |covered| named.min(covered as usize))..];
-            }
-        }
-    }
-    all
 }

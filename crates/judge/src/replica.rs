@@ -174,7 +174,7 @@ impl Replica {
             raft.clone(),
             peers.clone(),
             rejoin.clone(),
-            payloads.clone(),
+            (payloads.clone(), clock.path_probe.lag.clone()),
             leadership.clone(),
         );
         halt.spawn(reading);

@@ -292,6 +292,7 @@ impl Judge for FarJudge {
                 self.asked_for_pending_moves_at.lock().unwrap().get_or_insert_with(Instant::now);
                 Reply::PendingMoves(Page { items: vec![], next: None })
             }
+            Query::OwedMoves { .. } => Reply::OwedMoves(<_>::default()),
             Query::Access(_) => Reply::Access(Access {
                 is_public: false,
                 admission: Admission { version: 1, is_admitted: true },

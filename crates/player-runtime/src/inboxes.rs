@@ -7,7 +7,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tollgate_client::{Feed, News};
 use tollgate_player::{GameTracker, PartyNo};
 use tollgate_protocol::{
-    AnswerNo, Event, LateServer, LogTime, Outcome, PendingMove, Scope, Status, Transaction,
+    AnswerNo, Event, LateServer, LogTime, Outcome, PendingMove, Status, Transaction,
 };
 
 use crate::solver::Solved;
@@ -24,9 +24,19 @@ pub(crate) enum Message {
     Fetched,
     OtherModel(AnswerNo),
     Outcomes(PartyNo, Vec<(Transaction, Outcome)>),
-    PendingMoves(PartyNo, Scope, Vec<PendingMove>),
+    /// A page of the moves that a party owes.
+    OwedMoves(PartyNo, Vec<PendingMove>),
+    /// A page of the list of all a party's games.
+    Games(PartyNo, Vec<PendingMove>),
+    EndOfGames(PartyNo),
+    /// Where a party's games on these answers stand.
+    Reread(PartyNo, Vec<AnswerNo>, Vec<PendingMove>),
     Status(AnswerNo, Status),
-    LateServers(u64, Vec<LateServer>),
+    LateServers {
+        gaps: u64,
+        listed: Vec<LateServer>,
+        is_last: bool,
+    },
 }
 
 /// It needs no bound: all but calls and news are replies to what its shard has asked for.
@@ -68,24 +78,21 @@ impl Inboxes {
         replies
     }
 
-    /// Gives each shard its part of all that a party owes.
-    pub fn send_pending_moves(
+    /// Gives each shard its part of a page of `moves`, even if that is empty.
+    pub fn send_moves(
         &self,
-        party: PartyNo,
-        scope: &Scope,
-        pending_moves: Vec<PendingMove>,
+        moves: Vec<PendingMove>,
+        message: impl Fn(Vec<PendingMove>) -> Message,
     ) {
-        for (inbox, pending_moves) in
-            iter::zip(&self.0, self.sort(pending_moves, |pending_move| pending_move.answer))
-        {
-            _ = inbox.send(Message::PendingMoves(party, scope.clone(), pending_moves));
+        for (inbox, moves) in iter::zip(&self.0, self.sort(moves, |it| it.answer)) {
+            _ = inbox.send(message(moves));
         }
     }
 
-    /// Gives each shard its part of all the late servers' answers.
-    pub fn send_late_servers(&self, gaps: u64, listed: Vec<LateServer>) {
+    /// Gives each shard its part of a page of the late servers' answers.
+    pub fn send_late_servers(&self, gaps: u64, listed: Vec<LateServer>, is_last: bool) {
         for (inbox, listed) in iter::zip(&self.0, self.sort(listed, |late| late.answer)) {
-            _ = inbox.send(Message::LateServers(gaps, listed));
+            _ = inbox.send(Message::LateServers { gaps, listed, is_last });
         }
     }
 

@@ -12,6 +12,7 @@ mod cache;
 mod fitness;
 mod inboxes;
 mod inheritance;
+mod listing;
 mod move_time;
 mod naming;
 mod scheduler;
@@ -205,11 +206,16 @@ impl<D> PlayerRuntime<D> {
         let shared = Arc::new(Shared {
             client: client.clone(),
             keys: keys.iter().copied().collect(),
+            stands_by_for: match &role {
+                Role::Standby(servers) => Some(servers.iter().copied().collect()),
+                Role::Servers | Role::Watchers { .. } => None,
+            },
             parties,
             solver: Solver::new(&setup, &client.genesis().settings, Box::new(deliver)),
             setup,
             inboxes,
             query_permits: Semaphore::new(MAX_QUERIES),
+            urgent_permits: Semaphore::new(MAX_QUERIES),
             open_answers: AtomicUsize::new(0),
             is_feed_urgent,
             put_off: Mutex::default(),
@@ -253,6 +259,12 @@ impl<D> PlayerRuntime<D> {
     /// Waits until its workers have nothing to do. Other work on the same processors should.
     pub async fn idle(&self) {
         self.0.shared.solver.idle().await;
+    }
+
+    /// Whether its moves have as many fetches under way as they may. Other reads of tokens should then keep to one
+    /// query at a time, since all share the rate that the judge guarantees.
+    pub fn is_busy_fetching(&self) -> bool {
+        self.0.shared.solver.is_busy_fetching()
     }
 
     /// Its workers take up no more runs once those that they hold have so many positions together.

@@ -19,6 +19,7 @@ use tollgate_protocol::{
 
 use crate::inboxes::{Inbox, Inboxes, Message};
 use crate::inheritance::Inheritance;
+use crate::listing::Listings;
 use crate::scheduler::Scheduler;
 use crate::solver::{Solved, Solver};
 use crate::unchallenged::Unchallenged;
@@ -27,9 +28,6 @@ use crate::{Notice, Setup};
 /// What so many messages lead to is sent off before the next are read, so that the judge and the
 /// workers need not wait for the end of a burst.
 const MESSAGES_AT_ONCE: usize = 128;
-
-/// Transcripts are fetched this many at a time, so that work starts before the last has come.
-pub(crate) const TRANSCRIPTS_AT_ONCE: usize = 128;
 
 /// So few games wait only for round trips, so their feed is urgent. Many wait for the leader's time, which
 /// an urgent feed would take from them.
@@ -74,10 +72,14 @@ pub(crate) struct Shared {
     /// Who signs for each of the game tracker's parties.
     pub parties: Vec<Party>,
     pub keys: BTreeSet<PartyKey>,
+    /// A standby's servers, on whose accounts its moves are counted.
+    pub stands_by_for: Option<Vec<PartyKey>>,
     pub setup: Setup,
     pub solver: Arc<Solver>,
     pub inboxes: Arc<Inboxes>,
     pub query_permits: Semaphore,
+    /// For lists of owed moves, which must not wait behind other queries.
+    pub urgent_permits: Semaphore,
     pub open_answers: AtomicUsize,
     pub is_feed_urgent: watch::Sender<bool>,
     /// The challenges that wait until it is fast enough again.
@@ -93,6 +95,7 @@ pub(crate) struct Shard {
     listeners: Vec<Arc<dyn Listener>>,
     fallen: Fallen,
     queries: JoinSet<()>,
+    listings: Listings,
     /// The time that the scheduler was last told.
     planned_at: LogTime,
     /// Its part of the shared count.
@@ -111,7 +114,7 @@ impl Shard {
         };
         let listeners = (0..shared.parties.len() as u32).map(PartyNo).map(listener).collect();
         let inheritance = Inheritance::new(shared.parties.len());
-        let (queries, planned_at, open_answers) = Default::default();
+        let (queries, listings, planned_at, open_answers) = Default::default();
         let may_have_room = false;
         Self {
             shared,
@@ -120,6 +123,7 @@ impl Shard {
             listeners,
             fallen,
             queries,
+            listings,
             planned_at,
             open_answers,
             inheritance,
@@ -226,19 +230,30 @@ impl Shard {
                     self.tracker.handle_outcome(party, transaction, outcome);
                 }
             }
-            Message::PendingMoves(party, scope, pending_moves) => {
-                if matches!(scope, Scope::From(_))
-                    && pending_moves.iter().any(|it| it.deadline.is_some())
-                {
+            Message::OwedMoves(party, moves) => {
+                if !moves.is_empty() {
                     self.shared.solver.plan(Scheduler::fall_behind);
                 }
-                if matches!(scope, Scope::From(_)) {
-                    let inherited = self.inheritance.handle_owed(party, challenged(&pending_moves));
-                    inherited.into_iter().for_each(|answer| self.shared.solver.inherit(answer));
-                }
-                self.tracker.handle_pending_moves(party, &scope, pending_moves);
+                self.tracker.handle_owed_moves(party, moves);
             }
-            Message::LateServers(gaps, listed) => self.tracker.handle_late_servers(gaps, listed),
+            Message::Games(party, moves) => {
+                self.inheritance.handle_page(party, challenged(&moves));
+                self.tracker.handle_page_of_games(party, moves);
+            }
+            Message::EndOfGames(party) => {
+                let inherited = self.inheritance.handle_end(party);
+                inherited.into_iter().for_each(|answer| self.shared.solver.inherit(answer));
+                self.tracker.handle_pending_moves(party, &Scope::From(AnswerNo(0)), vec![]);
+            }
+            Message::Reread(party, answers, moves) => {
+                self.tracker.handle_pending_moves(party, &Scope::Only(answers), moves);
+            }
+            Message::LateServers { gaps, listed, is_last: false } => {
+                self.tracker.handle_page_of_late_servers(gaps, listed);
+            }
+            Message::LateServers { gaps, listed, is_last: true } => {
+                self.tracker.handle_late_servers(gaps, listed);
+            }
             Message::Status(answer, status) => {
                 self.tracker.handle_status(answer, status);
                 if status != Status::Pending {
@@ -289,8 +304,7 @@ impl Shard {
             arrivals.into_iter().for_each(|arrival| scheduler.handle_arrival(arrival));
             let plan = |request| match request {
                 Request::Respond(line, pending_move) => {
-                    let answer = pending_move.answer;
-                    to_fetch.extend(scheduler.add(line, pending_move).then_some(answer));
+                    scheduler.add(line, pending_move);
                     None
                 }
                 Request::Promote(line, answer, subject, sequence) => {
@@ -315,22 +329,19 @@ impl Shard {
                 | Request::ReportEnrolment(_) => Some(request),
             };
             let rest = requests.into_iter().filter_map(plan).collect();
-            to_fetch.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+            to_fetch.extend(std::iter::from_fn(|| scheduler.poll_query()));
             rest
         });
         self.shared.setup.workers.free(discarded);
-        for answers in to_fetch.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
+        for asked in to_fetch {
             let (client, solver) = (self.shared.client.clone(), self.shared.solver.clone());
-            let inbox = self.shared.inboxes.of_shard(self.number).clone();
-            self.ask(async move {
-                // To wait for an admission here would hold up the queries that open games need.
-                match client.try_transcripts_of(answers.clone()).await {
-                    Ok(found) => {
-                        for answer in solver.supply(answers, found) {
-                            _ = inbox.send(Message::OtherModel(answer));
-                        }
-                    }
-                    Err(_) => solver.plan(|scheduler| scheduler.fetch_later(answers)),
+            let inboxes = self.shared.inboxes.clone();
+            let inbox = inboxes.of_shard(self.number).clone();
+            self.queries.spawn(async move {
+                let mut left = asked.clone();
+                let found = client.page_of_transcripts(&mut left).await;
+                for answer in solver.supply(asked, found, left) {
+                    inboxes.send(answer, Message::OtherModel(answer));
                 }
                 _ = inbox.send(Message::Fetched);
             });
@@ -347,24 +358,15 @@ impl Shard {
             | Request::Forget(_) => {}
             // All shards want these at the same moments, so the first asks for them all.
             Request::Reread(_, Scope::From(_)) | Request::ListLateServers(_) if number > 0 => {}
-            Request::ListLateServers(gaps) => self.ask(async move {
-                shared.inboxes.send_late_servers(gaps, shared.client.late_servers().await);
-            }),
+            Request::ListLateServers(gaps) => self.listings.list_late_servers(&shared, gaps),
+            Request::Reread(party, Scope::From(_)) => self.listings.list_games(&shared, party),
             Request::Reread(party, scope) => self.ask(async move {
+                let inbox = shared.inboxes.of_shard(number);
+                let take = |answers: &[_], moves| {
+                    _ = inbox.send(Message::Reread(party, answers.to_vec(), moves));
+                };
                 let key = shared.parties[party.index()].key();
-                let pending_moves = shared.client.pending_moves(key, scope.clone()).await;
-                match scope {
-                    Scope::From(_) => {
-                        shared.inboxes.send_pending_moves(party, &scope, pending_moves)
-                    }
-                    Scope::Only(_) => {
-                        _ = shared.inboxes.of_shard(number).send(Message::PendingMoves(
-                            party,
-                            scope,
-                            pending_moves,
-                        ))
-                    }
-                }
+                shared.client.list_pending_moves(key, scope, take).await;
             }),
             Request::Close(answer, Some(status)) => {
                 self.notify(Notice::Settled(answer, status));

@@ -17,8 +17,10 @@ use tokio::time::{Instant, sleep};
 use tollgate_player::{GameTracker, PartyNo};
 use tollgate_protocol::{AnswerNo, Speed, Work};
 
-use crate::shard::TRANSCRIPTS_AT_ONCE;
 use crate::{Challenger, Defender, PlayerRuntime};
+
+/// Transcripts are fetched this many at a time, so that challenges go out before the last has come.
+const TRANSCRIPTS_AT_ONCE: usize = 128;
 
 /// The least time between trials, while it is too slow and while it is not.
 const RECOVERY_REST: Duration = Duration::from_secs(1);

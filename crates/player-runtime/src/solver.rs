@@ -122,12 +122,13 @@ impl Solver {
         self.plan(|scheduler| scheduler.open(transcript));
     }
 
-    /// Takes what the judge has shown of the transcripts of `asked`. It may only be withholding the rest.
-    /// Gives the answers that are of another model.
+    /// Takes what one query has shown of the transcripts of `asked`. It has not come to those that are `left`,
+    /// and the judge may only be withholding the rest. Gives the answers that are of another model.
     pub fn supply(
         self: &Arc<Self>,
         mut asked: Vec<AnswerNo>,
         mut found: Vec<Transcript>,
+        left: Vec<AnswerNo>,
     ) -> Vec<AnswerNo> {
         let mut abandoned = Vec::new();
         asked.retain(|&answer| found.iter().all(|found| found.answer != answer));
@@ -142,6 +143,7 @@ impl Solver {
         }
         self.plan(|scheduler| {
             found.into_iter().for_each(|transcript| scheduler.supply(Arc::new(transcript)));
+            scheduler.end_query(left);
             scheduler.fetch_later(asked);
         });
         abandoned
@@ -214,6 +216,10 @@ impl Solver {
 
     pub async fn idle(&self) {
         _ = self.busy.subscribe().wait_for(|busy| !busy).await;
+    }
+
+    pub fn is_busy_fetching(&self) -> bool {
+        self.lock().scheduler.is_busy_fetching()
     }
 
     pub fn stats(&self) -> Stats {

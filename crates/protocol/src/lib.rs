@@ -97,7 +97,7 @@ pub use payload::{MAX_PAYLOAD_BYTES, Origin, Payload, PayloadContext, PayloadFac
 pub use payment::{Expiry, Payment, Reference};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
-    LateServer, Obligation, Overview, Page, PendingMove, Processes, PurchaseView, Query,
+    LateServer, Obligation, Overview, OwedMoves, Page, PendingMove, Processes, PurchaseView, Query,
     RecentSales, Record, Reply, Scope, Turn,
 };
 pub use redemption::{Redeemed, Redemption, Window};

@@ -96,6 +96,17 @@ pub enum Query {
         /// On which answers.
         scope: Scope,
     },
+    /// The moves and audits whose clocks run for a party, in the order of their sequence numbers.
+    OwedMoves {
+        /// The party.
+        party: PartyKey,
+        /// On whose account they are counted: the party's own, or that of a server for which it stands by.
+        debtor: PartyKey,
+        /// The least sequence number.
+        from: SequenceNo,
+        /// The first that is too late.
+        before: SequenceNo,
+    },
 }
 
 /// The reply to the [`Query`] of the same name.
@@ -120,6 +131,7 @@ pub enum Reply {
     Overturned(Page<AnswerNo>),
     LateServers(Page<LateServer>),
     PendingMoves(Page<PendingMove>),
+    OwedMoves(OwedMoves),
     /// The asker may not have these transcripts.
     Refused(Refusal),
     /// The replica cannot get the tokens of these answers just now, and they may yet need a check. The other
@@ -160,7 +172,8 @@ impl Query {
             | Self::ClaimNotes(_)
             | Self::Overturned(_)
             | Self::LateServers(_)
-            | Self::PendingMoves { .. } => Self::PAGE_WEIGHT,
+            | Self::PendingMoves { .. }
+            | Self::OwedMoves { .. } => Self::PAGE_WEIGHT,
         }
     }
 }
@@ -199,6 +212,16 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// Where to go on; none at the end of the list.
     pub next: Option<u64>,
+}
+
+/// The first page of the moves that are owed in a range of sequence numbers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OwedMoves {
+    /// May be empty even though more follow.
+    pub items: Vec<PendingMove>,
+    /// Cuts the rest of the range into parts, each from one bound to before the next, which can be asked for side
+    /// by side. All but the last fit a page. It is empty if nothing is left.
+    pub bounds: Vec<SequenceNo>,
 }
 
 /// The judge's state at a glance.

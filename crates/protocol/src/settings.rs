@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, ClusterId, Economics, PartyKey, Refusal, Signable, Signed, Speed, Work};
+use crate::{
+    Batch, ClusterId, Economics, Lengths, PartyKey, Refusal, Signable, Signed, Speed, Work,
+};
 
 /// How many replicas a cluster has. Any two can be lost.
 pub const REPLICAS: usize = 5;
@@ -146,6 +148,22 @@ impl GameParams {
         let moves = (Batch::ROOM / Batch::room_for(bytes).min(Batch::ROOM)) as u64;
         let cost = Batch::SIGNATURE_COST + moves * Batch::cost_for(bytes);
         Work(self.service_time(cost).0.div_ceil(moves))
+    }
+
+    /// The log time in which a bonded party is sure to be read an answer's tokens, however slow the judge's disks
+    /// are. With the usual tick, that is a thousand answers or two megabytes a second.
+    pub fn read_time(&self, lengths: Lengths) -> Work {
+        const ANSWERS_A_TICK: u64 = 40;
+        const US_A_TOKEN: u64 = 2;
+        let tokens: u64 =
+            [lengths.prompt, lengths.steering, lengths.output].map(u64::from).iter().sum();
+        Work((self.max_tick_ms.saturating_mul(1000) / ANSWERS_A_TICK).max(tokens * US_A_TOKEN))
+    }
+
+    /// The log time that a deadline allows for fetching an answer's tokens. It counts on half of the
+    /// [guaranteed rate](Self::read_time), since a party also lists its moves and checks other answers.
+    pub fn fetch_time(&self, lengths: Lengths) -> Work {
+        Work(self.read_time(lengths).0.saturating_mul(2))
     }
 }
 

@@ -14,6 +14,7 @@ use crate::answers::reports::Frontiers;
 use crate::audit::open_audits::OpenAudits;
 use crate::audit::rosters::Rosters;
 use crate::audit::stage::Undrawn;
+use crate::clock::demands::Demands;
 use crate::event_buffer::EventBuffer;
 use crate::prices::terms::TermsHistory;
 use crate::rows::Resident;
@@ -35,6 +36,7 @@ pub(crate) struct State {
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
     pub rosters: Rosters,
     pub open_audits: OpenAudits,
+    pub demands: Demands,
     pub events: EventBuffer,
     /// See [`Rules::without_backups`](crate::Rules::without_backups).
     pub takes_no_backups: bool,

@@ -52,7 +52,12 @@ fn the_last_of_8000_verdicts_is_bounded_in_hours_at_the_least_speed() {
         "{quote}"
     );
     // A standby costs a cheater nothing, so this is the bound on what any cheater can do alone.
-    assert!(hours("through_standby_verdict_s") - 2.0 * for_crashes < 25.01, "{quote}");
+    // In each of its eight moves, fetching an answer's tokens takes 1.74 ms longer than delivering the move.
+    let for_fetches = 8.0 * 8000.0 * 0.00174 / 3600.0;
+    assert!(
+        hours("through_standby_verdict_s") - 2.0 * for_crashes - for_fetches < 25.01,
+        "{quote}"
+    );
     let gain = hours("through_standby_verdict_s") - hours("stalling_verdict_s");
     // A second defender starts from the top: the same game again, with 2 hours of allowance for 4.
     assert!((gain - (hours("stalling_verdict_s") - 2.0)).abs() < 0.01, "{quote}");

@@ -171,7 +171,10 @@ impl Checker {
                     self.prefetch.choose(note);
                 }
             }
-            while let Some(fetch) = self.prefetch.poll_fetch(Instant::now()) {
+            // Moves and audits count on half of the reads that the judge guarantees this key.
+            while (fetches.is_empty() || !self.player_runtime.is_busy_fetching())
+                && let Some(fetch) = self.prefetch.poll_fetch(Instant::now())
+            {
                 fetches.spawn(self.fetch(fetch));
             }
             if reads.is_empty()

@@ -28,7 +28,7 @@ use super::request::{Request, is_stale};
 use super::stages::{Admission, Outgoing};
 use super::turns::Verdict;
 use crate::ReplicaId;
-use crate::clock_driver::WaitingBatch;
+use crate::clock_driver::Wait;
 use crate::consensus::peer::{Peers, refuse};
 use crate::consensus::raft::Leadership;
 use crate::host::Link;
@@ -151,7 +151,7 @@ impl Admission {
                 continue;
             }
             // The leader takes a hold of its own.
-            request.wait.take().iter().for_each(WaitingBatch::note_progress);
+            request.wait.take().iter().for_each(Wait::note_progress);
             let (hold, transactions) = (request.hold.take(), batch.transactions);
             match way {
                 Way::Own(fates, _) => {

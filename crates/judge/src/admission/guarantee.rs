@@ -8,13 +8,16 @@
 //!
 //! Only a buyer can prove that a server has equivocated, and it needs no stake for that. So the clock
 //! waits for such proofs too, at a [smaller rate](BUYERS_PER_PARTY).
+//!
+//! A move needs the answer's tokens, and after a restart the list of what is owed. Deadlines assume a
+//! [rate](GameParams::read_time) of those reads too, and each replica keeps its own account of them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{GameParams, LogTime};
+use tollgate_protocol::{GameParams, LogTime, Query};
 
 use super::queue::Flow;
 
@@ -57,6 +60,17 @@ pub fn paid_ms(settings: &GameParams, flow: Flow, cost: u64) -> Option<u64> {
         // A full batch of picks must not keep its owner's next move waiting for long.
         _ => service_ms.min(settings.response_window_ms / 4),
     })
+}
+
+/// The least log time that a bonded party's `query` pays for, however few tokens it reads. None if the clock
+/// does not wait for it.
+pub fn query_paid_ms(settings: &GameParams, query: &Query) -> Option<u64> {
+    match query {
+        // A page of either list holds what deadlines allow twenty ticks for, at the least.
+        Query::OwedMoves { .. } | Query::LateServers(_) => Some(4 * settings.max_tick_ms),
+        Query::Transcripts(_) => Some(settings.max_tick_ms),
+        _ => None,
+    }
 }
 
 impl Guarantees {

@@ -44,6 +44,7 @@ mod session;
 mod stages;
 mod turns;
 
+pub(crate) use self::guarantee::query_paid_ms;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::pipeline::MOST_FORWARDED_WEIGHT;
 pub(crate) use self::session::Session;

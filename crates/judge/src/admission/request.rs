@@ -15,7 +15,7 @@ use super::guarantee::Hold;
 use super::queue::Flow;
 use super::quota::{Charge, Quotas, Sizes};
 use crate::Position;
-use crate::clock_driver::WaitingBatch;
+use crate::clock_driver::Wait;
 
 type Cell = Mutex<Option<Box<dyn Send>>>;
 
@@ -124,7 +124,7 @@ pub struct Request {
     /// How log time waits for it at the leader.
     pub hold: Option<Hold>,
     /// How it does at a follower.
-    pub wait: Option<WaitingBatch>,
+    pub wait: Option<Wait>,
 }
 
 impl Request {

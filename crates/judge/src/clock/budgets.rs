@@ -132,9 +132,9 @@ impl OutageBudget {
     }
 }
 
-/// How long the clock may still pause for followers that are behind.
+/// How long the clock may still pause for replicas that are behind.
 ///
-/// Any two followers may be faulty, and must not stop the other three. So the
+/// Any two replicas may be faulty, and must not stop the other three. So the
 /// clock waits for one or two only while they keep serving, and they can slow it only to a tenth of
 /// its pace. It waits for three without limit.
 pub struct LagBudget {

@@ -23,7 +23,7 @@ pub struct Probe {
     /// Which run of the follower's process sent it. None unless its report was fresh.
     pub boot: Option<Boot>,
     pub presence: PresenceReport,
-    /// Whether the follower serves parties' moves more slowly than is guaranteed.
+    /// Whether the follower serves parties' moves or reads more slowly than is guaranteed.
     pub is_behind: bool,
     /// Whether it has lately served none.
     pub is_stuck: bool,
@@ -33,7 +33,7 @@ pub struct Probe {
     pub is_port_open: bool,
 }
 
-/// How many followers are behind.
+/// How many replicas are behind.
 #[derive(Clone, Copy)]
 pub struct Laggards {
     pub all: usize,

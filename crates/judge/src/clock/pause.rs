@@ -14,7 +14,7 @@ pub enum Pause {
     PartiesAbsent,
     /// Buyers' requests sit unread at the leader's port.
     BuyersUnread,
-    /// Followers are behind with the moves that parties have sent them.
+    /// Followers are behind with the moves that parties have sent them, or any replicas with parties' reads.
     FollowerLag,
     /// Earlier entries have yet to commit.
     SlowCommits,

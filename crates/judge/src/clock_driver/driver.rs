@@ -196,7 +196,7 @@ impl ClockDriver {
             ),
             Reading {
                 name: "backlog_holds",
-                help: "Times that this replica, as leader, has held log time because followers were behind with parties' batches",
+                help: "Times that this replica, as leader, has held log time because replicas were behind with parties' batches or reads",
                 is_total: true,
                 value: governor.lag_pauses(),
             },

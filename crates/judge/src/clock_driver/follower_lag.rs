@@ -1,11 +1,13 @@
-//! Whether a follower serves its parties' moves at the guaranteed rate.
+//! Whether a replica serves its parties at the guaranteed rates.
 //!
-//! A party that cannot reach the leader has no other way in. So a follower keeps a debt for each
-//! party: the log time for which its batches have waited there, less what their service has paid for.
-//! While some debt is too large, or its port is slow to read, the follower is **behind**. Debts outlast
-//! idle moments, or a follower that always answered just in time could serve a fraction of the rate.
+//! A party that cannot reach the leader has only a follower to take its moves, and no party can make a move
+//! before some replica has read it the answer's tokens. So a replica keeps debts for each party: the log time
+//! for which its batches, or its reads, have waited there, less what their service has paid for.
+//! While some debt is too large, or its port is slow to read, the replica is **behind**. Debts outlast
+//! idle moments, or a replica that always answered just in time could serve a fraction of the rate.
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +16,22 @@ use tokio::time::Instant;
 use tollgate_protocol::{LogTime, PartyKey, TrafficClass};
 
 use crate::clock::PortId;
+use crate::clock::followers::Laggards;
 use crate::state::Machine;
 
-/// A follower that has served no guaranteed batch for this long is stuck, and not just busy.
+/// A replica that has got nowhere with what it owes for this long is stuck, and not just busy.
 const STUCK: Duration = Duration::from_secs(1);
 
-/// One traffic class of a bonded party. With no class, a buyer's proofs of equivocation.
-type Flow = (PartyKey, Option<TrafficClass>);
+/// What a key is guaranteed. Each has a debt of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Service {
+    /// One traffic class of a bonded party. With no class, a buyer's proofs of equivocation.
+    Batches(Option<TrafficClass>),
+    /// A bonded party's reads of tokens, and of the moves that it owes.
+    Reads,
+}
+
+type Flow = (PartyKey, Service);
 
 /// Whom a port reads from. Each kind waits in a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +42,7 @@ pub enum Reader {
     Buyer,
 }
 
-/// A handle on a follower's debts. Clones are the same debts.
+/// A handle on a replica's debts. Clones are the same debts.
 #[derive(Clone)]
 pub(crate) struct FollowerLag {
     machine: Arc<Machine>,
@@ -40,7 +51,8 @@ pub(crate) struct FollowerLag {
 
 struct State {
     debts: BTreeMap<Flow, Debt>,
-    served_at: Instant,
+    /// When any batch, and any read, last got on. A replica may be stuck with either while it serves the other.
+    served_at: [Instant; 2],
     /// When each queue of a port last said that it is behind, if it is.
     slow_reads: BTreeMap<(PortId, Reader), Option<Instant>>,
 }
@@ -52,27 +64,34 @@ struct Debt {
     counted: LogTime,
 }
 
-/// One batch at a follower. Dropping it pays its flow's debt, even if the batch was only withdrawn.
-pub(crate) struct WaitingBatch {
+/// One batch at a follower, or one read. Dropping it pays its flow's debt, even if it was only withdrawn.
+pub(crate) struct Wait {
     lag: FollowerLag,
     flow: Flow,
     paid_ms: i64,
 }
 
+impl Service {
+    fn kind(self) -> usize {
+        usize::from(self == Self::Reads)
+    }
+}
+
 impl FollowerLag {
     pub fn new(machine: Arc<Machine>) -> Self {
-        let state = State { debts: [].into(), served_at: Instant::now(), slow_reads: [].into() };
+        let state =
+            State { debts: [].into(), served_at: [Instant::now(); 2], slow_reads: [].into() };
         Self { machine, state: Arc::new(state.into()) }
     }
 
-    /// A batch has been read, whose service will pay for `paid_ms` of log time.
-    pub fn wait(&self, flow: Flow, paid_ms: u64) -> WaitingBatch {
+    /// A batch or a query has come, whose service will pay for `paid_ms` of log time.
+    pub fn wait(&self, flow: Flow, paid_ms: u64) -> Wait {
         let now = self.machine.now();
         let debts = &mut self.state.lock().debts;
         let debt = debts.entry(flow).or_insert(Debt { waiting: 0, owed_ms: 0, counted: now });
         debt.count(now);
         debt.waiting += 1;
-        WaitingBatch { lag: self.clone(), flow, paid_ms: paid_ms as i64 }
+        Wait { lag: self.clone(), flow, paid_ms: paid_ms as i64 }
     }
 
     pub(super) fn note_reads(&self, port: PortId, reader: Reader, is_behind: bool) {
@@ -80,11 +99,24 @@ impl FollowerLag {
     }
 
     pub(super) fn is_behind(&self) -> bool {
-        self.owes_batches() || self.is_slow_to_read()
+        self.arrears().contains(&true) || self.is_slow_to_read()
     }
 
+    /// Whether it gets on with none of the things that it is behind with.
     pub(super) fn is_stuck(&self) -> bool {
-        !self.is_slow_to_read() && self.state.lock().served_at.elapsed() > STUCK
+        !self.is_slow_to_read() && !self.is_working_off(self.arrears())
+    }
+
+    /// What the leader adds to the followers that are behind. Its port and its batches hold log time by themselves.
+    pub(super) fn as_leader(&self) -> Laggards {
+        let mut arrears = self.arrears();
+        arrears[Service::Batches(None).kind()] = false;
+        Laggards { all: arrears.contains(&true).into(), busy: self.is_working_off(arrears).into() }
+    }
+
+    fn is_working_off(&self, arrears: [bool; 2]) -> bool {
+        let served_at = self.state.lock().served_at;
+        iter::zip(arrears, served_at).any(|(is_owed, at)| is_owed && at.elapsed() <= STUCK)
     }
 
     /// A port that has stopped reporting is stuck, and no move is known to wait there.
@@ -92,15 +124,18 @@ impl FollowerLag {
         self.state.lock().slow_reads.values().flatten().any(|at| at.elapsed() <= STUCK)
     }
 
-    fn owes_batches(&self) -> bool {
+    /// Whether it owes any party too much of each kind of service.
+    fn arrears(&self) -> [bool; 2] {
         let params = &self.machine.genesis.settings;
         let now = self.machine.now();
         let debts = &mut self.state.lock().debts;
         debts.retain(|_, it| it.waiting > 0 || now.since(it.counted) < params.response_window_ms);
-        debts.values_mut().filter(|debt| debt.waiting > 0).any(|debt| {
+        let mut arrears = [false; 2];
+        for ((_, service), debt) in debts.iter_mut().filter(|(_, debt)| debt.waiting > 0) {
             debt.count(now);
-            debt.owed_ms > params.tolerated_lag_ms() as i64
-        })
+            arrears[service.kind()] |= debt.owed_ms > params.tolerated_lag_ms() as i64;
+        }
+        arrears
     }
 }
 
@@ -113,19 +148,24 @@ impl Debt {
     }
 }
 
-impl WaitingBatch {
-    /// The batch has passed a stage, which shows that this follower is not stuck.
+impl Wait {
+    /// It has passed a stage, which shows that this replica is not stuck.
     pub fn note_progress(&self) {
-        self.lag.state.lock().served_at = Instant::now();
+        self.lag.state.lock().served_at[self.flow.1.kind()] = Instant::now();
+    }
+
+    /// Its service has turned out to be worth `paid_ms`, if that is more than was known.
+    pub fn raise_to(&mut self, paid_ms: u64) {
+        self.paid_ms = self.paid_ms.max(paid_ms as i64);
     }
 }
 
-impl Drop for WaitingBatch {
+impl Drop for Wait {
     fn drop(&mut self) {
         let FollowerLag { machine, state } = &self.lag;
         let now = machine.now();
         let debts = &mut state.lock().debts;
-        let debt = debts.get_mut(&self.flow).expect("a debt is kept while a batch waits");
+        let debt = debts.get_mut(&self.flow).expect("a debt is kept while anything waits");
         debt.count(now);
         debt.waiting -= 1;
         // An overload that is over must not pause the clock for long, nor service be saved up for one.

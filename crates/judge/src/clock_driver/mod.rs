@@ -7,7 +7,7 @@
 //! | `path_probe` | the followers' large calls to the leader, which carry their reports |
 //! | `presence` | this replica's view of its parties, shared among the tasks that need it |
 //! | `padder` | large packets for each party to echo |
-//! | `follower_lag` | how far a follower is behind with its parties' moves |
+//! | `follower_lag` | how far a replica is behind with its parties' moves and reads |
 //! | `port` | probes of the parties' port |
 //! | `port_trial` | whether a follower's port is fit to take over from a leader whose own holds the clock |
 
@@ -21,7 +21,7 @@ mod presence;
 
 pub(crate) use self::driver::ClockDriver;
 pub use self::follower_lag::Reader;
-pub(crate) use self::follower_lag::WaitingBatch;
+pub(crate) use self::follower_lag::{FollowerLag, Service, Wait};
 pub use self::padder::Padder;
 pub use self::port::PortProbes;
 pub(crate) use self::port::watch_port;

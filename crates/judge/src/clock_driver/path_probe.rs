@@ -121,8 +121,11 @@ impl PathProbe {
         self.followers.lock().quorum_probed_at()
     }
 
+    /// A leader that is slow to read tokens counts as one more. Like any one replica's, its disk must not stop the clock.
     pub fn laggards(&self) -> Laggards {
-        self.followers.lock().laggards(Instant::now().into_std())
+        let followers = self.followers.lock().laggards(Instant::now().into_std());
+        let own = self.lag.as_leader();
+        Laggards { all: followers.all + own.all, busy: followers.busy + own.busy }
     }
 
     /// The followers that could serve parties as leader.

@@ -1,17 +1,22 @@
 //! Linearizable reads, on any replica.
 //!
 //! A read waits until this replica has applied all that the leader had committed when the read
-//! began.
+//! began. Log time in turn waits for the reads that a bonded party's moves need.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tollgate_protocol::{
-    Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Refusal, Reply, Scope,
+    Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Refusal, Reply, Scope, Transcript,
+    Work,
 };
 use tollgate_wire::Unavailable;
 
+use crate::admission::query_paid_ms;
+use crate::clock_driver::{FollowerLag, Service, Wait};
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::{Leadership, Raft};
 use crate::consensus::read_index::Rounds;
@@ -32,7 +37,10 @@ const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
 /// The same for holders of accounts, who are not bonded.
 const RUNNING_FOR_HOLDERS: u32 = 2 * Query::PAGE_WEIGHT;
 /// This leaves threads for the peers that wait for payloads.
-const PAGES_READ_AT_ONCE: u32 = 2;
+const READS_AT_ONCE: u32 = 4;
+/// A page is read in parts of so many answers, side by side. Owners take turns by these parts, and each shows the
+/// clock that a slow disk still works.
+const ANSWERS_A_READ: usize = 8;
 
 /// Which queue a query waits in. The ports bound the length of each.
 #[derive(Clone, Copy)]
@@ -65,6 +73,7 @@ pub(crate) struct Reads {
     payloads: Arc<Payloads>,
     /// The queue in which pages of transcripts wait for the disk.
     readers: ReadQueue,
+    lag: FollowerLag,
 }
 
 impl Reads {
@@ -75,7 +84,7 @@ impl Reads {
         raft: Raft,
         peers: Peers,
         rejoin: Arc<Rejoin>,
-        payloads: Arc<Payloads>,
+        (payloads, lag): (Arc<Payloads>, FollowerLag),
         leadership: watch::Receiver<Leadership>,
     ) -> (Self, impl Future<Output = ()>) {
         let (asking, asked) = mpsc::unbounded_channel();
@@ -86,7 +95,7 @@ impl Reads {
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         let holders = ReadQueue::new(RUNNING_FOR_HOLDERS);
         let machine = payloads.machine().clone();
-        let readers = ReadQueue::new(PAGES_READ_AT_ONCE);
+        let readers = ReadQueue::new(READS_AT_ONCE);
         (
             Self {
                 id,
@@ -99,6 +108,7 @@ impl Reads {
                 strangers,
                 payloads,
                 readers,
+                lag,
             },
             task,
         )
@@ -156,6 +166,10 @@ impl Reads {
             self.machine.query(query, reader, move || turn.begin()).await
         };
         let is_for_receipt = matches!(query, Query::Answer { games_from: Query::NO_GAMES, .. });
+        let wait = match (asker, query_paid_ms(&self.machine.genesis.settings, &query)) {
+            (Asker::Party(Some(key)), Some(ms)) => Some(self.lag.wait((key, Service::Reads), ms)),
+            _ => None,
+        };
         let reply = match asker {
             Asker::Party(owner) => in_turn(&self.parties, owner, query).await,
             Asker::Holder(key) => in_turn(&self.holders, Some(key), query).await,
@@ -165,9 +179,12 @@ impl Reads {
             }
         };
         let mut reply = match reply.map_err(|_| self.unavailable("has stopped"))? {
-            RulesReply::Whole(reply) => reply,
+            RulesReply::Whole(reply) => {
+                wait.inspect(Wait::note_progress);
+                reply
+            }
             RulesReply::Headers(page) => {
-                return self.add_payloads(page, asker.key(), names_answers).await;
+                return self.add_payloads(page, (asker.key(), wait), names_answers).await;
             }
         };
         if is_for_receipt && let Reply::Answer(Some(view)) = &mut reply {
@@ -182,17 +199,46 @@ impl Reads {
     async fn add_payloads(
         &self,
         page: Page<KeptClaim>,
-        owner: Owner,
+        (owner, wait): (Owner, Option<Wait>),
         names_answers: bool,
     ) -> Result<Reply, Unavailable> {
-        let mut turn = self.readers.take(owner, 1).await;
-        match self.payloads.transcripts(page.items, move || turn.begin()).await {
+        let search =
+            async { self.payloads.complete(self.read_own(&page.items, owner, wait).await?).await };
+        match search.await {
             Ok(search) if search.missing.is_empty() => {
                 Ok(Reply::Transcripts(Page { items: search.found, next: page.next }))
             }
             Ok(search) if names_answers => Ok(Reply::Missing(search.missing)),
             _ => Err(self.unavailable("lacks some of these tokens")),
         }
+    }
+
+    /// The `wait` ends with this replica's own disk. What that lacks, a party can ask another replica for.
+    async fn read_own(
+        &self,
+        claims: &[KeptClaim],
+        owner: Owner,
+        mut wait: Option<Wait>,
+    ) -> io::Result<Vec<(KeptClaim, Option<Transcript>)>> {
+        let read = |part: Vec<KeptClaim>| async move {
+            let mut turn = self.readers.take(owner, 1).await;
+            self.payloads.read_own(part, move || turn.begin()).await
+        };
+        let parts = Vec::from_iter(claims.chunks(ANSWERS_A_READ).map(<[_]>::to_vec));
+        let mut parts = stream::iter(parts).map(read).buffered(READS_AT_ONCE as usize);
+        let (mut own, mut paid) = (Vec::with_capacity(claims.len()), Work(0));
+        while let Some(part) = parts.next().await {
+            let part = part?;
+            if let Some(wait) = &mut wait {
+                let settings = &self.machine.genesis.settings;
+                paid.0 +=
+                    part.iter().map(|it| settings.read_time(it.0.summary.lengths).0).sum::<u64>();
+                wait.raise_to(paid.0 / 1000);
+                wait.note_progress();
+            }
+            own.extend(part);
+        }
+        Ok(own)
     }
 
     fn unavailable(&self, why: &str) -> Unavailable {

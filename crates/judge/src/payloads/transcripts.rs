@@ -9,6 +9,9 @@ use tollgate_rules::{Rules, Store};
 use super::disk::PayloadDisk;
 use super::fetch::Fetcher;
 
+/// Some claims, each with its transcript if this replica's disk has that.
+pub type Own = Vec<(KeptClaim, Option<Transcript>)>;
+
 /// What a search for the tokens of some claims has come to.
 pub struct Search {
     pub found: Vec<Transcript>,
@@ -18,15 +21,23 @@ pub struct Search {
     is_final: bool,
 }
 
+/// The job that reads the disk calls `begin` as it starts, and keeps it until it has run.
+pub async fn read_own(
+    disk: &PayloadDisk,
+    claims: Vec<KeptClaim>,
+    mut begin: impl FnMut() + Send + 'static,
+) -> io::Result<Own> {
+    let reading = disk.with_store(move |store| {
+        begin();
+        claims.into_iter().map(|claim| Ok((claim, read_transcript(store, &claim)?))).collect()
+    });
+    reading.await
+}
+
 /// Like [`search`], but a settled answer that no replica has does not count as missing. A watcher reports past
 /// such an answer. A pending one stays missing until the leader has had it voided.
-pub async fn read(
-    disk: &PayloadDisk,
-    fetcher: &Fetcher,
-    claims: Vec<KeptClaim>,
-    begin: impl FnMut() + Send + 'static,
-) -> io::Result<Search> {
-    let search = search(disk, fetcher, claims, begin).await?;
+pub async fn complete(disk: &PayloadDisk, fetcher: &Fetcher, own: Own) -> io::Result<Search> {
+    let search = search(disk, fetcher, own).await?;
     if search.missing.is_empty() || !search.is_final {
         return Ok(search);
     }
@@ -46,7 +57,8 @@ pub async fn lost_and_pending(
     if claims.is_empty() {
         return Ok(vec![]);
     }
-    let Search { missing, is_final, .. } = search(disk, fetcher, claims, || {}).await?;
+    let own = read_own(disk, claims, || {}).await?;
+    let Search { missing, is_final, .. } = search(disk, fetcher, own).await?;
     if is_final { Ok(missing) } else { Err(io::Error::other("no peer that answers has a payload")) }
 }
 
@@ -60,20 +72,8 @@ fn has_status(rules: &Rules<impl Store>, answer: AnswerNo, status: Status) -> bo
     matches!(rules.query(&query), Reply::Answer(Some(view)) if view.status == status)
 }
 
-/// The transcripts of `claims`, with what this replica lacks fetched from its peers. Void answers are left out.
-///
-/// The job that reads the disk calls `begin` as it starts, and keeps it until it has run.
-async fn search(
-    disk: &PayloadDisk,
-    fetcher: &Fetcher,
-    claims: Vec<KeptClaim>,
-    mut begin: impl FnMut() + Send + 'static,
-) -> io::Result<Search> {
-    let reading = disk.with_store(move |store| {
-        begin();
-        claims.into_iter().map(|claim| Ok((claim, read_transcript(store, &claim)?))).collect()
-    });
-    let own: Vec<(KeptClaim, Option<Transcript>)> = reading.await?;
+/// Fetches from this replica's peers what it lacks of its `own`. Void answers are left out.
+async fn search(disk: &PayloadDisk, fetcher: &Fetcher, own: Own) -> io::Result<Search> {
     let lacking = own.iter().filter(|(_, found)| found.is_none()).map(|(claim, _)| claim);
     let mut lacking = Vec::from_iter(lacking.copied());
     if !lacking.is_empty() {

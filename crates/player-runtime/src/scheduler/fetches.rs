@@ -2,6 +2,9 @@
 //!
 //! Opponents choose how many moves are owed, and a transcript can be 64 KiB and more. So the most urgent
 //! moves have theirs, up to a budget, and the others get theirs as those are worked out.
+//!
+//! A replica answers a party's queries in turn, so a move that turns out to be more urgent waits for all that has been
+//! asked for. So only a few pages are.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -11,8 +14,12 @@ use tollgate_protocol::{AnswerNo, LogTime};
 
 use super::{Candidate, TRANSCRIPT_BYTES};
 
-/// As many as a player runtime's queries can ask for at once.
-const MOST_UNDER_WAY: usize = 4096;
+/// With replicas 150 ms away, so many queries fetch several times what deadlines count on. A judge that serves only
+/// its guaranteed rate is through with them in about a second.
+const MOST_QUERIES: usize = 8;
+/// A query names so many answers, or as many as are expected to fill a page of the judge's.
+const QUERY_ANSWERS: usize = 128;
+const QUERY_BYTES: usize = 256 << 10;
 
 /// A transcript that the judge has withheld is asked for again so many times in a response window, and
 /// after [`LONGEST_PAUSE_MS`] at the latest.
@@ -27,7 +34,8 @@ pub(super) struct Fetches {
     pub waiting_bytes: usize,
     /// The size that each is expected to have, and the sum.
     under_way: FxHashMap<AnswerNo, usize>,
-    under_way_bytes: usize,
+    pub under_way_bytes: usize,
+    pub queries: usize,
     /// That of the last to come, which stands in for any that has never been here.
     latest_bytes: usize,
     /// The answers whose transcripts did not come. They are all wanted again at `resume_at`.
@@ -42,6 +50,15 @@ impl Fetches {
             pause_ms: (window_ms / TRIES_A_WINDOW).clamp(1, LONGEST_PAUSE_MS),
             ..Self::default()
         }
+    }
+
+    pub fn has_all_queries(&self) -> bool {
+        self.queries >= MOST_QUERIES
+    }
+
+    /// Whether a query that names so many `answers`, whose transcripts should take so many `bytes`, can name more.
+    pub fn has_room_in_query(answers: usize, bytes: usize) -> bool {
+        answers < QUERY_ANSWERS && bytes < QUERY_BYTES
     }
 
     pub fn is_under_way_or_paused(&self, answer: AnswerNo) -> bool {
@@ -75,8 +92,7 @@ impl Fetches {
     ) -> bool {
         let bytes = if known_bytes > 0 { known_bytes } else { self.latest_bytes };
         let staying = if last.is_some_and(|last| wanted < last) { 0 } else { self.waiting_bytes };
-        let may_begin = self.under_way.len() < MOST_UNDER_WAY
-            && staying + self.under_way_bytes + bytes <= TRANSCRIPT_BYTES;
+        let may_begin = staying + self.under_way_bytes + bytes <= TRANSCRIPT_BYTES;
         if may_begin {
             self.wanted.remove(&wanted);
             self.under_way.insert(wanted.1, bytes);

@@ -240,9 +240,8 @@ impl Scheduler {
         (!can_wait || self.pace.needs_all_workers()) && self.has_job()
     }
 
-    /// Adds a pending move. Says whether the answer's transcript must be fetched now, and not
-    /// [later](Self::poll_fetch).
-    pub fn add(&mut self, line: Line, pending_move: PendingMove) -> bool {
+    /// Adds a pending move. Its answer's transcript may have to be [fetched](Self::poll_query).
+    pub fn add(&mut self, line: Line, pending_move: PendingMove) {
         let (answer, new) = (pending_move.answer, (line, pending_move));
         let entry = self.entries.entry(answer).or_default();
         if entry.transcript.is_none() {
@@ -251,21 +250,42 @@ impl Scheduler {
         }
         self.stats.backlog += usize::from(entry.insert(new));
         self.relist(answer);
-        self.begin_fetch(answer)
     }
 
-    /// The next answer whose transcript must be fetched, now that there is room for it.
-    pub fn poll_fetch(&mut self) -> Option<AnswerNo> {
-        let &(_, answer) = self.fetches.wanted.first()?;
-        self.begin_fetch(answer).then_some(answer)
+    /// The answers to name in one more query for transcripts, which must be [ended](Self::end_query).
+    pub fn poll_query(&mut self) -> Option<Vec<AnswerNo>> {
+        let (mut answers, bytes_before) = (Vec::new(), self.fetches.under_way_bytes);
+        while !self.fetches.has_all_queries()
+            && Fetches::has_room_in_query(
+                answers.len(),
+                self.fetches.under_way_bytes - bytes_before,
+            )
+            && let Some(answer) = self.poll_fetch()
+        {
+            answers.push(answer);
+        }
+        self.fetches.queries += usize::from(!answers.is_empty());
+        (!answers.is_empty()).then_some(answers)
     }
 
-    fn begin_fetch(&mut self, answer: AnswerNo) -> bool {
-        let entry = &self.entries[&answer];
-        let wanted = entry.listed_at.filter(|_| entry.transcript.is_none());
-        let Some(wanted) = wanted.map(|urgency| (urgency, answer)) else { return false };
-        self.fetches.wanted.contains(&wanted)
-            && self.fetches.begin(wanted, entry.known_bytes, self.least_urgent())
+    /// The answers that a query has `left` take their turns again, since more urgent ones may have come.
+    pub fn end_query(&mut self, left: Vec<AnswerNo>) {
+        self.fetches.queries -= 1;
+        for answer in left {
+            self.fetches.end(answer);
+            self.relist(answer);
+        }
+    }
+
+    pub fn is_busy_fetching(&self) -> bool {
+        self.fetches.has_all_queries()
+    }
+
+    /// The most urgent answer whose transcript must be fetched, if the budget has room for it.
+    fn poll_fetch(&mut self) -> Option<AnswerNo> {
+        let wanted @ (_, answer) = *self.fetches.wanted.first()?;
+        let known_bytes = self.entries[&answer].known_bytes;
+        self.fetches.begin(wanted, known_bytes, self.least_urgent()).then_some(answer)
     }
 
     /// The judge has not shown these transcripts. Each is asked for again for as long as it has a

@@ -119,7 +119,8 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
         standby_for: None,
         allowance_ms: None,
     };
-    if scheduler.add(Line::default(), pending_move) {
+    scheduler.add(Line::default(), pending_move);
+    if scheduler.entries[&AnswerNo(answer)].transcript.is_none() {
         scheduler.supply(transcript(answer));
     }
 }
@@ -141,7 +142,8 @@ fn pick(answer: u64, sequence: Option<u64>) -> PendingMove {
 }
 
 fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
-    if scheduler.add(Line::default(), pick(answer, sequence)) {
+    scheduler.add(Line::default(), pick(answer, sequence));
+    if scheduler.entries[&AnswerNo(answer)].transcript.is_none() {
         scheduler.supply(transcript(answer));
     }
 }
@@ -563,23 +565,27 @@ fn moves_whose_transcripts_do_not_fit_are_all_made_in_order_and_few_are_fetched_
     // The judge lists pending moves by answer, which here is the least urgent first.
     let mut asked = Vec::new();
     for answer in 0..MOVES {
-        let pending_move = pick(answer, Some(MOVES - answer));
-        asked.extend(scheduler.add(Line::default(), pending_move).then_some(AnswerNo(answer)));
+        scheduler.add(Line::default(), pick(answer, Some(MOVES - answer)));
+        asked.extend(scheduler.poll_query());
     }
     let (mut fetched, mut made) = (0, Vec::new());
     while !asked.is_empty() || scheduler.has_job() {
-        assert!(asked.len() <= 4096, "{} are asked for at once", asked.len());
-        fetched += asked.len() as u64;
-        asked.drain(..).for_each(|answer| scheduler.supply(steered(answer.0)));
+        let count = asked.iter().flatten().count();
+        assert!(count <= 4096, "{count} are asked for at once");
+        fetched += count as u64;
+        for answers in asked.drain(..) {
+            answers.into_iter().for_each(|answer| scheduler.supply(steered(answer.0)));
+            scheduler.end_query(vec![]);
+        }
         assert!(scheduler.fetches.waiting_bytes <= TRANSCRIPT_BYTES);
-        asked.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+        asked.extend(std::iter::from_fn(|| scheduler.poll_query()));
         if asked.is_empty() {
             for _ in 0..100 {
                 let answer = work(&mut scheduler);
                 scheduler.abandon(AnswerNo(answer));
                 made.push(answer);
             }
-            asked.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+            asked.extend(std::iter::from_fn(|| scheduler.poll_query()));
         }
     }
     assert!(made.into_iter().eq((0..MOVES).rev()));
@@ -645,15 +651,23 @@ fn no_move_waits_for_its_transcript_or_for_room_in_play_beyond_the_declared_spee
     let mut asked = Vec::new();
     for answer in 0..MOVES {
         let pending_move = pick(answer, Some(sequence(answer)));
-        asked.extend(scheduler.add(Line::default(), pending_move).then_some(AnswerNo(answer)));
+        scheduler.add(Line::default(), pending_move);
     }
+    asked.extend(std::iter::from_fn(|| scheduler.poll_query()));
     let (mut now, mut made) = (LogTime(0), 0);
     while made < MOVES {
         now = now.after(FETCH_MS);
         assert!(now.0 <= MOVES * MOVE_MS, "it is stuck after {made} moves");
         scheduler.handle_time(now);
-        for AnswerNo(answer) in asked.drain(..) {
-            scheduler.supply(if answer % 3 == 0 { transcript(answer) } else { steered(answer) });
+        for answers in asked.drain(..) {
+            for AnswerNo(answer) in answers {
+                scheduler.supply(if answer % 3 == 0 {
+                    transcript(answer)
+                } else {
+                    steered(answer)
+                });
+            }
+            scheduler.end_query(vec![]);
         }
         assert!(!scheduler.is_late());
         while scheduler.has_job() {
@@ -661,7 +675,7 @@ fn no_move_waits_for_its_transcript_or_for_room_in_play_beyond_the_declared_spee
             assert!(now.0 <= due_ms + WINDOW_MS / 4, "a move of {due_ms} ms is made at {now}");
             made += 1;
         }
-        asked.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+        asked.extend(std::iter::from_fn(|| scheduler.poll_query()));
     }
 }
 

@@ -23,6 +23,10 @@ struct Standstill {
     model: Root,
     prompt_len: usize,
     asked: Arc<Mutex<BTreeSet<AnswerNo>>>,
+    /// The moves that it lists, in order. Each query then takes 300 ms.
+    owed: Arc<Vec<PendingMove>>,
+    /// How often it has been asked for the first page of all games.
+    listings: Arc<AtomicUsize>,
 }
 
 impl Standstill {
@@ -84,9 +88,39 @@ impl Judge for Standstill {
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
-        let Query::Transcripts(Scope::Only(answers)) = query else { panic!("{query:?}") };
-        let items = answers.into_iter().map(|answer| self.transcript(answer)).collect();
-        ready(Ok(Reply::Transcripts(Page { items, next: None }))).boxed()
+        const PAGE: usize = 400;
+        let reply = match query {
+            Query::Transcripts(Scope::Only(answers)) => {
+                let items = answers.into_iter().map(|answer| self.transcript(answer)).collect();
+                Reply::Transcripts(Page { items, next: None })
+            }
+            Query::OwedMoves { from, before, .. } => {
+                let (from, end) = (from.0 as usize, self.owed.len().min(before.0 as usize));
+                let items = self.owed[from..end].iter().take(PAGE).cloned().collect();
+                let starts = (from + PAGE..end).step_by(PAGE).take(32);
+                let bounds = starts.chain([end]).map(|it| SequenceNo(it as u64)).collect();
+                Reply::OwedMoves(OwedMoves { items, bounds })
+            }
+            Query::PendingMoves { scope: Scope::From(AnswerNo(first)), .. } => {
+                self.listings.fetch_add(usize::from(first == 0), Ordering::Relaxed);
+                let items =
+                    self.owed.iter().rev().skip(first as usize).take(PAGE).cloned().collect();
+                let next = Some(first + PAGE as u64).filter(|&it| it < self.owed.len() as u64);
+                Reply::PendingMoves(Page { items, next })
+            }
+            Query::PendingMoves { scope: Scope::Only(answers), .. } => {
+                let of = |it: &AnswerNo| self.owed[self.owed.len() - 1 - it.0 as usize].clone();
+                let items = answers.iter().take(PAGE).map(of).collect();
+                let next = (answers.len() > PAGE).then_some(PAGE as u64);
+                Reply::PendingMoves(Page { items, next })
+            }
+            Query::Account(_) => Reply::Account(None),
+            query => panic!("{query:?}"),
+        };
+        match self.owed.is_empty() {
+            true => ready(Ok(reply)).boxed(),
+            false => sleep(Duration::from_millis(300)).map(|()| Ok(reply)).boxed(),
+        }
     }
 
     fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, EventBatch> {
@@ -117,7 +151,13 @@ impl Rig {
     fn new(prompt_len: usize) -> Self {
         let (model, key) = (Arc::new(Model::tiny()), Identity::from_secret([1; 32]).key());
         let manifest = tollgate_player::manifest(&model, "tiny");
-        let judge = Standstill { model: manifest.root(), prompt_len, asked: Arc::default() };
+        let judge = Standstill {
+            model: manifest.root(),
+            prompt_len,
+            asked: Arc::default(),
+            owed: Arc::default(),
+            listings: Arc::default(),
+        };
         let genesis = Genesis {
             cluster: ClusterId([1; 32]),
             operator: key,
@@ -145,12 +185,8 @@ impl Rig {
             standby_for: None,
             allowance_ms: None,
         };
-        let scope = Scope::Only(answers.clone().map(AnswerNo).collect());
-        self.0.0.shared.inboxes.send_pending_moves(
-            PartyNo(0),
-            &scope,
-            answers.map(pending_move).collect(),
-        );
+        let moves = answers.map(pending_move).collect();
+        self.0.0.shared.inboxes.send_moves(moves, |moves| Message::OwedMoves(PartyNo(0), moves));
     }
 
     /// How many transcripts have been asked for, once nothing is left to run.
@@ -228,4 +264,53 @@ async fn a_call_for_volunteers_holds_reports_back_only_if_it_is_for_the_watchers
         sleep(Duration::from_secs(1)).await;
         assert_eq!(watcher.answered_calls_before().await, LogTime(expected_ms));
     }
+}
+
+/// A watcher that has just started, and owes a move on each of 24,000 answers. The last answer's is due first.
+fn far_watcher(turn: &Turn) -> (PlayerRuntime<crate::Challenger>, Standstill) {
+    const MOVES: u64 = 24_000;
+    let pending_move = |sequence| PendingMove {
+        answer: AnswerNo(MOVES - 1 - sequence),
+        interval: INTERVAL,
+        side: Side::Challenger,
+        assertion: AssertionNo(2),
+        turn: turn.clone(),
+        deadline: Some(LogTime(60_000 + 2 * sequence)),
+        sequence: Some(SequenceNo(sequence)),
+        following: None,
+        standby_for: None,
+        allowance_ms: None,
+    };
+    let Rig(server, judge) = Rig::new(1);
+    let judge = Standstill { owed: Arc::new((0..MOVES).map(pending_move).collect()), ..judge };
+    let client = Client::new(server.0.shared.client.genesis().clone(), judge.clone(), 0);
+    let party = client.party(Identity::from_secret([2; 32]));
+    let watcher = PlayerRuntime::prosecute(&client, vec![party], server.setup().clone());
+    watcher.0.shared.inboxes.call_all(|tracker| tracker.handle_gap(LogTime(0)));
+    (watcher, judge)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_earliest_of_a_great_many_moves_and_audits_are_taken_up_first_and_in_their_time() {
+    for turn in [Turn::Reply([].into()), Turn::Audit] {
+        let (_watcher, judge) = far_watcher(&turn);
+        // Each has the 2 ms that a deadline allows for its fetch, after a second for the first.
+        for due in judge.owed.chunks(500) {
+            sleep(Duration::from_secs(1)).await;
+            let asked = judge.asked.lock().unwrap();
+            let late = due.iter().take(400).find(|it| !asked.contains(&it.answer));
+            assert_eq!(late, None);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_is_wanted_again_and_again_while_it_is_read_is_read_once_more() {
+    let (watcher, judge) = far_watcher(&Turn::Audit);
+    for _ in 0..10 {
+        sleep(Duration::from_secs(1)).await;
+        watcher.0.shared.inboxes.call_all(GameTracker::handle_naming);
+    }
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(judge.listings.load(Ordering::Relaxed), 2);
 }

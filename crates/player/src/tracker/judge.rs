@@ -209,14 +209,36 @@ impl GameTracker {
         defenders.into_iter().for_each(|party| self.doubt_game(party, answer));
     }
 
-    /// All the pages of the judge's reply to a [`Request::Reread`].
-    pub fn handle_pending_moves(&mut self, party: PartyNo, scope: &Scope, moves: Vec<PendingMove>) {
+    /// Some of the moves that a party owes. It says nothing of the party's other games.
+    pub fn handle_owed_moves(&mut self, party: PartyNo, moves: Vec<PendingMove>) {
+        self.take_in(party, moves);
+    }
+
+    /// A page of the judge's reply to a [`Request::Reread`] of all a party's games.
+    /// [`handle_pending_moves`](Self::handle_pending_moves) must end the list before another begins.
+    pub fn handle_page_of_games(&mut self, party: PartyNo, moves: Vec<PendingMove>) {
+        let open = self.take_in(party, moves);
+        self.listed.entry(party).or_default().extend(open);
+    }
+
+    /// Gives the answers on which the party has games.
+    fn take_in(&mut self, party: PartyNo, moves: Vec<PendingMove>) -> BTreeSet<AnswerNo> {
         let mut open = BTreeSet::new();
         for pending_move in moves {
             if !self.settled.contains(pending_move.answer) && self.is_ours(&pending_move) {
                 open.extend((pending_move.turn != Turn::Audit).then_some(pending_move.answer));
                 self.handle_pending_move(party, pending_move);
             }
+        }
+        open
+    }
+
+    /// The judge's reply to a [`Request::Reread`], or what is left of it after the earlier
+    /// [pages](Self::handle_page_of_games).
+    pub fn handle_pending_moves(&mut self, party: PartyNo, scope: &Scope, moves: Vec<PendingMove>) {
+        let mut open = self.take_in(party, moves);
+        if matches!(scope, Scope::From(_)) {
+            open.append(&mut self.listed.remove(&party).unwrap_or_default());
         }
         // A challenger that is wrongly taken to be out challenges again, and is told that it is not. A
         // defender would drop a demand that is newer than the reply.

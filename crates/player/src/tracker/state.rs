@@ -56,6 +56,8 @@ pub struct GameTracker {
     /// When to ask the judge for all the parties' games again.
     pub(super) look_at: Option<LogTime>,
     pub(super) looked_at: LogTime,
+    /// The answers on which each party has games, as far as the list that is under way has come.
+    pub(super) listed: BTreeMap<PartyNo, BTreeSet<AnswerNo>>,
 
     pub(super) disputes: FxHashMap<AnswerNo, Dispute>,
     pub(super) heard: Heard,
@@ -148,6 +150,7 @@ impl GameTracker {
             knows_late_servers: false,
             look_at: None,
             looked_at: LogTime(0),
+            listed: BTreeMap::new(),
             disputes: FxHashMap::default(),
             heard: Heard::default(),
             settled: Settled::default(),

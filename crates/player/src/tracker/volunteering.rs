@@ -20,14 +20,21 @@ use super::state::{GameTracker, Orphan, Role};
 const VOLUNTEER: PartyNo = PartyNo(0);
 
 impl GameTracker {
-    /// All the pages of the judge's reply to a [`Request::ListLateServers`](crate::Request::ListLateServers).
+    /// A page of the judge's reply to a [`Request::ListLateServers`](crate::Request::ListLateServers).
     /// That does not say since when, so the replays start at once.
-    pub fn handle_late_servers(&mut self, gaps: u64, listed: Vec<LateServer>) {
+    pub fn handle_page_of_late_servers(&mut self, gaps: u64, listed: Vec<LateServer>) {
         // It may list contests that have ended in a later gap, after which the judge was asked again.
+        if gaps >= self.gaps {
+            listed.into_iter().for_each(|late| self.adopt(late, false));
+        }
+    }
+
+    /// The last [page](Self::handle_page_of_late_servers) of that reply.
+    pub fn handle_late_servers(&mut self, gaps: u64, listed: Vec<LateServer>) {
+        self.handle_page_of_late_servers(gaps, listed);
         if gaps < self.gaps {
             return;
         }
-        listed.into_iter().for_each(|late| self.adopt(late, false));
         let ended = self.orphans.extract_if(.., |_, orphan| orphan.is_in_doubt);
         for (answer, _) in Vec::from_iter(ended) {
             self.forget_replay(answer);

@@ -257,7 +257,8 @@ impl State {
         let is_held = audit.tenure().is_some();
         let Commission { price, cause, refunded_by, .. } = audit.commission;
         let payer = refunded_by.unwrap_or(answer.user);
-        if let Some(((debt, _), auditor)) = owed {
+        if let Some(((debt, sequence), auditor)) = owed {
+            self.demands.remove(auditor, sequence);
             self.ledger[auditor].clock.waive(debt);
             self.ledger[auditor].obligations.close(Side::Challenger, answer);
         }
@@ -275,6 +276,7 @@ impl State {
             }
         }
         self.open_audits.insert(answer);
+        self.demands.insert_audit(answer);
         let audit = Box::new(self.audit_view(answer).expect("it has an audit"));
         self.events.push(Event::Audit { answer: answer.no, id: answer.id, audit });
     }

@@ -10,17 +10,14 @@ use tollgate_vm::MAX_PROOF_BYTES;
 /// More than any move takes beside its fingerprints or its proof.
 pub(crate) const FRAMING_BYTES: usize = 28;
 
-/// What an auditor is given to fetch each token: four bytes at a megabyte a second. The response window
-/// covers the round trip.
-const FETCH_US_A_TOKEN: u64 = 4;
-
 /// What one move takes. A faster party computes it sooner, but cannot deliver it sooner.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Effort {
     /// The time to work it out at floor speed, with nothing cached.
     pub computing: Work,
-    /// The time to get it to a judge that is overloaded.
+    /// The time that a judge which is overloaded takes over it: to hand out the answer's tokens or to take the move
+    /// in, whichever is longer. It does the two side by side, and the response window covers the round trips.
     pub delivery: Work,
 }
 
@@ -50,20 +47,26 @@ impl Effort {
             most_cuts(bisection, at) * size_of::<Fingerprint>()
         };
         Self { computing, delivery: settings.delivery(FRAMING_BYTES + payload_bytes) }
+            .with_fetch(settings, lengths)
     }
 
     /// The effort of an auditor's fetch of the tokens, of its replay, and of its pass or challenge.
     pub fn of_audit(settings: &GameParams, manifest: &Manifest, lengths: Lengths) -> Self {
-        let tokens: u64 =
-            [lengths.prompt, lengths.steering, lengths.output].map(u64::from).iter().sum();
-        let sending = settings.delivery(FRAMING_BYTES + 2 * size_of::<Root>());
         Self {
             computing: manifest.floor.work(Side::Challenger, lengths, 0),
-            delivery: Work(sending.0.saturating_add(tokens * FETCH_US_A_TOKEN)),
+            delivery: settings.delivery(FRAMING_BYTES + 2 * size_of::<Root>()),
         }
+        .with_fetch(settings, lengths)
     }
 
-    /// No move of `side`'s on an answer of these lengths takes more, if no dissection has over `widest` segments.
+    /// The same move, by a party that must first get the answer's tokens from the judge. Any move may be such,
+    /// since opponents choose more answers than a party can keep.
+    pub fn with_fetch(self, settings: &GameParams, lengths: Lengths) -> Self {
+        self.taking_at_least(settings.fetch_time(lengths))
+    }
+
+    /// No move of `side`'s on an answer of these lengths takes more, but for its [fetch](Self::with_fetch),
+    /// if no dissection has over `widest` segments.
     pub fn worst(
         settings: &GameParams,
         manifest: &Manifest,

@@ -25,6 +25,7 @@
 //!
 //! A defender's deadline is the sooner of this and one that follows from its [`schedule`].
 
+pub(crate) mod demands;
 pub(crate) mod effort;
 pub(crate) mod outlook;
 mod schedule;

@@ -40,7 +40,8 @@ impl Outlook {
     ) -> Result<Self, Refusal> {
         let bisection = Bisection::new(&manifest.graph, settings.arity).fitted_to(lengths);
         let Effort { computing, delivery } =
-            Effort::worst(settings, manifest, (lengths, bisection.widest()), Side::Server);
+            Effort::worst(settings, manifest, (lengths, bisection.widest()), Side::Server)
+                .with_fetch(settings, lengths);
         let load = Work(computing.0.saturating_mul(answers));
         let needed = settings.least_speed(load);
         let speed = speed.unwrap_or(needed);

@@ -106,6 +106,7 @@ impl State {
     ) -> Owed {
         let debt = self.start_clock(answer, player, at, effort);
         let sequence = self.next_sequence();
+        self.demands.insert(account(player.id), sequence, answer.no, at.no);
         self.events.push(Event::Demanded {
             answer: answer.no,
             server: self.ledger[answer.server].key,
@@ -173,7 +174,8 @@ impl State {
         if let Some(followers) = followers.filter(|_| how == Settlement::Met) {
             followers.pace_lead(now, None);
         }
-        let Some((debt, _)) = owed.demand else { return };
+        let Some((debt, sequence)) = owed.demand else { return };
+        self.demands.remove(account(player.id), sequence);
         let clock = &mut self.ledger[account(player.id)].clock;
         match how {
             Settlement::Met if draws_on_account => clock.discharge(settings, now, debt),

@@ -17,7 +17,8 @@ use crate::answers::answer::Answer;
 use crate::answers::status::pending;
 use crate::disputes::dispute::Dispute;
 use crate::disputes::duel::Duel;
-use crate::rows::{MISS, Rows, Store, Table, Weight, charge_cached_row};
+use crate::disputes::players::account;
+use crate::rows::{Key, MISS, NEVER, Rows, Store, Table, Weight, charge_cached_row};
 use crate::state::State;
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ pub(crate) struct DisputeCache {
 impl DisputeCache {
     pub(super) fn open(store: &impl Store, state: &mut State) -> Self {
         let mut live = AnswerSet::default();
+        let mut long = Vec::new();
         store.scan(Table::Disputes, |row| {
             let held = Held::decode(Table::Disputes, row);
             // The state may then lack the model or the account that the dispute names.
@@ -52,8 +54,27 @@ impl DisputeCache {
             };
             state.agenda.extend(alarm.map(|alarm| (alarm, answer.no)));
             state.open_audits.insert(answer);
+            state.demands.insert_audit(answer);
             live.insert(answer.no);
+            match &held {
+                Held::Short(duel) => {
+                    if let Some((_, sequence)) = duel.owed.demand.filter(|_| alarm.is_some()) {
+                        let (debtor, at) = (account(duel.path.owing()), duel.path.tip().no);
+                        state.demands.insert(debtor, sequence, answer.no, at);
+                    }
+                }
+                Held::Long(held) if held.dispute.stances.earliest() < NEVER => long.push(answer.no),
+                Held::Long(_) => {}
+            }
         });
+        for no in long {
+            let Some(Held::Long(held)) = Held::load(store, no, true) else { continue };
+            for stance in held.dispute.stances.iter_owing(store, 0..=Key::MAX) {
+                if let Some((_, sequence)) = stance.debt.and_then(|owed| owed.demand) {
+                    state.demands.insert(account(stance.player), sequence, no, stance.assertion);
+                }
+            }
+        }
         Self { live, ..Self::default() }
     }
 

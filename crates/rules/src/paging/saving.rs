@@ -8,6 +8,7 @@ use super::DisputeCache;
 use crate::accounts::ledger::Ledger;
 use crate::audit::open_audits::OpenAudits;
 use crate::audit::rosters::Rosters;
+use crate::clock::demands::Demands;
 use crate::disputes::dispute::Dispute;
 use crate::event_buffer::EventBuffer;
 use crate::prices::terms::TermsHistory;
@@ -62,6 +63,7 @@ impl<S: Store> Rules<S> {
             readers: store.read(Table::Singles, b"readers").unwrap_or_default(),
             charter: store.read(Table::Singles, b"charter").unwrap_or_default(),
             open_audits: OpenAudits::default(),
+            demands: Demands::default(),
             ledger,
             spared: super::records::spared_answers(&store),
             agenda: BTreeSet::new(),

@@ -1,16 +1,17 @@
 //! Queries about games: their verdicts, their histories, and the moves that they owe.
 
 use std::iter;
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use tollgate_game_tree::{Assertion, Ending, PlayerId, Standing};
 use tollgate_protocol::{
-    AnswerNo, AssertionNo, GameHistory, GameView, HistoryRound, LateServer, Page, PartyKey,
-    PendingMove, Refusal, Scope, Sealed, Side, Status, Turn, Verdict,
+    AnswerNo, AssertionNo, GameHistory, GameView, HistoryRound, LateServer, OwedMoves, Page,
+    PartyKey, PendingMove, Refusal, Scope, Sealed, SequenceNo, Side, Status, Turn, Verdict,
 };
 
-use super::{account_from, page};
+use super::{PAGE_UNITS, account_from, page};
 use crate::disputes::dispute::Dispute;
 use crate::disputes::duel::Duel;
 use crate::disputes::players::{Player, Stance, account, defender_id, player_key, stance_key};
@@ -19,6 +20,11 @@ use crate::rows::numbers::AccountNo;
 use crate::{Rules, Store};
 
 pub(super) const LAST_ASSERTION: AssertionNo = AssertionNo(u32::MAX);
+
+/// What a move costs of a page, if it comes with a dissection.
+const REPLY_UNITS: usize = 5;
+/// How many later pages a page of owed moves marks out.
+const PAGES_AHEAD: usize = 32;
 
 impl<S: Store> Rules<S> {
     /// A page of all games but the server's own. Its cursor is a player's key.
@@ -121,12 +127,13 @@ impl<S: Store> Rules<S> {
                         || duel.has_challenger(party)
                         || self.state.is_standby(&duel.answer, party)
                 };
-                let moves = |it: &Dispute| self.pending_moves_in(it, party);
+                let moves = |it: &Dispute| self.pending_moves_in(it, party, None);
                 self.dispute_cache.read_if(&self.store, no, plays, moves)
             };
             let (passed_over, moves) = party.and_then(read).unwrap_or_default();
             let replies = moves.iter().filter(|it| matches!(it.turn, Turn::Reply(_))).count();
-            (1 + moves.len() + 4 * replies + passed_over / Stance::PER_PAGE, moves)
+            let units = moves.len() + (REPLY_UNITS - 1) * replies;
+            (1 + units + passed_over / Stance::PER_PAGE, moves)
         };
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
@@ -134,8 +141,41 @@ impl<S: Store> Rules<S> {
         }
     }
 
-    /// Also says among how many stances, at most, they were looked for.
-    fn pending_moves_in(&self, dispute: &Dispute, party: AccountNo) -> (usize, Vec<PendingMove>) {
+    pub(super) fn owed_moves(
+        &self,
+        party: PartyKey,
+        debtor: PartyKey,
+        sequences: Range<SequenceNo>,
+    ) -> OwedMoves {
+        const PAGE_MOVES: usize = PAGE_UNITS / REPLY_UNITS;
+        let ledger = &self.state.ledger;
+        let Some((party, debtor)) = ledger.find(party).zip(ledger.find(debtor)) else {
+            return OwedMoves::default();
+        };
+        // Later demands are in the feed, and a listing that took them in might never end.
+        let end = sequences.end.min(SequenceNo(self.state.head.sequence.0 + 1));
+        let mut demands = self.state.demands.of(debtor, sequences.start..end);
+        let read = |(sequence, answer, at)| {
+            let moves = |it: &Dispute| self.pending_moves_in(it, party, Some(at)).1;
+            let moves = self.dispute_cache.read(&self.store, answer, moves)?;
+            moves.into_iter().find(|it| it.sequence == Some(sequence))
+        };
+        let items = demands.by_ref().take(PAGE_MOVES).filter_map(read).collect();
+        let starts = demands.step_by(PAGE_MOVES).take(PAGES_AHEAD);
+        let mut bounds = Vec::from_iter(starts.map(|(sequence, ..)| sequence));
+        if !bounds.is_empty() {
+            bounds.push(end);
+        }
+        OwedMoves { items, bounds }
+    }
+
+    /// Also says among how many stances, at most, they were looked for. It may look `only` at one assertion.
+    fn pending_moves_in(
+        &self,
+        dispute: &Dispute,
+        party: AccountNo,
+        only: Option<AssertionNo>,
+    ) -> (usize, Vec<PendingMove>) {
         let answer = &dispute.answer;
         let is_standby = self.state.is_standby(answer, party);
         let players = self.read(dispute, || {
@@ -147,7 +187,7 @@ impl<S: Store> Rules<S> {
         for player in players.filter(|player| dispute.tree.is_in_play(player)) {
             let owner = account(player.id);
             let standby_for = (owner != party).then(|| self.state.ledger[owner].key);
-            let owed = self.pending_moves_of(dispute, &player).into_iter();
+            let owed = self.pending_moves_of(dispute, &player, only).into_iter();
             let allowance_ms = self.volunteers_allowance_ms(dispute, &player);
             moves.extend(owed.map(|owed| PendingMove { standby_for, allowance_ms, ..owed }));
             let contest = dispute.tree.contest();
@@ -183,9 +223,15 @@ impl<S: Store> Rules<S> {
     }
 
     /// The moves that a player in play owes. With none, any but the server is told that it waits.
-    fn pending_moves_of(&self, dispute: &Dispute, player: &Player) -> Vec<PendingMove> {
+    fn pending_moves_of(
+        &self,
+        dispute: &Dispute,
+        player: &Player,
+        only: Option<AssertionNo>,
+    ) -> Vec<PendingMove> {
         let id = player.id;
-        let keys = stance_key(id, player.contest)..=stance_key(id, LAST_ASSERTION);
+        let (first, last) = only.map_or((player.contest, LAST_ASSERTION), |at| (at, at));
+        let keys = stance_key(id, first)..=stance_key(id, last);
         let owing = dispute.stances.iter_owing(&self.store, keys);
         let owed = |stance| self.read(dispute, || self.owed_move(dispute, stance)).flatten();
         let mut moves: Vec<_> = owing.filter_map(owed).collect();

@@ -77,6 +77,9 @@ impl<S: Store> Rules<S> {
             Query::PendingMoves { party, scope } => {
                 Reply::PendingMoves(self.pending_moves(*party, scope))
             }
+            &Query::OwedMoves { party, debtor, from, before } => {
+                Reply::OwedMoves(self.owed_moves(party, debtor, from..before))
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! Each term of a deadline. Every term has a size of its own here, so none can stand in for another.
 
 use tollgate_protocol::{
-    AnswerNo, Dissection, Event, FloorSpeed, GameParams, Interval, Manifest, Move, Transaction,
-    Turn, Work,
+    AnswerNo, Dissection, Event, FloorSpeed, GameParams, Interval, Lengths, Manifest, Move,
+    Transaction, Turn, Work,
 };
 use tollgate_rules::MemoryStore;
 use tollgate_vm::MAX_PROOF_BYTES;
@@ -31,6 +31,8 @@ const CONTEXT: u32 = 10;
 /// The whole context as one batch, which outlasts the rest of a move.
 const STRETCH_MS: u64 = 10 * (10 + 10 * 7);
 pub const FRAMING_BYTES: usize = 28;
+/// A short answer's tokens are fetched in a twentieth of a tick, which outlasts the delivery of all but a proof.
+pub const FETCH_US: u64 = 1000 * SLOW.max_tick_ms / 20;
 const DISSECTION_BYTES: usize = 3 * 16;
 
 pub fn room_at(floor: FloorSpeed) -> Harness {
@@ -39,7 +41,7 @@ pub fn room_at(floor: FloorSpeed) -> Harness {
 }
 
 fn work(computing_ms: u64, payload_bytes: usize) -> Work {
-    Work(1000 * computing_ms + SLOW.delivery(FRAMING_BYTES + payload_bytes).0)
+    Work(1000 * computing_ms + SLOW.delivery(FRAMING_BYTES + payload_bytes).0.max(FETCH_US))
 }
 
 /// What `party` is given for its move, beyond the response window and the stretch.
@@ -202,4 +204,12 @@ fn no_move_is_given_more_than_a_week_of_work() {
 pub fn most_steps() -> u64 {
     let bounds = TOY.manifest.graph.stages.iter().flat_map(|stage| &stage.nodes);
     bounds.map(|bound| bound.base.into()).max().unwrap()
+}
+
+#[test]
+fn a_long_answers_fetch_is_counted_by_its_tokens() {
+    let settings = GameParams::default();
+    let fetch_us = |lengths| settings.fetch_time(lengths).0;
+    assert_eq!(fetch_us(Lengths::plain(400, 100)), 2000);
+    assert_eq!(fetch_us(Lengths { prompt: 90_000, steering: 9000, output: 1000 }), 400_000);
 }

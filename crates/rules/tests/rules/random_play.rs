@@ -909,11 +909,35 @@ impl RandomPlay {
             self.forget();
             assert_eq!(self.steady.query(&query), self.forgetful.query(&query), "{query:?}");
         }
+        [rogue, SERVER, STANDBY, AUDITOR, WATCHER]
+            .into_iter()
+            .for_each(|party| self.compare_owed_moves(party));
         for scope in [Scope::From(AnswerNo(from)), Scope::Only(vec![answer, AnswerNo(from)])] {
             self.forget();
             assert_eq!(self.steady.kept_claims(&scope), self.forgetful.kept_claims(&scope));
         }
         assert_eq!(self.steady.live_answers(), self.forgetful.live_answers());
+    }
+
+    /// The index of owed moves is made anew at a restart, and must list just what the disputes hold.
+    fn compare_owed_moves(&self, party: u32) {
+        let all =
+            (0..self.sold.len() as u64).flat_map(|no| self.pending_moves(party, AnswerNo(no)));
+        let mut owed = Vec::from_iter(all.filter(|it| it.sequence.is_some()));
+        owed.sort_by_key(|it| it.sequence);
+        let (party, server) = (key(party), key(SERVER));
+        for debtor in [party, server] {
+            let (mut listed, mut parts) = (vec![], vec![[SequenceNo(0), SequenceNo(u64::MAX)]]);
+            while let Some([from, before]) = parts.pop() {
+                let query = Query::OwedMoves { party, debtor, from, before };
+                assert_eq!(self.steady.query(&query), self.forgetful.query(&query));
+                let page = ask!(self, OwedMoves { party, debtor, from, before });
+                listed.extend(page.items);
+                parts.extend(page.bounds.windows(2).rev().map(|it| [it[0], it[1]]));
+            }
+            let expected = owed.iter().filter(|it| it.standby_for.unwrap_or(party) == debtor);
+            assert_eq!(listed, Vec::from_iter(expected.cloned()));
+        }
     }
 
     fn draw(&mut self) {

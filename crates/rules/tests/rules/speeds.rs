@@ -56,7 +56,9 @@ fn a_speed_divides_what_is_owed_but_neither_the_largest_move_nor_delivery() {
         let all_ms = (5 * each_us + computing_us.min(delivery_us)).div_ceil(1000);
         let margin_ms = (4 * SERVER_MS * 1000 - computing_us).div_ceil(1000);
         let given_ms = given_ms(&room, SERVER, answers[4]) - SLOW.allowance_ms;
-        assert_eq!(given_ms, all_ms + margin_ms, "at {floors}");
+        // Where computing takes next to no time, the plain sum is sooner than the schedule.
+        let sum_ms = Work(4 * computing_us + 4 * SERVER_MS * 1000 + 5 * delivery_us).ms();
+        assert_eq!(given_ms, sum_ms.min(all_ms + margin_ms), "at {floors}");
     }
 }
 
@@ -117,7 +119,7 @@ fn a_server_that_was_cut_off_trails_its_schedule_by_all_that_it_owes_less_the_ti
 fn the_outlook_for_a_silent_server_counts_a_full_dissection_of_every_answer() {
     let (settings, manifest) = (GameParams { arity: 32, ..SLOW }, manifest());
     let outlook = Outlook::new(&settings, &manifest, LENGTHS, 1000, Some(Speed::FLOOR)).unwrap();
-    let delivery_ms = settings.delivery(FRAMING_BYTES + 31 * 16).0;
+    let delivery_ms = settings.delivery(FRAMING_BYTES + 31 * 16).0.max(FETCH_US);
     let work_ms = manifest.longest_stretch().ms() + 1003 * worst_ms(SERVER_MS) + delivery_ms;
     let waiting_ms = SLOW.response_window_ms + SLOW.allowance_ms + SLOW.max_tick_ms;
     assert_eq!(outlook.silent_ms, work_ms + waiting_ms);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tollgate_protocol::{
     Access, AccountView, Admission, AnswerNo, AnswerRef, AnswerView, AuditView, Charter, ClaimNote,
     Counts, Economics, Edition, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound,
-    Issuer, LateServer, LeastMove, Lengths, Manifest, Obligation, Offer, Overview, Page,
+    Issuer, LateServer, LeastMove, Lengths, Manifest, Obligation, Offer, Overview, OwedMoves, Page,
     PendingMove, Permit, Processes, PurchaseView, Query, Reader, Receipt, RecentSales, Record,
     Redeemed, Redemption, Reply, ReportView, Retirement, Root, Scope, Sealed, SeatView, Span,
     Staffing, Tariff, Transcript, Turn, Verdict, encode,
@@ -113,6 +113,7 @@ messages! {
     Page<AnswerNo> => AnswerPage { items, next }
     Page<LateServer> => LateServerPage { items, next }
     Page<PendingMove> => DutyPage { items, next }
+    OwedMoves => OwedMoves { items, bounds }
     Page<GameView> => GamePage { items, next }
 }
 
@@ -176,6 +177,14 @@ impl Convert<proto::Query> for Query {
                 party: party.to_proto(),
                 scope: scope.to_proto(),
             }),
+            Self::OwedMoves { party, debtor, from, before } => {
+                Kind::OwedMoves(proto::OwedMovesQuery {
+                    party: party.to_proto(),
+                    debtor: debtor.to_proto(),
+                    from: from.0,
+                    before: before.0,
+                })
+            }
         };
         proto::Query { kind: Some(kind) }
     }
@@ -215,6 +224,14 @@ impl Convert<proto::Query> for Query {
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
                 Self::PendingMoves { party: get(party)?, scope: get(scope)? }
             }
+            Kind::OwedMoves(proto::OwedMovesQuery { party, debtor, from, before }) => {
+                Self::OwedMoves {
+                    party: get(party)?,
+                    debtor: get(debtor)?,
+                    from: get(from)?,
+                    before: get(before)?,
+                }
+            }
         })
     }
 }
@@ -249,6 +266,7 @@ impl Convert<proto::Reply> for Reply {
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
             Self::LateServers(page) => Kind::LateServers(page.to_proto()),
             Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
+            Self::OwedMoves(page) => Kind::OwedMoves(page.to_proto()),
         };
         proto::Reply { kind: Some(kind) }
     }
@@ -276,6 +294,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Overturned(page) => Self::Overturned(get(page)?),
             Kind::LateServers(page) => Self::LateServers(get(page)?),
             Kind::Duties(page) => Self::PendingMoves(get(page)?),
+            Kind::OwedMoves(page) => Self::OwedMoves(get(page)?),
         })
     }
 }

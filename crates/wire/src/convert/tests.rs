@@ -120,6 +120,10 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
         deadline,
         sequence: Some(sequence),
     };
+    let (from, before) = (SequenceNo(0), SequenceNo(u64::MAX));
+    survives::<proto::Query, _>(Query::OwedMoves { party: KEY, debtor: KEY, from, before });
+    let owed = OwedMoves { items: vec![pending_move.clone()], bounds: vec![from, before] };
+    survives::<proto::Reply, _>(Reply::OwedMoves(owed));
     survives::<proto::Reply, _>(Reply::PendingMoves(Page {
         items: vec![pending_move],
         next: Some(0),

@@ -50,6 +50,7 @@ mod signed_log;
 mod slowness;
 mod snapshots;
 mod stolen_key;
+mod token_reads;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for many commits, and too short for an election.
