@@ -44,10 +44,8 @@ pub struct ApiKey {
     pub name: String,
     /// Who signs and pays.
     pub user: Identity,
-    /// The most that it may ever have spent.
+    /// The most that it may spend, in each period if it has those.
     pub limit: Option<Credits>,
-    /// The part of that which it had spent when its limit was last reset.
-    pub spent_before: Credits,
     /// For a customer's key, the `manager` that has made it, and on what terms.
     pub(crate) issue: Option<(String, Terms)>,
     /// If it may make keys, what the books know it by. That changes with its secret, so a leak ends with those keys.
@@ -57,7 +55,7 @@ pub struct ApiKey {
 
 impl ApiKey {
     fn of_file(hash: KeyHash, name: String, user: Identity, limit: Option<Credits>) -> Self {
-        Self { name, user, limit, spent_before: Credits::ZERO, issue: None, manager: None, hash }
+        Self { name, user, limit, issue: None, manager: None, hash }
     }
 
     fn managing(self, manages: bool) -> Self {
@@ -75,11 +73,6 @@ impl ApiKey {
     pub fn may_use(&self, model: &str) -> bool {
         let allowed = self.issue.as_ref().and_then(|(_, terms)| terms.models.as_ref());
         allowed.is_none_or(|it| it.iter().any(|name| name == model))
-    }
-
-    /// Its limit for the present period.
-    pub fn allowance(&self) -> Option<Credits> {
-        self.limit.map(|limit| limit - self.spent_before)
     }
 }
 
@@ -225,14 +218,11 @@ impl ApiKeys {
 
     /// Takes what the books have had under this `hash`, unless they have since been seen to have ended it.
     pub(crate) fn note_customer(&self, hash: KeyHash, customer: Option<Customer>) {
-        let key =
-            customer.and_then(|Customer { key_name, manager, terms, spent_before, .. }| {
-                let user = self.manager(manager.user, &manager.key_name).ok()?.user.clone();
-                let spent_before = spent_before.unwrap_or_default();
-                let limit = terms.limit.map(|it| it + spent_before);
-                let issue = Some((manager.key_name, terms));
-                Some(ApiKey { spent_before, issue, ..ApiKey::of_file(hash, key_name, user, limit) })
-            });
+        let key = customer.and_then(|Customer { key_name, manager, terms, .. }| {
+            let user = self.manager(manager.user, &manager.key_name).ok()?.user.clone();
+            let key = ApiKey::of_file(hash, key_name, user, terms.limit);
+            Some(ApiKey { issue: Some((manager.key_name, terms)), ..key })
+        });
         let mut customers = self.0.customers.write();
         match key {
             _ if customers.get(&hash).is_some_and(Option::is_none) => None,

@@ -231,7 +231,6 @@ fn a_stale_reading_does_not_bring_back_a_customers_key_that_has_ended() {
         terms: Terms::default(),
         is_revoked: false,
         has_expired: false,
-        spent_before: None,
     };
     keys.note_customer(hash("ann"), Some(customer.clone()));
     assert!(keys.find("ann").is_ok());

@@ -1,7 +1,6 @@
 //! The API keys that a key of the file has made for its customers.
 //!
-//! A limit that resets is still held against all that the key has ever spent. At the key's first request in a period,
-//! what it has spent so far is noted, and its limit counts from there.
+//! A limit that resets is held against the purchases that were ordered in its present period.
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -11,8 +10,9 @@ use tollgate_protocol::{Credits, PartyKey};
 use super::{Result, Row, Spender, Sql, params, rows};
 
 const DAY_S: i64 = 24 * 3600;
-const COLUMNS: &str =
-    "key_name, user, manager, created_s, terms, is_revoked, period_s, spent_before";
+/// For how many days the books know what was spent on each. No period is as long.
+const DAYS_KEPT: i64 = 40;
+const COLUMNS: &str = "key_name, user, manager, created_s, terms, is_revoked";
 
 /// What a customer's key may do.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -57,22 +57,17 @@ pub struct Customer {
     pub terms: Terms,
     pub is_revoked: bool,
     pub has_expired: bool,
-    /// What it had spent when the present period began. None until it is [renewed](renew) for that.
-    pub spent_before: Option<Credits>,
 }
 
 impl Customer {
     fn read(row: &Row, now_s: i64) -> Result<Self> {
         let terms: Terms = serde_json::from_str(&row.get::<String>(4)?)?;
-        let period_s: i64 = row.get(6)?;
-        let is_current = terms.limit_reset.is_none_or(|it| it.start_s(now_s) <= period_s);
         Ok(Self {
             key_name: row.get(0)?,
             manager: Spender { user: PartyKey(row.get(1)?), key_name: row.get(2)? },
             created_s: row.get(3)?,
             is_revoked: row.get(5)?,
             has_expired: terms.expires_at.is_some_and(|it| it <= now_s),
-            spent_before: is_current.then_some(Credits(rows::unsigned(row, "spent_before")?)),
             terms,
         })
     }
@@ -80,9 +75,30 @@ impl Customer {
     /// What it has spent since its limit was last reset, and ever.
     pub fn spending(&self, db: &dyn Sql) -> Result<[Credits; 2]> {
         let spender = Spender { user: self.manager.user, key_name: self.key_name.clone() };
-        let ever = rows::spent(db, &spender)?;
-        Ok([ever - self.spent_before.unwrap_or(ever).min(ever), ever])
+        Ok([spent_in_period(db, &spender)?, rows::spent(db, &spender)?])
     }
+}
+
+/// What counts against a spender's limit: all that it has spent, unless that limit resets.
+pub fn spent_in_period(db: &dyn Sql, spender: &Spender) -> Result<Credits> {
+    let Spender { user, key_name } = spender;
+    let select = "SELECT credits, (SELECT CASE WHEN user = ?1 THEN terms END FROM customers WHERE key_name = ?2)
+        FROM spending WHERE user = ?1 AND key_name = ?2";
+    let read = |row: &Row| {
+        let terms = row.get::<Option<String>>(1)?.map(|it| serde_json::from_str::<Terms>(&it));
+        Ok((rows::unsigned(row, "credits")?, terms.transpose()?.and_then(|it| it.limit_reset)))
+    };
+    let (ever, period) = db.row(select, params![user.0, key_name], read)?.unwrap_or_default();
+    let Some(period) = period else { return Ok(Credits(ever)) };
+    let select = "SELECT credits FROM days WHERE user = ?1 AND key_name = ?2 AND day >= ?3";
+    let values = params![user.0, key_name, period.start_s(db.now_s()) / DAY_S];
+    let days = db.rows(select, values, |row| row.get::<i64>(0))?;
+    Ok(Credits(days.into_iter().sum::<i64>().max(0).cast_unsigned()))
+}
+
+/// Forgets the days that are in no present period.
+pub fn prune_days(db: &dyn Sql) -> Result<()> {
+    db.execute("DELETE FROM days WHERE day < ?1", params![db.now_s() / DAY_S - DAYS_KEPT])
 }
 
 pub fn add(
@@ -110,16 +126,6 @@ pub fn find(db: &dyn Sql, hash: [u8; 32]) -> Result<Option<Customer>> {
 pub fn has_ended(db: &dyn Sql, hash: [u8; 32]) -> Result<bool> {
     Ok(db.exists("SELECT 1 FROM customers WHERE hash = ?1", params![hash])?
         && find(db, hash)?.is_none())
-}
-
-/// The key with this hash, after beginning its limit's present period if that has yet to be done.
-pub fn renew(db: &dyn Sql, hash: [u8; 32]) -> Result<Option<Customer>> {
-    if let Some(customer @ Customer { spent_before: None, .. }) = find(db, hash)? {
-        let [_, ever] = customer.spending(db)?;
-        let update = "UPDATE customers SET period_s = ?2, spent_before = ?3 WHERE hash = ?1";
-        db.execute(update, params![hash, db.now_s(), rows::signed(ever.0)])?;
-    }
-    find(db, hash)
 }
 
 /// Up to `most` of a manager's keys, from the name `from` on.

@@ -10,7 +10,7 @@ CREATE TABLE IF NOT EXISTS customers (
     -- Its `Terms`, as JSON.
     terms TEXT NOT NULL,
     is_revoked BOOLEAN NOT NULL DEFAULT false,
-    -- When the period of its limit began, and what it had spent by then.
+    -- Only format 3 used these two.
     period_s INTEGER NOT NULL DEFAULT 0,
     spent_before INTEGER NOT NULL DEFAULT 0,
     -- The last minute in which it has made requests, and how many.

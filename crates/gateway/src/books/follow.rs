@@ -15,7 +15,7 @@ use tollgate_protocol::{
 
 use super::rows::{self, Claim, Origin, Spender};
 use super::shared::Shared;
-use super::{Sql, Unavailable, leases, notices, proofs};
+use super::{Sql, Unavailable, customers, leases, notices, proofs};
 use crate::buyer::audit_price;
 
 const ASKED_AT_ONCE: usize = 50;
@@ -108,7 +108,15 @@ pub async fn upkeep(log: Arc<Shared>) {
         drop(log.db.write_unflushed(move |db| leases::renew(db, gateway)));
         _ = log.holds.renew().await;
         _ = match log.db.health() {
-            Ok(()) => log.db.write(|db| rows::prune(db, ANSWERS_KEPT).and(proofs::prune(db))).await,
+            Ok(()) => {
+                log.db
+                    .write(|db| {
+                        rows::prune(db, ANSWERS_KEPT)
+                            .and(proofs::prune(db))
+                            .and(customers::prune_days(db))
+                    })
+                    .await
+            }
             Err(_) => log.db.write(rows::probe).await,
         };
     }

@@ -13,7 +13,7 @@ use tollgate_protocol::Credits;
 
 use super::holds::{self, Held, Holds, PurchaseHold};
 use super::rows::{self, Nonce, Spender};
-use super::{Result, Sql, Unavailable};
+use super::{Result, Sql, Unavailable, customers};
 
 /// Nothing wakes a request when another gateway's order ends.
 pub const POLL: Duration = Duration::from_millis(250);
@@ -57,7 +57,7 @@ pub struct Room {
 impl Room {
     /// For the purchases with these `nonces`.
     pub fn read(db: &dyn Sql, spender: &Spender, limit: Credits, nonces: &[Nonce]) -> Result<Self> {
-        let left = limit - rows::spent(db, spender)?.min(limit);
+        let left = limit - customers::spent_in_period(db, spender)?.min(limit);
         let mut room = Self { left, free: left, own: BTreeMap::new() };
         for (nonce, credits) in rows::reserved(db, spender)? {
             match nonce.filter(|it| nonces.contains(it)) {

@@ -150,7 +150,8 @@ impl Books {
         self.run(Access::Write, job)
     }
 
-    /// The same, with no flush. The write outlasts a kill at once, and a power cut after the next [`write`](Self::write).
+    /// The same, for a write that may die with its gateway. In a file it outlasts a kill at once, and a power cut after
+    /// the next [`write`](Self::write). A database can crash alone, so there it is flushed too.
     pub fn write_unflushed<T, J>(&self, job: J) -> BoxFuture<'static, Result<T, Unavailable>>
     where
         T: Send + 'static,

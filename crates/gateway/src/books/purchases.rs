@@ -20,7 +20,9 @@ use super::holds::{self, Holds, PurchaseHold};
 use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
 use super::shared::Shared;
-use super::{BalanceLine, Books, Sql, Unavailable, Webhook, balances, follow, notices, proofs};
+use super::{
+    BalanceLine, Books, Sql, Unavailable, Webhook, balances, customers, follow, notices, proofs,
+};
 use crate::buyer::Unrecorded;
 
 /// How long after an order the judge is first asked about it, if its purchase has not ended.
@@ -224,7 +226,7 @@ impl PurchaseLog {
     }
 
     pub async fn spent(&self, spender: Spender) -> Result<Credits, Unavailable> {
-        self.shared.db.read(move |db| rows::spent(db, &spender)).await
+        self.shared.db.read(move |db| customers::spent_in_period(db, &spender)).await
     }
 
     /// What a spender has spent, and the most that its open orders and requests under way can add to that.
@@ -234,7 +236,7 @@ impl PurchaseLog {
     ) -> Result<(Credits, Credits), Unavailable> {
         let read = move |db: &dyn Sql| {
             let held = rows::reserved(db, &spender)?.into_iter().map(|(_, credits)| credits).sum();
-            Ok((rows::spent(db, &spender)?, held))
+            Ok((customers::spent_in_period(db, &spender)?, held))
         };
         self.shared.db.read(read).await
     }

@@ -100,12 +100,13 @@ pub fn add(db: &dyn Sql, id: AnswerId, origin: &Origin, look_at_s: i64) -> Resul
 pub fn reserve(db: &dyn Sql, order: &Order) -> Result<()> {
     let update = "UPDATE purchases SET nonce = ?1, reserved = greatest(reserved, ?2),
             epoch = greatest(epoch, ?6), expires_at = greatest(expires_at, ?3),
+            ordered_s = CASE WHEN cost = 0 THEN ?7 ELSE ordered_s END,
             only_order = CASE WHEN nonce IS NULL AND reserved = 0 THEN ?4 END
         WHERE id = ?5";
     let Order { id, nonce, most, expires_at, epoch, tag } = order;
     db.execute(
         update,
-        params![nonce, signed(most.0), signed(expires_at.0), tag, id.0, signed(*epoch)],
+        params![nonce, signed(most.0), signed(expires_at.0), tag, id.0, signed(*epoch), db.now_s()],
     )
 }
 
@@ -127,6 +128,7 @@ pub fn reserved(db: &dyn Sql, spender: &Spender) -> Result<Vec<(Option<Nonce>, C
     db.rows(select, params![spender.user.0, spender.key_name], read)
 }
 
+/// What a spender has ever spent.
 pub fn spent(db: &dyn Sql, Spender { user, key_name }: &Spender) -> Result<Credits> {
     let select = "SELECT credits FROM spending WHERE user = ?1 AND key_name = ?2";
     let credits = db.row(select, params![user.0, key_name], |row| unsigned(row, "credits"))?;

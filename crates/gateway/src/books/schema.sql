@@ -43,8 +43,10 @@ CREATE TABLE IF NOT EXISTS purchases (
     -- Whether the answer has fallen, and no webhook has accepted that news.
     webhook_due BOOLEAN NOT NULL DEFAULT false,
     cached_tokens INTEGER NOT NULL DEFAULT 0,
-    -- The judge's epoch at its last order, if that is known.
-    epoch INTEGER
+    -- The judge's epoch at its last order, or a later one.
+    epoch INTEGER,
+    -- When it was last ordered here, by the books' clock. That stays the same while it costs anything.
+    ordered_s INTEGER
 );
 CREATE INDEX IF NOT EXISTS open_orders ON purchases (user, key_name) WHERE serial IS NULL AND NOT is_closed;
 CREATE INDEX IF NOT EXISTS answers_of_key ON purchases (user, key_name, serial) WHERE serial IS NOT NULL;

@@ -441,3 +441,72 @@ async fn a_mark_whose_reply_was_lost_is_taken_back_before_the_first_retry_that_r
     is_away.store(false, SeqCst);
     assert_eq!(take(2).await.nonce, first.nonce, "the retry pays again");
 }
+
+/// Ann's key, with a daily limit.
+pub fn add_daily_key(db: &dyn Sql) -> Result<()> {
+    let terms = customers::Terms { limit_reset: Some(customers::Period::Daily), ..<_>::default() };
+    customers::add(db, [1; 32], "ann", &Spender { user: USER, key_name: "boss".into() }, &terms)
+}
+
+#[tokio::test]
+async fn a_refund_goes_to_the_period_of_its_answers_last_order() {
+    static NOW_S: AtomicI64 = AtomicI64::new(1 << 30);
+    let books = Memory::new(|| NOW_S.load(SeqCst)).books(1);
+    let job = |db: &dyn Sql| {
+        let left = || Room::read(db, &ann(), Credits(100), &[]).unwrap().left.0;
+        let refund = |byte| rows::set_claim(db, &Claim { cost: Credits::ZERO, ..claim(byte) });
+        add_daily_key(db)?;
+        sale(db, 1)?;
+        order(db, 3);
+        assert_eq!(left(), 90);
+        NOW_S.fetch_add(24 * 3600, SeqCst);
+        sale(db, 2)?;
+        refund(1)?;
+        assert_eq!(left(), 90, "yesterday's refund has lifted today's limit");
+        sale(db, 3)?;
+        assert_eq!(left(), 80, "an order of today counts for the day of an earlier one");
+        refund(2)?;
+        assert_eq!(left(), 90);
+        Ok(())
+    };
+    books.write(job).await.unwrap();
+}
+
+/// Fills books of format 3. Ann has spent 100 before today, and 30 today, of which 10 were on a pruned row.
+pub fn fill_format_3(db: &dyn Sql) -> Result<()> {
+    add_daily_key(db)?;
+    let insert = "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, serial, number, server,
+            prompt_tokens, completion_tokens, price, refunded, overturned, cost)
+        VALUES (?1, ?2, 'ann', 'r', ?3, 'm', ?4, ?4, ?5, 3, 4, 10, false, false, 10)";
+    for byte in 1..=3 {
+        db.execute(insert, params![id(byte).0, USER.0, db.now_s(), u32::from(byte), [2_u8; 32]])?;
+    }
+    db.execute("DELETE FROM purchases WHERE serial = 1", params![])?;
+    db.execute("UPDATE spending SET credits = credits + 100, dropped = dropped + 100", params![])?;
+    db.execute("UPDATE customers SET period_s = ?1, spent_before = 100", params![db.now_s()])?;
+    db.execute("UPDATE history SET epoch = 7", params![])
+}
+
+/// Checks those books, which have been brought to the present format.
+pub fn check_format_3(db: &dyn Sql) -> Result<()> {
+    assert_eq!(Vec::from_iter(listed(db).into_iter().map(|it| it.claim)), [3, 2].map(claim));
+    assert_eq!(rows::spent(db, &ann())?, Credits(130));
+    // Midnight may pass while the test runs.
+    let today = "SELECT 1 FROM customers WHERE period_s / 86400 = ?1 / 86400";
+    let spent = customers::spent_in_period(db, &ann())?;
+    assert!(spent == Credits(30) || !db.exists(today, params![db.now_s()])?, "{spent}");
+    rows::void_before(db, id(2), 8)?;
+    rows::set_unclaimed(db, id(2), LogTime(5), LogTime(99))?;
+    assert_eq!(rows::reserved(db, &ann())?, [], "a row with no epoch outlasts a restore");
+    sale(db, 4)
+}
+
+#[test]
+fn books_of_format_3_keep_their_purchases_and_periods() {
+    let db = Connection::open_in_memory().unwrap();
+    sql::equip(&db).unwrap();
+    db.execute_batch(concat!(include_str!("format_3.sql"), "PRAGMA user_version = 3")).unwrap();
+    fill_format_3(&db).unwrap();
+    schema::create(&db).unwrap();
+    check_format_3(&db).unwrap();
+}

@@ -46,10 +46,7 @@ async fn look_up(gateway: &Gateway, secret: &str) -> Result<(), ApiError> {
         Err(_) => Some(gateway.strangers.acquire().await),
     };
     let hash = api_keys::hash(secret);
-    let mut customer = gateway.books.read(move |db| customers::find(db, hash)).await?;
-    if customer.as_ref().is_some_and(|it| it.spent_before.is_none()) {
-        customer = gateway.books.write(move |db| customers::renew(db, hash)).await?;
-    }
+    let customer = gateway.books.read(move |db| customers::find(db, hash)).await?;
     // A request that read the books earlier may yet note the key as it was.
     if customer.is_none() && gateway.books.read(move |db| customers::has_ended(db, hash)).await? {
         gateway.api_keys.end_customer(hash);

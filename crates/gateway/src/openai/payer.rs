@@ -169,7 +169,6 @@ impl Payer {
         match reserved.map_err(|_| Unrecorded::OverLimit)?? {
             Ok(reservations) => Ok(reservations),
             Err(OverLimit { left }) => {
-                let limit = limit - self.key.spent_before;
                 let least: Credits = demands.iter().map(|it| it.least).sum();
                 let message = format!(
                     "this request can cost {least}, and its API key has {left} left of a limit of {limit}; \

@@ -69,9 +69,8 @@ pub async fn totals(
     let key = auth::api_key(&gateway.api_keys, &headers)?;
     let _place = gateway.admit(key.user.key())?;
     let (spent, held) = gateway.purchase_log.spent_and_held(spender(&key)).await?;
-    let spent = spent - spent.min(key.spent_before);
     Ok(Json(
-        json!({"object": "usage", "key_name": key.name, "spent": spent, "held": held, "limit": key.allowance()}),
+        json!({"object": "usage", "key_name": key.name, "spent": spent, "held": held, "limit": key.limit}),
     ))
 }
 

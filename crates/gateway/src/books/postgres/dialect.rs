@@ -29,9 +29,11 @@ pub fn tables(script: &str) -> String {
             Some((name, event, rest.split_once("END;")?))
         });
         let (name, event, (body, rest)) = parsed.expect("each trigger has this form");
+        let table = event.rsplit(' ').next().unwrap_or_default();
         translated += &format!(
-            "CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT
+            "CREATE OR REPLACE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT
                 AS $$ BEGIN {body} RETURN NULL; END $$;
+            DROP TRIGGER IF EXISTS {name} ON {table};
             CREATE TRIGGER {name} {event} FOR EACH ROW EXECUTE FUNCTION {name}();{rest}"
         );
     }

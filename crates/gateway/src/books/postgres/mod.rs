@@ -33,8 +33,8 @@ const COMMITS_KEPT_S: i64 = 30 * 24 * 3600;
 
 /// The tables that only these books have.
 const OWN_TABLES: &str = "
-    CREATE TABLE format (format BIGINT NOT NULL);
-    CREATE TABLE commits (gateway BIGINT PRIMARY KEY, number BIGINT NOT NULL, made_s BIGINT NOT NULL);";
+    CREATE TABLE IF NOT EXISTS format (format BIGINT NOT NULL);
+    CREATE TABLE IF NOT EXISTS commits (gateway BIGINT PRIMARY KEY, number BIGINT NOT NULL, made_s BIGINT NOT NULL);";
 
 /// Ends the session that holds the lock `?1`, if the database has waited a second for that session's gateway.
 const END_STUCK_HOLDER: &str =
@@ -117,7 +117,7 @@ impl Postgres {
         let end_earlier = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
             WHERE application_name = ?1 AND pid != pg_backend_pid()";
         session.query(end_earlier, params![name])?;
-        self.found = self.locked(&session, true, || self.enter(&session))?;
+        self.found = self.locked(&session, || self.enter(&session))?;
         ensure!(
             self.found >= self.flushed,
             "they lack purchases that this gateway has made, as after a restore or a failover to a replica that was \
@@ -130,25 +130,7 @@ impl Postgres {
     /// Makes the books if there are none, begins the gateway's lease, and gives the number of its last commit.
     fn enter(&self, session: &Session) -> Result<i64> {
         let db: &dyn Sql = session;
-        if !db.exists("SELECT 1 WHERE to_regclass('format') IS NOT NULL", params![])? {
-            let tables = String::from_iter(schema::TABLES.iter().map(|it| dialect::tables(it)));
-            let market = &self.market;
-            session.send_script(format!(
-                "CREATE SCHEMA IF NOT EXISTS tollgate_{market}; {OWN_TABLES} {tables}"
-            ));
-            db.execute("INSERT INTO format VALUES (?1)", params![schema::FORMAT])?;
-            db.execute(
-                "INSERT INTO identity VALUES (?1, ?2, 0)",
-                params![market, leases::new_id()],
-            )?;
-        }
-        let format = db.row("SELECT format FROM format", params![], |row| row.get::<i64>(0))?;
-        ensure!(
-            format == Some(schema::FORMAT),
-            "they have format {}, and this release reads {}; run the release that wrote them",
-            format.unwrap_or(0),
-            schema::FORMAT
-        );
+        self.make_tables(session)?;
         let last = "SELECT number FROM commits WHERE gateway = ?1";
         let last = db.row(last, params![self.gateway], |row| row.get(0))?.unwrap_or(0);
         if last < self.flushed {
@@ -160,18 +142,49 @@ impl Postgres {
         Ok(last)
     }
 
+    /// Makes the tables if there are none, or brings them to the present format.
+    fn make_tables(&self, session: &Session) -> Result<()> {
+        let db: &dyn Sql = session;
+        let is_new = !db.exists("SELECT 1 WHERE to_regclass('format') IS NOT NULL", params![])?;
+        let format = match is_new {
+            true => 0,
+            false => db.row("SELECT format FROM format", params![], |row| row.get(0))?.unwrap_or(0),
+        };
+        ensure!(
+            is_new || (schema::FORMAT_WITH_IDENTITY..=schema::FORMAT).contains(&format),
+            "they have format {format}, and this release reads {}; run the release that wrote them",
+            schema::FORMAT
+        );
+        if format == schema::FORMAT {
+            return Ok(());
+        }
+        let market = &self.market;
+        if is_new {
+            session.send_script(format!("CREATE SCHEMA IF NOT EXISTS tollgate_{market}"));
+        }
+        for (table, column, kind) in schema::ADDED_COLUMNS {
+            let add = format!("ALTER TABLE IF EXISTS {table} ADD IF NOT EXISTS {column} {kind}");
+            session.send_script(dialect::tables(&add));
+        }
+        schema::TABLES.iter().for_each(|it| session.send_script(dialect::tables(it)));
+        session.send_script(OWN_TABLES.into());
+        db.execute("DELETE FROM format", params![])?;
+        db.execute("INSERT INTO format VALUES (?1)", params![schema::FORMAT])?;
+        match is_new {
+            true => db.execute(
+                "INSERT INTO identity VALUES (?1, ?2, 0)",
+                params![market, leases::new_id()],
+            ),
+            false => schema::fill_in(db),
+        }
+    }
+
     /// Runs `work` in one transaction under the books' lock, and commits.
-    fn locked<T>(
-        &self,
-        session: &Session,
-        must_flush: bool,
-        mut work: impl FnMut() -> Result<T>,
-    ) -> Result<T> {
+    fn locked<T>(&self, session: &Session, mut work: impl FnMut() -> Result<T>) -> Result<T> {
         let began = Instant::now();
-        let unflushed = if must_flush { "" } else { "SET LOCAL synchronous_commit = off;" };
         loop {
             session.send_script(format!(
-                "BEGIN ISOLATION LEVEL READ COMMITTED; {unflushed} SELECT pg_advisory_xact_lock({})",
+                "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock({})",
                 self.lock
             ));
             match work().and_then(|result| session.commit().map(|()| result)) {
@@ -203,9 +216,10 @@ impl Store for Postgres {
         })
     }
 
+    /// Every write is flushed. A gateway outlives its database's crash, and its requests rely on what they have written.
     fn write<T>(
         &mut self,
-        must_flush: bool,
+        _must_flush: bool,
         work: impl Fn(&dyn Sql) -> Result<T>,
     ) -> Result<(T, bool)> {
         self.tried += 1;
@@ -219,14 +233,12 @@ impl Store for Postgres {
             let session = books.session.as_ref().expect("it has connected");
             let count = "INSERT INTO commits VALUES (?1, ?2, ?3)
                 ON CONFLICT (gateway) DO UPDATE SET number = ?2, made_s = ?3";
-            books.locked(session, must_flush, || {
+            books.locked(session, || {
                 last_result = Some(work(session)?);
                 session.execute(count, params![books.gateway, number, session.now_s()])
             })
         })?;
-        if must_flush {
-            self.flushed = number;
-        }
+        self.flushed = number;
         Ok((last_result.expect("the work has run before its commit"), true))
     }
 

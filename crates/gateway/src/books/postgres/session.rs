@@ -26,7 +26,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(300);
 const SETTINGS: &str = "SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
     SET jit = off; SET lock_timeout = '1s'; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = '5min';
     SET client_min_messages = warning;
-    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') != 'remote_apply'";
 const READ_CLOCK: &str = "SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint";
 const BETWEEN_CLOCK_READINGS: Duration = Duration::from_secs(10);
 

@@ -359,3 +359,35 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
     check(in_folder(folders[0].path()).even_if_moved());
     check(in_folder(folders[2].path()));
 }
+
+#[test]
+fn a_database_of_format_3_keeps_its_purchases_and_periods() {
+    let Some(server) = PostgresServer::start() else { return };
+    let mut gateway = gateway_at(&server.url());
+    let schema = format!("tollgate_{}", gateway.market);
+    let earlier = Session::open(&gateway.url, "earlier", &schema).unwrap();
+    earlier.send_script(format!(
+        "CREATE SCHEMA {schema}; CREATE TABLE format AS SELECT 3::bigint AS format;
+        CREATE TABLE commits (gateway BIGINT PRIMARY KEY, number BIGINT NOT NULL, made_s BIGINT NOT NULL);
+        {} INSERT INTO identity VALUES ('', 1, 0)",
+        dialect::tables(include_str!("../format_3.sql"))
+    ));
+    crate::books::tests::fill_format_3(&earlier).and_then(|()| earlier.commit()).unwrap();
+    gateway.write(true, crate::books::tests::check_format_3).unwrap();
+}
+
+#[test]
+fn a_crash_of_the_database_loses_no_write_that_a_living_gateway_has_made() {
+    let Some(mut server) = PostgresServer::start() else { return };
+    // The server then flushes next to nothing by itself.
+    let lazy = "-c wal_writer_delay=10s -c synchronous_commit=local";
+    server.crash();
+    server.run(lazy);
+    let mut gateway = gateway_at(&server.url());
+    gateway.write(false, |db| sale(db, 1)).unwrap();
+    server.crash();
+    server.run(lazy);
+    assert_eq!(books_in(&mut gateway), (vec![1], 10));
+    let setting = |db: &dyn Sql| db.row("SHOW synchronous_commit", &[], |row| row.get::<String>(0));
+    assert_eq!(gateway.read(setting).unwrap().unwrap(), "on", "a standby may lack purchases");
+}

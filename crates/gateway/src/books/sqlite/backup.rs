@@ -11,7 +11,7 @@ use tollgate_protocol::ClusterId;
 use super::damage;
 use super::generations::{self, Generations};
 use super::progress::{self, Progress};
-use crate::books::schema::FORMAT;
+use crate::books::schema::FORMAT_WITH_IDENTITY;
 use crate::disk;
 
 /// Books begin a branch when they are made, and each time that they are restored, copied or moved.
@@ -39,7 +39,11 @@ impl Contents {
         let select = "SELECT market, origin, since FROM identity ORDER BY rowid";
         let ancestry = || db.prepare(select)?.query_map([], read)?.collect();
         Ok(Self {
-            ancestry: if damage::format(db)? == FORMAT { ancestry() } else { Ok(vec![]) }?,
+            ancestry: if damage::format(db)? >= FORMAT_WITH_IDENTITY {
+                ancestry()
+            } else {
+                Ok(vec![])
+            }?,
             revision: progress::revision(db)?,
             purchases: db.query_row("SELECT count(*) FROM purchases", [], |row| row.get(0))?,
         })

@@ -49,7 +49,7 @@ fn furthest(candidates: &[Generations]) -> Result<Option<Connection>> {
         let db = db.with_context(|| {
             format!("they are to be made from those in {}", books.folder.display())
         })?;
-        if damage::format(&db)? == schema::FORMAT {
+        if damage::format(&db)? >= schema::FORMAT_WITH_IDENTITY {
             return Ok(Some(db));
         }
         found.push((progress::revision(&db)?, db));
@@ -63,7 +63,7 @@ fn are_anothers(places: &[Generations], db: &Connection, address: Option<String>
     {
         return Ok(false);
     }
-    if damage::format(db)? < schema::FORMAT {
+    if damage::format(db)? < schema::FORMAT_WITH_IDENTITY {
         return Ok(places.iter().any(has_gateway_of_format_2));
     }
     let has_used_them =

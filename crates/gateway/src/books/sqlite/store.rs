@@ -206,7 +206,7 @@ impl Sqlite {
             revision >= self.reported,
             "they lack purchases that this gateway has made. To go on without those, restart it"
         );
-        if is_copy && revision > 0 && damage::format(&file.db)? == schema::FORMAT {
+        if is_copy && revision > 0 && damage::format(&file.db)? >= schema::FORMAT_WITH_IDENTITY {
             tracing::warn!(
                 "these books have been restored, copied or moved. Limits count only the purchases in them"
             );

@@ -121,7 +121,7 @@ fn a_file_that_is_emptied_cut_or_altered_is_refused_and_so_is_a_later_format() {
     }
     let changes = [
         ("UPDATE spending SET credits = 2", "damaged"),
-        ("PRAGMA user_version = 4", "run the release that wrote it"),
+        ("PRAGMA user_version = 5", "run the release that wrote it"),
     ];
     for (change, expected) in changes {
         fs::write(location.path(), &sound).unwrap();
@@ -309,7 +309,7 @@ fn books_of_format_2_open_whole_from_every_place_that_they_were_kept_in() {
         assert_eq!(claims, [4, 3, 2, 1].map(claim), "{places:?}");
         assert_eq!(rows::spent(&db, &ann()).unwrap(), Credits(40));
         assert_eq!(notices::due(&db, [7; 32]).unwrap().len(), 1);
-        assert_eq!(damage::format(&db).unwrap(), 3);
+        assert_eq!(damage::format(&db).unwrap(), 4);
     }
 }
 
