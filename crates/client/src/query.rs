@@ -10,8 +10,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
     Access, AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Charter, ClaimNote, Edition,
     GameHistory, Identity, LateServer, LogTime, Manifest, Overview, OwedMoves, Page, PartyKey,
-    PendingMove, PurchaseView, Query, ReadRequest, Reader, Redeemed, Refusal, Reply, Scope,
-    SequenceNo, Staffing, Transcript,
+    PendingMove, PurchaseView, Query, ReadRequest, Reader, Redeemed, Refunds, Refusal, Reply,
+    Scope, SequenceNo, Staffing, Transcript,
 };
 use tollgate_wire::{ReplicaId, Unavailable};
 
@@ -138,6 +138,25 @@ impl Client {
     pub async fn agreed_spending(&self, user: PartyKey, id: AnswerId) -> Option<AnswerId> {
         let read = |reply| if let Reply::Purchase(view) = reply { view.spent_on } else { None };
         self.agreed(Query::Purchase { user, id }, read, PartialEq::eq).await
+    }
+
+    /// Likewise one page of the answers that have been refunded, `from` one on. It has what either replica lists, and
+    /// goes only as far as both do.
+    pub async fn agreed_refunds(&self, from: AnswerNo) -> Refunds {
+        let ask = async |barred: &[ReplicaId]| {
+            let is_list = |reply: &Reply| matches!(reply, Reply::Refunds(_));
+            match self.query_until(barred, Query::Refunds(from), is_list).await {
+                (connection, Reply::Refunds(refunds)) => (connection.replica, refunds),
+                _ => unreachable!("no other reply is taken"),
+            }
+        };
+        let (replica, first) = ask(&[]).await;
+        let (_, second) = ask(&[replica]).await;
+        let items = BTreeSet::from_iter(first.page.items.into_iter().chain(second.page.items));
+        // A page that went no further than its start would be asked for again without end.
+        let next = [first.page.next, second.page.next].into_iter().flatten().min();
+        let page = Page { items: Vec::from_iter(items), next: next.map(|it| it.max(from.0 + 1)) };
+        Refunds { page, closed_below: first.closed_below.min(second.closed_below) }
     }
 
     /// Asks until two replicas' replies are the same. Two that differ may both be honest, since the

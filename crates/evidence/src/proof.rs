@@ -136,6 +136,12 @@ impl SavedProof {
         self.model.0
     }
 
+    /// Whether the file is of this claim. That checks no signature.
+    pub fn is_of(&self, receipt: &Receipt, server: PartyKey) -> bool {
+        let signed = &self.receipt.signed.0;
+        (&signed.body, signed.server) == (receipt, server)
+    }
+
     /// What the replicas of the cluster with this `genesis` signed, if the file states the same. This needs no model.
     pub fn receipt(&self, genesis: &Genesis) -> Result<&CertifiedReceipt, BadProof> {
         if self.format != FORMAT {

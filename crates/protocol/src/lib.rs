@@ -98,7 +98,7 @@ pub use payment::{Expiry, Payment, Reference};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Funds, GameHistory, GameView, HistoryRound,
     LateServer, Obligation, Overview, OwedMoves, Page, PendingMove, Processes, PurchaseView, Query,
-    RecentSales, Record, Reply, Scope, Turn,
+    RecentSales, Record, Refunds, Reply, Scope, Turn,
 };
 pub use redemption::{Redeemed, Redemption, Window};
 pub use refusal::{BadPayload, Fund, Refusal, Retry};

@@ -86,6 +86,9 @@ pub enum Query {
     /// Which answers have been overturned, from this one on. A page goes at least as far as one of
     /// notes or transcripts that starts there, and its `next` is the number to go on from.
     Overturned(AnswerNo),
+    /// Which answers have had any of their price paid back, from this one on, however old they are. A page's `next` is
+    /// the number to go on from.
+    Refunds(AnswerNo),
     /// The contests, on this answer and later ones, whose server has been [late](crate::Event::ServerLate)
     /// and is still in play. A page's `next` is the number to go on from.
     LateServers(AnswerNo),
@@ -129,6 +132,7 @@ pub enum Reply {
     Access(Access),
     ClaimNotes(Page<ClaimNote>),
     Overturned(Page<AnswerNo>),
+    Refunds(Refunds),
     LateServers(Page<LateServer>),
     PendingMoves(Page<PendingMove>),
     OwedMoves(OwedMoves),
@@ -171,11 +175,21 @@ impl Query {
             | Self::SignedRead(_)
             | Self::ClaimNotes(_)
             | Self::Overturned(_)
+            | Self::Refunds(_)
             | Self::LateServers(_)
             | Self::PendingMoves { .. }
             | Self::OwedMoves { .. } => Self::PAGE_WEIGHT,
         }
     }
+}
+
+/// What a buyer needs to bring its records up to date.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refunds {
+    /// The answers that are overturned, or whose price or audit has been refunded.
+    pub page: Page<AnswerNo>,
+    /// The answers below this number are settled and past their retention, so nothing can refund them any more.
+    pub closed_below: AnswerNo,
 }
 
 /// Whether a purchase could be claimed.

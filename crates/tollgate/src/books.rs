@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tollgate_gateway::books::{Location, backup, transfer};
+use tollgate_gateway::books::{Location, backup, reopen, transfer};
 use tollgate_wire::Cluster;
 
 use crate::output::Output;
@@ -15,18 +15,30 @@ pub enum Command {
     Backup(Args),
     /// Check a backup, and make it the books of a directory that has none
     Restore(Args),
-    /// Add the books in a directory or a PostgreSQL database to those in another. The first stay as they are
+    /// Move the books in a directory or a PostgreSQL database to another. If it is cut short, run it again
     Move(MoveArgs),
+    /// Let gateways sell on books that were moved to a place which is lost. They lack what happened there
+    Reopen(ReopenArgs),
 }
 
 #[derive(clap::Args)]
 pub struct MoveArgs {
-    /// Where the books are. Stop their gateways first, or run this again afterwards
+    /// Where the books are. No gateway sells there from then on
     #[arg(long, value_name = "DIR|URL")]
     from: String,
     /// Where they are to be. Gateways may be selling there
     #[arg(long, value_name = "DIR|URL")]
     to: String,
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ReopenArgs {
+    /// Where the books were
+    #[arg(value_name = "DIR|URL")]
+    place: String,
     /// The cluster file
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
@@ -64,7 +76,11 @@ pub fn execute(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Move(MoveArgs { from, to, cluster }) => {
             let from = from.parse().context("cannot use --from")?;
             let to: Location = to.parse().context("cannot use --to")?;
-            (transfer(from, to.clone(), market(&cluster)?)?, to)
+            (transfer(&from, &to, market(&cluster)?)?.purchases, to)
+        }
+        Command::Reopen(ReopenArgs { place, cluster }) => {
+            let place = place.parse().context("cannot use that place")?;
+            (reopen(&place, market(&cluster)?)?, place)
         }
     };
     output.print(&Report { purchases, written: written.to_string() })

@@ -42,6 +42,7 @@ fn seeds() -> Vec<Vec<u8>> {
         Query::GameHistory { answer, challenger: party },
         Query::Transcripts(Scope::From(answer)),
         Query::Overturned(answer),
+        Query::Refunds(answer),
         Query::LateServers(answer),
         Query::PendingMoves { party, scope: Scope::Only(vec![answer.next()]) },
     ];

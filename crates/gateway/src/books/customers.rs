@@ -130,8 +130,11 @@ pub fn has_ended(db: &dyn Sql, hash: [u8; 32]) -> Result<bool> {
 
 /// Up to `most` of a manager's keys, from the name `from` on.
 pub fn list(db: &dyn Sql, manager: &Spender, from: &str, most: u32) -> Result<Vec<Customer>> {
+    // Only the managers' index has this order, so no other manager's keys are walked.
     let select = format!(
-        "SELECT {COLUMNS} FROM customers WHERE user = ?1 AND manager = ?2 AND key_name >= ?3 ORDER BY key_name LIMIT ?4"
+        "SELECT {COLUMNS} FROM (
+            SELECT * FROM customers WHERE (user, manager, key_name) >= (?1, ?2, ?3) ORDER BY user, manager, key_name LIMIT ?4
+        ) AS page WHERE user = ?1 AND manager = ?2 ORDER BY key_name"
     );
     db.rows(&select, params![manager.user.0, manager.key_name, from, most], |row| {
         Customer::read(row, db.now_s())

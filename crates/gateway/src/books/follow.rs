@@ -1,187 +1,267 @@
-//! The tasks that keep the log in step with the judge.
+//! The tasks that keep the books in step with the judge.
 //!
-//! They only choose which rows to [`refresh`], which replaces a row's claim with the judge's.
+//! The feed and the judge's list only mark rows as having news. One worker then [refreshes](refresh_all) those, which
+//! replaces each one's claim with the judge's. The marks and the [`Cursor`] are in the books, so a restart loses neither.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, sleep_until};
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::News;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, Credits, Event, Status, Topics,
+    AnswerId, AnswerRef, AnswerView, AuditStatus, Credits, Event, LogTime, Page, Refunds, Status,
+    Topics,
 };
 
-use super::rows::{self, Claim, Origin, Spender};
+use super::cursor::{self, Cursor};
+use super::rows::{self, Claim, Known, Origin, Spender};
 use super::shared::Shared;
-use super::{Sql, Unavailable, customers, leases, notices, proofs};
+use super::webhook::WebhookId;
+use super::{Result, Sql, Unavailable, customers, leases, notices, proofs};
 use crate::buyer::audit_price;
 
 const ASKED_AT_ONCE: usize = 50;
+/// The most rows with news that are taken on together.
+const NEWS_AT_ONCE: u32 = 1000;
 /// The most open orders that are asked about in a second. An overload can leave thousands.
 const LOOKS_PER_SECOND: u32 = 50;
-/// The most rows that are read again in a second, after a gap in the feed.
+/// The most rows that are read again in a second, after the judge's history has changed.
 const REVIEWS_PER_SECOND: u32 = 200;
 const SECOND: Duration = Duration::from_secs(1);
+/// How often the judge is asked which answers have been closed.
+const BETWEEN_CLOSINGS: Duration = Duration::from_secs(60);
 /// The longest between two looks at an open order or audit.
 const LONGEST_PAUSE_S: i64 = 300;
 /// How long an order is taken to stand if another gateway or an earlier release signed it.
 const UNKNOWN_LIFETIME_MS: u64 = 3_600_000;
-/// Older answers are deleted.
+/// Older answers are deleted, once they are closed.
 const ANSWERS_KEPT: i64 = 5_000_000;
 
-/// Notes each refund and each verdict against an answer that was bought here.
-pub async fn verdicts(log: Arc<Shared>) {
+/// Marks the rows of the answers that are refunded or overturned.
+pub async fn listen(log: Arc<Shared>) {
     let topics = Topics { overturnings: true, refunds: true, resting: true, ..Topics::default() };
     let mut feed = log.client.feed(topics);
     loop {
-        if let News::Events { events, .. } = feed.next().await {
-            let ids = events.iter().filter_map(|event| match *event {
-                Event::Refunded { id, .. } | Event::Settled { id, .. } => Some(id),
-                _ => None,
-            });
-            if refresh_all(&log, ids.collect()).await.is_ok() {
-                continue;
+        let is_noted = match feed.next().await {
+            News::Gap { .. } => false,
+            News::Events { events, .. } => {
+                let ids = Vec::from_iter(events.iter().filter_map(|event| match *event {
+                    Event::Refunded { id, .. } | Event::Settled { id, .. } => Some(id),
+                    _ => None,
+                }));
+                if ids.is_empty() {
+                    continue;
+                }
+                let mark =
+                    |db: &dyn Sql| ids.into_iter().try_for_each(|id| rows::note_news(db, id));
+                log.db.write_unflushed(mark).await.is_ok()
             }
+        };
+        log.has_gap.fetch_or(!is_noted, Relaxed);
+        log.news.notify_one();
+    }
+}
+
+/// Asks the judge about every row that needs it. Those with news come first.
+pub async fn work(log: Arc<Shared>) {
+    let mut worker = Follower { log, looks_at: Instant::now(), closes_at: Instant::now() };
+    loop {
+        match worker.step().await {
+            Ok(true) => {}
+            Ok(false) => _ = timeout(SECOND, worker.log.news.notified()).await,
+            Err(Unavailable) => sleep(SECOND).await,
         }
-        log.gap.notify_one();
     }
 }
 
-/// Makes up for each gap in what the log has been told. Every start is one.
-pub async fn gaps(log: Arc<Shared>) {
-    let mut is_behind = false;
-    loop {
-        let catching_up = async {
-            while catch_up(&log).await.is_err() {
-                sleep(SECOND).await;
+struct Follower {
+    log: Arc<Shared>,
+    /// When open orders and the review may next have a turn.
+    looks_at: Instant,
+    closes_at: Instant,
+}
+
+impl Follower {
+    /// Does a little of each kind of work, and says whether more is waiting.
+    async fn step(&mut self) -> Result<bool, Unavailable> {
+        let log = &self.log.clone();
+        if log.has_gap.swap(false, Relaxed) {
+            note_gap(log).await.inspect_err(|_| log.has_gap.store(true, Relaxed))?;
+        }
+        let may_look = self.looks_at <= Instant::now();
+        if may_look {
+            self.looks_at = Instant::now() + SECOND;
+        }
+        let read = move |db: &dyn Sql| {
+            let mut due = rows::with_news(db, NEWS_AT_ONCE)?;
+            let has_news = !due.is_empty();
+            if may_look {
+                due.extend(rows::looks_due(db, db.now_s(), LONGEST_PAUSE_S, LOOKS_PER_SECOND)?);
             }
+            Ok((cursor::read(db)?, due, has_news))
         };
-        is_behind = tokio::select! {
-            () = log.gap.notified() => true,
-            () = catching_up, if is_behind => false,
-        };
+        let (cursor, due, has_news) = log.db.read(read).await?;
+        refresh_all(log, due).await?;
+        if may_look {
+            review(log, cursor).await?;
+        }
+        if cursor.lap_from.is_none() && Instant::now() < self.closes_at {
+            return Ok(has_news);
+        }
+        if !read_list(log, cursor).await? {
+            self.closes_at = Instant::now() + BETWEEN_CLOSINGS;
+        }
+        Ok(true)
     }
 }
 
-/// The judge lists its verdicts, so those come first. It lists no refunds, and nothing that a restore has undone.
-async fn catch_up(log: &Arc<Shared>) -> Result<(), Unavailable> {
-    let mut from = log.db.read(rows::lowest_number).await?;
-    while let Some(first) = from {
-        let page = log.client.overturned(first).await;
-        from = page.next.map(AnswerNo);
-        let own = move |db: &dyn Sql| {
-            page.items.into_iter().map(|number| rows::standing(db, number)).collect()
-        };
-        let own: Vec<Vec<AnswerId>> = log.db.read(own).await?;
-        refresh_all(log, own.concat()).await?;
-    }
+async fn note_gap(log: &Shared) -> Result<(), Unavailable> {
+    log.client.ready().await;
     let epoch = log.client.epoch().ok_or(Unavailable)?;
-    log.db.write(move |db| rows::enter_epoch(db, epoch)).await?;
-    let mut below = i64::MAX;
-    loop {
-        let next_page_at = Instant::now() + SECOND;
-        let page = log.db.read(move |db| rows::unclosed(db, below, REVIEWS_PER_SECOND)).await?;
-        let Some(&(last, _)) = page.last() else { return Ok(()) };
-        below = last;
-        refresh_all(log, page.into_iter().map(|(_, id)| id).collect()).await?;
-        sleep_until(next_page_at).await;
-    }
+    log.db.write(move |db| cursor::note_gap(db, epoch)).await
 }
 
-/// Finds what the feed does not tell: the claims and expiries of open orders, and the ends of audits.
-pub async fn open_orders(log: Arc<Shared>) {
-    loop {
-        sleep(SECOND).await;
-        let due = |db: &dyn Sql| rows::looks_due(db, db.now_s(), LONGEST_PAUSE_S, LOOKS_PER_SECOND);
-        // Those that fail stay due.
-        _ = refresh_all(&log, log.db.read(due).await.unwrap_or_default()).await;
+/// Reads one page of the judge's list of refunds, and says whether there is more to read.
+async fn read_list(log: &Shared, cursor: Cursor) -> Result<bool, Unavailable> {
+    let start = cursor.next_page();
+    let refunds = match log.db.read(move |db| rows::first_number_from(db, start)).await? {
+        Some(first) => log.client.agreed_refunds(first).await,
+        None => Refunds { page: Page { items: Vec::new(), next: None }, closed_below: start },
+    };
+    if log.client.epoch().map(rows::signed) != cursor.epoch {
+        log.has_gap.store(true, Relaxed);
+        return Err(Unavailable);
     }
+    log.db.write_unflushed(move |db| cursor.note_page(db, &refunds)).await
+}
+
+/// Asks about one page of the rows that a new history may have changed, the newest first.
+async fn review(log: &Shared, cursor: Cursor) -> Result<(), Unavailable> {
+    let Some(below) = cursor.review_below else { return Ok(()) };
+    let page = log.db.read(move |db| rows::below_entry(db, below, REVIEWS_PER_SECOND)).await?;
+    let last = page.last().map(|it| it.0);
+    refresh_all(log, page.into_iter().map(|(_, id)| id).collect()).await?;
+    log.db.write_unflushed(move |db| cursor.note_review(db, last)).await
 }
 
 /// Renews the lease and the holds, and prunes the log, or else finds out when a faulty one can be written again.
 pub async fn upkeep(log: Arc<Shared>) {
+    let prune = |db: &dyn Sql| {
+        cursor::prune(db, ANSWERS_KEPT)?;
+        proofs::prune(db)?;
+        customers::prune_days(db)
+    };
     loop {
         sleep(SECOND).await;
         let gateway = log.db.gateway();
         drop(log.db.write_unflushed(move |db| leases::renew(db, gateway)));
         _ = log.holds.renew().await;
         _ = match log.db.health() {
-            Ok(()) => {
-                log.db
-                    .write(|db| {
-                        rows::prune(db, ANSWERS_KEPT)
-                            .and(proofs::prune(db))
-                            .and(customers::prune_days(db))
-                    })
-                    .await
-            }
+            Ok(()) => log.db.write(prune).await,
             Err(_) => log.db.write(rows::probe).await,
         };
     }
 }
 
-async fn refresh_all(log: &Arc<Shared>, ids: Vec<AnswerId>) -> Result<(), Unavailable> {
-    stream::iter(ids).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, |id| refresh(log, id)).await
-}
-
-/// Brings the row of answer `id`, if it has one, to what two replicas have.
+/// Brings the rows of these answers, if they have any, to what two replicas have. Replies that come together share a write.
 ///
 /// The judge's word is written only if the row is still as it was before the judge was asked.
 /// So an earlier word never replaces a later one, even from another process.
-pub async fn refresh(log: &Arc<Shared>, id: AnswerId) -> Result<(), Unavailable> {
-    while let Some(known) = log.db.read(move |db| rows::claim(db, id)).await? {
+pub async fn refresh_all(log: &Shared, mut ids: Vec<AnswerId>) -> Result<(), Unavailable> {
+    while !ids.is_empty() {
+        let unread = std::mem::take(&mut ids);
+        let read = |db: &dyn Sql| unread.into_iter().map(|id| rows::known(db, id)).collect();
+        let known: Vec<Option<Known>> = log.db.read(read).await?;
+        let words = stream::iter(known.into_iter().flatten()).map(|known| Word::ask(log, known));
+        let mut batches = words.buffer_unordered(ASKED_AT_ONCE).ready_chunks(ASKED_AT_ONCE);
+        while let Some(words) = batches.next().await {
+            let webhook = log.webhook.get().copied();
+            let write = move |db: &dyn Sql| words.iter().map(|it| it.write(db, webhook)).collect();
+            let outcomes: Vec<Outcome> = log.db.write(write).await?;
+            for outcome in outcomes {
+                match outcome {
+                    Outcome::Outdated(id) => ids.push(id),
+                    Outcome::Fallen(claim, origin) => tell_of_fall(log, &claim, *origin),
+                    Outcome::Written => {}
+                }
+            }
+            log.holds.released.notify_waiters();
+        }
+    }
+    Ok(())
+}
+
+fn tell_of_fall(log: &Shared, &Claim { id, server, .. }: &Claim, origin: Origin) {
+    let Origin { spender: Spender { key_name, .. }, request_id, .. } = origin;
+    tracing::warn!(%id, %server, key_name, request_id, "an answer has been overturned, and refunded");
+    log.overturned.fetch_add(1, Relaxed);
+    log.webhook_due.notify_one();
+}
+
+/// What the judge has said of a row.
+#[derive(Clone)]
+struct Word {
+    known: Known,
+    asked_at: LogTime,
+    claim: Option<Claim>,
+    /// Whether the feed would not tell of its next change.
+    needs_look: bool,
+    /// Orders from before this epoch are void.
+    first_epoch: u64,
+}
+
+enum Outcome {
+    Written,
+    /// It has been written, and the books have not known that the answer is overturned.
+    Fallen(Claim, Box<Origin>),
+    /// The row has changed meanwhile.
+    Outdated(AnswerId),
+}
+
+impl Word {
+    async fn ask(log: &Shared, known: Known) -> Self {
         let asked_at = log.client.ready().await;
-        let view = log.client.agreed_answer(AnswerRef::Id(id)).await;
+        let view = log.client.agreed_answer(AnswerRef::Id(known.id)).await;
         // One replica's word cannot void an order of the present epoch.
         let first_epoch = match view {
             Some(_) => 0,
             None => log.client.charter().await.epoch.min(log.client.epoch().unwrap_or(0)),
         };
-        let claim = view.as_ref().map(claim_of);
-        let server = claim.as_ref().map(|it| it.server);
-        let retention_ms = log.client.genesis().settings.retention_ms;
-        let webhook = log.webhook.get().copied();
-        let correct = move |db: &dyn Sql| {
-            if rows::claim(db, id)?.as_ref() != Some(&known) {
-                return Ok(None);
-            }
-            let mut origin = None;
-            if let Some((view, claim)) = view.as_ref().zip(claim.as_ref()) {
-                origin = rows::set_claim(db, claim)?;
-                let settled_at = (view.status != Status::Pending).then_some(asked_at);
-                rows::set_settled(db, id, settled_at, retention_ms)?;
-            } else {
-                rows::void_before(db, id, first_epoch)?;
-                rows::set_unclaimed(db, id, asked_at, asked_at.after(UNKNOWN_LIFETIME_MS))?;
-            }
-            if view.as_ref().is_none_or(has_open_audit) {
-                rows::plan_look(db, id, db.now_s(), asked_at, LONGEST_PAUSE_S)?;
-            }
-            let is_overturned = |it: Option<Claim>| it.is_some_and(|it| it.overturned);
-            match (is_overturned(known), is_overturned(claim)) {
-                (false, true) => {
-                    webhook.map(|webhook| notices::register(db, webhook)).transpose()?;
-                    notices::add(db, id)?;
-                    return Ok(Some(origin));
-                }
-                (true, false) => notices::withdraw(db, id)?,
-                _ => {}
-            }
-            Ok(Some(None))
-        };
-        let Some(fallen) = log.db.write(correct).await? else { continue };
-        if let Some((origin, server)) = fallen.zip(server) {
-            let Origin { spender: Spender { key_name, .. }, request_id, .. } = origin;
-            tracing::warn!(%id, %server, key_name, request_id, "an answer has been overturned, and refunded");
-            log.overturned.fetch_add(1, Relaxed);
-            log.webhook_due.notify_one();
-        }
-        log.holds.released.notify_waiters();
-        break;
+        let needs_look = view.as_ref().is_none_or(has_open_audit);
+        Self { known, asked_at, claim: view.as_ref().map(claim_of), needs_look, first_epoch }
     }
-    Ok(())
+
+    fn write(&self, db: &dyn Sql, webhook: Option<WebhookId>) -> Result<Outcome> {
+        let Known { id, claim: known, news } = &self.known;
+        let id = *id;
+        if rows::claim(db, id)?.as_ref() != Some(known) {
+            return Ok(Outcome::Outdated(id));
+        }
+        rows::note_heard(db, id, *news)?;
+        let mut origin = None;
+        if let Some(claim) = &self.claim {
+            origin = rows::set_claim(db, claim)?;
+        } else {
+            rows::void_before(db, id, self.first_epoch)?;
+            rows::set_unclaimed(db, id, self.asked_at, self.asked_at.after(UNKNOWN_LIFETIME_MS))?;
+        }
+        if self.needs_look {
+            rows::plan_look(db, id, db.now_s(), self.asked_at, LONGEST_PAUSE_S)?;
+        }
+        let had_fallen = known.as_ref().is_some_and(|it| it.overturned);
+        match self.claim.clone().filter(|it| it.overturned).zip(origin) {
+            Some((claim, origin)) if !had_fallen => {
+                webhook.map(|webhook| notices::register(db, webhook)).transpose()?;
+                notices::add(db, id)?;
+                return Ok(Outcome::Fallen(claim, origin.into()));
+            }
+            None if had_fallen => notices::withdraw(db, id)?,
+            _ => {}
+        }
+        Ok(Outcome::Written)
+    }
 }
 
 fn claim_of(view: &AnswerView) -> Claim {

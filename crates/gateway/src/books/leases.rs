@@ -12,6 +12,8 @@ pub type GatewayId = i64;
 pub const LEASE_S: i64 = 10;
 /// A lease is written again when it is this old.
 pub const RENEWAL_S: i64 = 2;
+/// A gateway that has not written for so long must be started again.
+pub const FORGOTTEN_AFTER_S: i64 = 30 * 24 * 3600;
 
 pub(super) fn new_id() -> GatewayId {
     i64::from_le_bytes(tollgate_wire::random())
@@ -22,6 +24,10 @@ pub fn begin(db: &dyn Sql, gateway: GatewayId, address: Option<&str>) -> Result<
     db.execute(
         "DELETE FROM gateways WHERE renewed_s < ?1 AND (address IS NULL OR address = ?2)",
         params![db.now_s() - LEASE_S, address],
+    )?;
+    db.execute(
+        "DELETE FROM owed_writes WHERE made_s < ?1",
+        params![db.now_s() - FORGOTTEN_AFTER_S],
     )?;
     let insert = "INSERT INTO gateways (gateway, address, renewed_s, start)
         VALUES (?1, ?2, ?3, (SELECT coalesce(max(start), 0) + 1 FROM gateways))

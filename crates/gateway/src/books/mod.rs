@@ -4,9 +4,12 @@
 //! transaction on a `Database`, which is an SQLite file or PostgreSQL in production, and [`Memory`] in the simulator.
 
 mod balances;
+mod cursor;
 pub(crate) mod customers;
+mod failure;
 mod follow;
 mod holds;
+mod home;
 pub mod keyless;
 pub mod leases;
 mod limits;
@@ -16,6 +19,7 @@ mod notices;
 mod postgres;
 pub(crate) mod proofs;
 mod purchases;
+mod queue;
 mod rows;
 mod schema;
 mod shared;
@@ -23,14 +27,16 @@ pub(crate) mod signed_tokens;
 mod sql;
 mod sqlite;
 #[cfg(test)]
+#[path = "../../tests/support/postgres.rs"]
+mod test_server;
+#[cfg(test)]
 mod tests;
-mod transfer;
+mod thread;
 mod trust;
 mod webhook;
 mod worker;
 
 use std::any::Any;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -40,6 +46,8 @@ use tollgate_protocol::ClusterId;
 
 pub(crate) use self::balances::BalanceLine;
 pub(crate) use self::holds::{Company, PurchaseHold};
+use self::home::Home;
+pub use self::home::{Location, Moved, reopen, transfer};
 pub use self::leases::GatewayId;
 pub(crate) use self::limits::{Demand, OverLimit, Reservation, divide};
 pub use self::memory::{Fault, Memory};
@@ -52,14 +60,13 @@ pub use self::schema::is_first_import;
 pub use self::sql::{Param, Result, Row, Sql, params};
 use self::sqlite::Sqlite;
 pub use self::sqlite::{Folders, backup};
-use self::transfer::Successor;
-pub use self::transfer::{Location, transfer};
+use self::thread::StoreThread;
 pub use self::webhook::Webhook;
-use self::worker::StoreThread;
 
 /// One gateway's handle on its books. Clones are the same handle.
 ///
-/// A job is queued when it is given, and runs whether or not anyone waits for its result. It sees every write that
+/// A job is queued when it is given, unless the books are far behind, and runs whether or not anyone waits for its result.
+/// It sees every write that
 /// was queued before it. A write may be rolled back and run again, but it takes effect at most once.
 #[derive(Clone)]
 pub struct Books {
@@ -67,7 +74,7 @@ pub struct Books {
     gateway: GatewayId,
 }
 
-/// A job has failed, and [`Books::health`] says why. A write may have taken effect all the same.
+/// A job has failed, and [`Books::health`] says why unless the fault was in its own data. A write may have taken effect all the same.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Unavailable;
 
@@ -83,10 +90,11 @@ enum Access {
     OwedWrite,
 }
 
-/// Runs each job as one serializable transaction. Several writes may share a commit, and then fail together.
+/// Runs each job as one serializable transaction. Several writes may share a commit.
 trait Database: Send + Sync {
     fn run(&self, access: Access, job: Job) -> BoxFuture<'static, Result<Output, Unavailable>>;
     fn health(&self) -> Result<(), String>;
+    fn is_backlogged(&self) -> bool;
     fn close(&self);
 }
 
@@ -94,16 +102,19 @@ impl Books {
     /// The books of the market `cluster` in these `folders`. If they cannot be used, jobs fail until they can.
     pub async fn open(folders: Folders, cluster: ClusterId) -> Self {
         let gateway = leases::new_id();
-        Self::start(StoreThread::start(move || Sqlite::new(folders, cluster, gateway)), gateway)
-            .await
+        let open = move || {
+            Home::new(Sqlite::new(folders.clone(), cluster, gateway), cluster, None, folders)
+        };
+        Self::start(StoreThread::start(gateway, open), gateway).await
     }
 
-    /// The same in a database. That first takes over the books in the first of these `folders` that has any.
-    pub async fn connect(url: DatabaseUrl, folders: Vec<PathBuf>, cluster: ClusterId) -> Self {
+    /// The same in a database. That first takes over the books in these `folders`, if they have any.
+    pub async fn connect(url: DatabaseUrl, folders: Folders, cluster: ClusterId) -> Self {
         let gateway = leases::new_id();
-        let open =
-            move || Successor { store: Postgres::new(url, cluster, gateway), cluster, folders };
-        Self::start(StoreThread::start(open), gateway).await
+        let open = move || {
+            Home::new(Postgres::new(url.clone(), cluster, gateway), cluster, Some(url), folders)
+        };
+        Self::start(StoreThread::start(gateway, open), gateway).await
     }
 
     async fn start(thread: StoreThread, gateway: GatewayId) -> Self {
@@ -125,6 +136,11 @@ impl Books {
     /// Why the books cannot be used, if they cannot.
     pub fn health(&self) -> Result<(), String> {
         self.database.health()
+    }
+
+    /// Whether so many jobs wait that no request should be begun. Each leaves writes that cannot be refused.
+    pub fn is_backlogged(&self) -> bool {
+        self.database.is_backlogged()
     }
 
     /// Ends the gateway's lease, and blocks until the books are all in one file. Later jobs fail.
@@ -160,7 +176,7 @@ impl Books {
         self.run(Access::UnflushedWrite, job)
     }
 
-    /// Has `job` take effect at least once, and before any later write of this gateway, however long the books fail.
+    /// Has `job` take effect once, and before any later write of this gateway, however long the books fail.
     pub fn write_eventually<J>(&self, job: J)
     where
         J: FnOnce(&dyn Sql) -> Result<()> + Clone + Send + 'static,

@@ -55,13 +55,12 @@ impl PurchaseLog {
             webhook: OnceLock::new(),
             proofs_kept_for_s: OnceLock::new(),
             webhook_due: Notify::new(),
-            gap: Notify::new(),
+            has_gap: true.into(),
+            news: Notify::new(),
         });
-        shared.gap.notify_one();
         let mut tasks = JoinSet::new();
-        tasks.spawn(follow::verdicts(shared.clone()));
-        tasks.spawn(follow::gaps(shared.clone()));
-        tasks.spawn(follow::open_orders(shared.clone()));
+        tasks.spawn(follow::listen(shared.clone()));
+        tasks.spawn(follow::work(shared.clone()));
         tasks.spawn(follow::upkeep(shared.clone()));
         Self { shared, tasks: tasks.into() }
     }
@@ -146,7 +145,7 @@ impl PurchaseLog {
 
     /// Takes back the record of an order that has never left the gateway.
     pub fn withdraw(&self, order: Order) {
-        drop(self.shared.db.write(move |db| rows::withdraw(db, &order)));
+        self.shared.db.write_eventually(move |db| rows::withdraw(db, &order));
         self.shared.holds.released.notify_waiters();
     }
 
@@ -175,7 +174,13 @@ impl PurchaseLog {
     /// A retry has found that answer `id` may have been ordered elsewhere, or by an earlier release. Nothing else
     /// would charge it to its API key, so it must not be delivered if this fails.
     pub async fn adopt(&self, id: AnswerId, origin: Origin) -> Result<(), Unavailable> {
-        self.shared.db.write(self.adding(id, origin)).await
+        let add = self.adding(id, origin);
+        let epoch = self.shared.client.epoch();
+        let adopt = move |db: &dyn Sql| {
+            add(db)?;
+            epoch.map_or(Ok(()), |epoch| rows::note_epoch(db, id, epoch))
+        };
+        self.shared.db.write(adopt).await
     }
 
     /// The job that gives answer `id` a row, and has its proof kept if the gateway keeps those.
@@ -194,7 +199,7 @@ impl PurchaseLog {
     /// Brings the row of answer `id` to what the judge has now. This goes ahead whether or not anyone waits for it.
     pub fn refresh(&self, id: AnswerId) -> impl Future + Send + use<> {
         let shared = self.shared.clone();
-        tokio::spawn(async move { follow::refresh(&shared, id).await })
+        tokio::spawn(async move { follow::refresh_all(&shared, vec![id]).await })
     }
 
     /// The name of the API key that has made the purchase that `id` is for, if the log knows.

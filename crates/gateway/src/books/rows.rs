@@ -5,6 +5,9 @@ use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
 
 use super::{Result, Row, Sql, params};
 
+/// The most rows that one job looks at for pruning, so that it holds up no purchase.
+const PRUNED_AT_ONCE: u32 = 4096;
+
 /// What all the tries at one purchase share.
 pub type Nonce = [u8; 16];
 
@@ -66,6 +69,14 @@ pub struct Claim {
     pub cost: Credits,
     pub refunded: bool,
     pub overturned: bool,
+}
+
+/// A row as it was before the judge was asked about it.
+#[derive(Clone)]
+pub struct Known {
+    pub id: AnswerId,
+    pub claim: Option<Claim>,
+    pub news: Option<i64>,
 }
 
 /// One answer that a key has bought.
@@ -200,7 +211,14 @@ pub fn buyer(db: &dyn Sql, id: AnswerId) -> Result<Option<String>> {
 
 /// None if the answer has no row, and otherwise its claim, if it has one.
 pub fn claim(db: &dyn Sql, id: AnswerId) -> Result<Option<Option<Claim>>> {
-    let read = |row: &Row| row.named::<Option<i64>>("serial")?.map(|_| read_claim(row)).transpose();
+    Ok(known(db, id)?.map(|it| it.claim))
+}
+
+pub fn known(db: &dyn Sql, id: AnswerId) -> Result<Option<Known>> {
+    let read = |row: &Row| {
+        let claim = row.named::<Option<i64>>("serial")?.map(|_| read_claim(row)).transpose()?;
+        Ok(Known { id, claim, news: row.named("news")? })
+    };
     db.row("SELECT * FROM purchases WHERE id = ?1", params![id.0], read)
 }
 
@@ -208,13 +226,13 @@ pub fn claim(db: &dyn Sql, id: AnswerId) -> Result<Option<Option<Claim>>> {
 pub fn set_claim(db: &dyn Sql, claim: &Claim) -> Result<Option<Origin>> {
     let end_left_holds = "DELETE FROM holds WHERE renewed_s = -1 AND nonce = (SELECT nonce FROM purchases WHERE id = ?1)";
     db.execute(end_left_holds, params![claim.id.0])?;
-    // The proof of a claim that a restore has undone makes way.
-    let want_anew = "UPDATE proofs SET file = NULL, fetch_at_s = 0 WHERE id = ?1
+    // A proof that was kept before a restore may be of another claim. It stays until that has been looked into.
+    let doubt_proof = "UPDATE proofs SET fetch_at_s = 0 WHERE id = ?1 AND fetch_at_s IS NULL
         AND NOT EXISTS (SELECT 1 FROM purchases WHERE id = ?1 AND number = ?2 AND server = ?3)";
-    db.execute(want_anew, params![claim.id.0, signed(claim.number.0), claim.server.0])?;
+    db.execute(doubt_proof, params![claim.id.0, signed(claim.number.0), claim.server.0])?;
     let update = "UPDATE purchases SET number = ?1, server = ?2, prompt_tokens = ?3, completion_tokens = ?4, price = ?5,
             reserved = greatest(reserved, ?5), cost = ?6, refunded = ?7, overturned = ?8, look_at_s = NULL,
-            is_withdrawn = false, cached_tokens = ?10,
+            is_withdrawn = false, is_closed = false, cached_tokens = ?10,
             serial = coalesce(serial, (SELECT coalesce(max(serial), 0) + 1 FROM purchases))
         WHERE id = ?9 RETURNING user, key_name, request_id, created_s, model, shape";
     let values = params![
@@ -238,19 +256,33 @@ pub fn void_before(db: &dyn Sql, id: AnswerId, first_epoch: u64) -> Result<()> {
     db.execute(update, params![id.0, signed(first_epoch)])
 }
 
-/// Notes that an answer is settled at `now`, or with none that it is not. Its row is closed once the
-/// `retention_ms` has passed, in which a contradiction could still refund it.
-pub fn set_settled(
-    db: &dyn Sql,
-    id: AnswerId,
-    now: Option<LogTime>,
-    retention_ms: u64,
-) -> Result<()> {
-    let update =
-        "UPDATE purchases SET settled_at = CASE WHEN ?1 IS NOT NULL THEN least(settled_at, ?1) END,
-            is_closed = coalesce(?1 - settled_at > ?2, false)
-        WHERE id = ?3";
-    db.execute(update, params![now.map(|it| signed(it.0)), signed(retention_ms), id.0])
+/// The judge's `epoch` is no earlier than that of an order which was signed elsewhere.
+pub fn note_epoch(db: &dyn Sql, id: AnswerId, epoch: u64) -> Result<()> {
+    let update = "UPDATE purchases SET epoch = greatest(epoch, ?2) WHERE id = ?1";
+    db.execute(update, params![id.0, signed(epoch)])
+}
+
+/// The judge has refunded or overturned answer `id`.
+pub fn note_news(db: &dyn Sql, id: AnswerId) -> Result<()> {
+    let update = "UPDATE purchases SET news = ?2 WHERE id = ?1 AND NOT coalesce(overturned, false)";
+    db.execute(update, params![id.0, super::leases::new_id()])
+}
+
+/// The same, for the answers with this number. A restored judge gives a number again.
+pub fn note_news_by_number(db: &dyn Sql, number: AnswerNo) -> Result<()> {
+    let update = "UPDATE purchases SET news = ?2 WHERE number = ?1 AND NOT overturned";
+    db.execute(update, params![signed(number.0), super::leases::new_id()])
+}
+
+pub fn with_news(db: &dyn Sql, most: u32) -> Result<Vec<AnswerId>> {
+    let select = "SELECT id FROM purchases WHERE news IS NOT NULL ORDER BY news LIMIT ?1";
+    db.rows(select, params![most], read_id)
+}
+
+/// The judge has been asked since this `news`.
+pub fn note_heard(db: &dyn Sql, id: AnswerId, news: Option<i64>) -> Result<()> {
+    let update = "UPDATE purchases SET news = CASE WHEN news != ?2 THEN news END WHERE id = ?1";
+    news.map_or(Ok(()), |news| db.execute(update, params![id.0, news]))
 }
 
 /// The judge had no claim at `now`, so the order is open, or else it has expired and its row goes.
@@ -266,7 +298,7 @@ pub fn set_unclaimed(
 ) -> Result<()> {
     let update = "UPDATE purchases SET serial = NULL, server = NULL, prompt_tokens = NULL,
             completion_tokens = NULL, price = NULL, refunded = NULL, overturned = NULL, cost = 0,
-            settled_at = NULL, is_closed = false, expires_at = coalesce(expires_at, ?1)
+            is_closed = false, expires_at = coalesce(expires_at, ?1)
         WHERE id = ?2";
     db.execute(update, params![signed(latest_expiry.0), id.0])?;
     let close = "UPDATE purchases SET is_closed = true, is_withdrawn = true, look_at_s = NULL
@@ -297,22 +329,14 @@ pub fn looks_due(db: &dyn Sql, now_s: i64, longest_s: i64, most: u32) -> Result<
     db.rows(select, params![now_s, longest_s, most], read_id)
 }
 
-/// The newest rows that are not closed, from `below` an entry down, each with its entry.
-pub fn unclosed(db: &dyn Sql, below: i64, most: u32) -> Result<Vec<(i64, AnswerId)>> {
-    let select =
-        "SELECT id, entry FROM purchases INDEXED BY unclosed WHERE NOT is_closed AND entry < ?1
-        ORDER BY entry DESC LIMIT ?2";
+/// The newest rows `below` an entry, each with its entry.
+pub fn below_entry(db: &dyn Sql, below: i64, most: u32) -> Result<Vec<(i64, AnswerId)>> {
+    let select = "SELECT id, entry FROM purchases WHERE entry < ?1 ORDER BY entry DESC LIMIT ?2";
     db.rows(select, params![below, most], |row| Ok((row.get(1)?, read_id(row)?)))
 }
 
-/// Opens every row again, if the judge's epoch is not the one in which they were closed.
-pub fn enter_epoch(db: &dyn Sql, epoch: u64) -> Result<()> {
-    let update = "UPDATE history SET epoch = ?1 WHERE epoch IS DISTINCT FROM ?1 RETURNING 1";
-    if db.exists(update, params![epoch.cast_signed()])? {
-        let reopen = "UPDATE purchases SET is_closed = false, settled_at = NULL WHERE settled_at IS NOT NULL OR is_closed";
-        db.execute(reopen, params![])?;
-    }
-    Ok(())
+pub fn last_entry(db: &dyn Sql) -> Result<Option<i64>> {
+    Ok(db.row("SELECT max(entry) FROM purchases", params![], |row| row.get(0))?.flatten())
 }
 
 /// The newest answers that come `after` one in that order. None if that is not the spender's.
@@ -327,33 +351,37 @@ pub fn list(
     let serial = |id: AnswerId| db.row(find, params![id.0, user.0, key_name], |row| row.get(0));
     let Some(below) = after.map_or(Ok(Some(i64::MAX)), serial)? else { return Ok(None) };
     let source = match only_overturned {
-        true => "purchases INDEXED BY overturned_of_key WHERE overturned AND",
-        false => "purchases INDEXED BY answers_of_key WHERE",
+        true => "purchases INDEXED BY overturned_of_key WHERE overturned",
+        false => "purchases INDEXED BY answers_of_key WHERE serial IS NOT NULL",
     };
+    // Only that index has this order. With the key as a condition, PostgreSQL could walk all keys' answers in theirs.
     let select = format!(
-        "SELECT * FROM {source} user = ?1 AND key_name = ?2 AND serial < ?3 ORDER BY serial DESC LIMIT ?4"
+        "SELECT * FROM (
+            SELECT * FROM {source} AND (user, key_name, serial) < (?1, ?2, ?3)
+            ORDER BY user DESC, key_name DESC, serial DESC LIMIT ?4
+        ) AS page WHERE user = ?1 AND key_name = ?2 ORDER BY serial DESC"
     );
     db.rows(&select, params![user.0, key_name, below, most], read_answer).map(Some)
 }
 
-pub fn lowest_number(db: &dyn Sql) -> Result<Option<AnswerNo>> {
-    let select = "SELECT number FROM purchases WHERE number IS NOT NULL ORDER BY number LIMIT 1";
-    db.row(select, params![], |row| unsigned(row, "number").map(AnswerNo))
+/// The lowest number of an answer here, `from` one on.
+pub fn first_number_from(db: &dyn Sql, from: AnswerNo) -> Result<Option<AnswerNo>> {
+    let select = "SELECT number FROM purchases WHERE number >= ?1 ORDER BY number LIMIT 1";
+    db.row(select, params![signed(from.0)], |row| unsigned(row, "number").map(AnswerNo))
 }
 
-/// The ids of those with this number that are not known to be overturned. A restored judge gives a number again.
-pub fn standing(db: &dyn Sql, number: AnswerNo) -> Result<Vec<AnswerId>> {
-    let select = "SELECT id FROM purchases WHERE number = ?1 AND NOT overturned";
-    db.rows(select, params![signed(number.0)], read_id)
-}
-
-/// Deletes all answers but the last `kept`. They still count as spent.
-pub fn prune(db: &dyn Sql, kept: i64) -> Result<()> {
-    let delete = "DELETE FROM purchases WHERE serial <= (SELECT max(serial) FROM purchases) - ?1";
-    db.execute(delete, params![kept])?;
-    let delete = "DELETE FROM purchases WHERE entry <= (SELECT max(entry) FROM purchases) - ?1
-        AND +serial IS NULL AND is_closed";
-    db.execute(delete, params![kept])
+/// Deletes the oldest rows before the last `kept`, if their answers are numbered below `closed_below` and no news of them
+/// waits, or have been undone. Gives the time of the latest request among them.
+pub fn prune(db: &dyn Sql, kept: i64, closed_below: i64) -> Result<Option<i64>> {
+    let undone = "DELETE FROM purchases WHERE entry IN (SELECT entry FROM (
+            SELECT * FROM purchases WHERE entry <= (SELECT max(entry) FROM purchases) - ?1 ORDER BY entry LIMIT ?2
+        ) AS oldest WHERE serial IS NULL AND is_closed)";
+    db.execute(undone, params![kept, PRUNED_AT_ONCE])?;
+    let answers = "DELETE FROM purchases WHERE entry IN (SELECT entry FROM (
+            SELECT * FROM purchases WHERE serial <= (SELECT max(serial) FROM purchases) - ?1 ORDER BY serial LIMIT ?2
+        ) AS oldest WHERE number < ?3 AND news IS NULL AND look_at_s IS NULL) RETURNING created_s";
+    let pruned = db.rows(answers, params![kept, PRUNED_AT_ONCE, closed_below], |row| row.get(0))?;
+    Ok(pruned.into_iter().max())
 }
 
 /// Writes more pages than a purchase does, to see whether one could be recorded.

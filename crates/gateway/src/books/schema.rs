@@ -24,6 +24,8 @@ pub const TABLES: &[&str] = &[
     include_str!("proofs.sql"),
     // The API keys that are in no file.
     include_str!("customers.sql"),
+    // Where the books have gone, and what has come to them.
+    include_str!("home.sql"),
 ];
 
 /// The columns of [`TABLES`] that an earlier format lacks: each one's table, name and kind.
@@ -31,6 +33,13 @@ pub const ADDED_COLUMNS: &[(&str, &str, &str)] = &[
     ("purchases", "cached_tokens", "INTEGER NOT NULL DEFAULT 0"),
     ("purchases", "epoch", "INTEGER"),
     ("purchases", "ordered_s", "INTEGER"),
+    ("purchases", "news", "INTEGER"),
+    ("history", "closed_below", "INTEGER NOT NULL DEFAULT 0"),
+    ("history", "lap", "INTEGER NOT NULL DEFAULT 0"),
+    ("history", "lap_from", "INTEGER"),
+    ("history", "needs_lap", "BOOLEAN NOT NULL DEFAULT false"),
+    ("history", "review_below", "INTEGER"),
+    ("history", "pruned_until_s", "INTEGER"),
 ];
 
 /// Format 2 listed each changed row, for a spare copy of the books to follow.
@@ -38,6 +47,11 @@ const DROPPED_SINCE_FORMAT_2: &str = "
     DROP TRIGGER IF EXISTS purchases_insert; DROP TRIGGER IF EXISTS purchases_update;
     DROP TRIGGER IF EXISTS purchases_delete; DROP TRIGGER IF EXISTS notices_insert;
     DROP TRIGGER IF EXISTS notices_delete;";
+
+/// A gateway of format 3 may still have the file open, and knows of no seal. Each of its commits adds such a row.
+const SEAL_FOR_FORMAT_3: &str = "
+    CREATE TRIGGER IF NOT EXISTS keep_sealed BEFORE INSERT ON changes WHEN new.id = x'' AND EXISTS (SELECT 1 FROM seal)
+    BEGIN SELECT RAISE(ABORT, 'they have been moved; upgrade this gateway, and start it on their new home'); END;";
 
 /// Brings an SQLite database that is empty, or of format 2 or later, to the present format.
 pub fn create(db: &Connection) -> Result<()> {
@@ -54,6 +68,7 @@ pub fn create(db: &Connection) -> Result<()> {
         }
     }
     TABLES.iter().try_for_each(|tables| db.execute_batch(tables))?;
+    db.execute_batch(SEAL_FOR_FORMAT_3)?;
     if (1..FORMAT).contains(&format) {
         fill_in(db)?;
     }
@@ -65,6 +80,11 @@ pub fn fill_in(db: &dyn Sql) -> Result<()> {
     let date_orders =
         "UPDATE purchases SET epoch = (SELECT epoch FROM history) WHERE epoch IS NULL";
     db.execute(date_orders, params![])?;
+    // Rows were pruned in the order of the lists. Nothing says whether a review had been cut short.
+    let place_cursor = "UPDATE history SET pruned_until_s = (SELECT created_s - 1 FROM purchases
+            WHERE serial IS NOT NULL AND EXISTS (SELECT 1 FROM spending WHERE dropped > 0) ORDER BY serial LIMIT 1),
+        review_below = (SELECT max(entry) + 1 FROM purchases)";
+    db.execute(place_cursor, params![])?;
     let sum_days =
         "INSERT INTO days SELECT user, key_name, created_s / 86400, sum(cost), 0 FROM purchases
         WHERE cost != 0 GROUP BY user, key_name, created_s / 86400";

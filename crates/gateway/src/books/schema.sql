@@ -36,9 +36,9 @@ CREATE TABLE IF NOT EXISTS purchases (
     refunded BOOLEAN,
     overturned BOOLEAN,
     cost INTEGER NOT NULL DEFAULT 0,
-    -- The log time at which the answer was first seen to be settled.
+    -- Only formats 2 and 3 used this.
     settled_at INTEGER,
-    -- Whether only a new history can change the claim.
+    -- Whether its orders have expired after a restore has undone its claim. It means nothing while there is a claim.
     is_closed BOOLEAN NOT NULL DEFAULT false,
     -- Whether the answer has fallen, and no webhook has accepted that news.
     webhook_due BOOLEAN NOT NULL DEFAULT false,
@@ -46,14 +46,17 @@ CREATE TABLE IF NOT EXISTS purchases (
     -- The judge's epoch at its last order, or a later one.
     epoch INTEGER,
     -- When it was last ordered here, by the books' clock. That stays the same while it costs anything.
-    ordered_s INTEGER
+    ordered_s INTEGER,
+    -- Set if the judge has news of it. It is random, so that a reply from before later news does not clear it.
+    news INTEGER
 );
 CREATE INDEX IF NOT EXISTS open_orders ON purchases (user, key_name) WHERE serial IS NULL AND NOT is_closed;
 CREATE INDEX IF NOT EXISTS answers_of_key ON purchases (user, key_name, serial) WHERE serial IS NOT NULL;
 CREATE INDEX IF NOT EXISTS overturned_of_key ON purchases (user, key_name, serial) WHERE overturned;
 CREATE INDEX IF NOT EXISTS answers_by_number ON purchases (number) WHERE number IS NOT NULL;
 CREATE INDEX IF NOT EXISTS looks ON purchases (look_at_s) WHERE look_at_s IS NOT NULL;
-CREATE INDEX IF NOT EXISTS unclosed ON purchases (entry) WHERE NOT is_closed;
+DROP INDEX IF EXISTS unclosed;
+CREATE INDEX IF NOT EXISTS with_news ON purchases (news) WHERE news IS NOT NULL;
 CREATE INDEX IF NOT EXISTS webhooks_due ON purchases (serial) WHERE webhook_due;
 
 -- `credits` is the cost of all of a spender's purchases. `dropped` is the part whose rows have been pruned.
@@ -106,7 +109,7 @@ CREATE TABLE IF NOT EXISTS notices (
 );
 CREATE INDEX IF NOT EXISTS notices_due ON notices (webhook, post_at_s);
 
--- The files of earlier releases that have been imported, and how much of each one of format 1.
+-- The files of earlier releases that have been imported, and how much of each one of format 1. Also the books' lineage.
 CREATE TABLE IF NOT EXISTS imports (
     file TEXT PRIMARY KEY,
     last_serial INTEGER NOT NULL,
@@ -116,11 +119,22 @@ CREATE TABLE IF NOT EXISTS imports (
 -- The overturned answers that the webhook of each such file had yet to accept.
 CREATE TABLE IF NOT EXISTS earlier_notices (id BLOB NOT NULL, file TEXT NOT NULL);
 
--- The judge's epoch in which rows were closed.
-CREATE TABLE IF NOT EXISTS history (epoch INTEGER);
-INSERT INTO history SELECT NULL WHERE NOT EXISTS (SELECT 1 FROM history);
+-- How far the books have followed the judge: one `Cursor`.
+CREATE TABLE IF NOT EXISTS history (
+    epoch INTEGER,
+    closed_below INTEGER NOT NULL DEFAULT 0,
+    lap INTEGER NOT NULL DEFAULT 0,
+    lap_from INTEGER,
+    needs_lap BOOLEAN NOT NULL DEFAULT false,
+    review_below INTEGER,
+    pruned_until_s INTEGER
+);
+INSERT INTO history (lap) SELECT 0 WHERE NOT EXISTS (SELECT 1 FROM history);
 
--- The latest commits to an SQLite file. No two commits have one `mark`. Only format 2 gave `id` a value.
+-- The number of the last owed write that each gateway has made.
+CREATE TABLE IF NOT EXISTS owed_writes (gateway BIGINT PRIMARY KEY, number INTEGER NOT NULL, made_s INTEGER NOT NULL);
+
+-- The latest commits to an SQLite file. No two commits have one `mark`. Format 3 left `id` empty, and later ones do not.
 CREATE TABLE IF NOT EXISTS changes (revision INTEGER PRIMARY KEY, id BLOB NOT NULL, mark INTEGER NOT NULL);
 
 -- The books' ancestry: a random `origin` for their beginning, and one more for each restore, copy or move, with the

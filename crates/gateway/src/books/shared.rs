@@ -1,6 +1,6 @@
 //! What a gateway's purchases share with the tasks that follow the judge and post to the webhook.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Notify;
@@ -22,5 +22,7 @@ pub struct Shared {
     pub proofs_kept_for_s: OnceLock<i64>,
     pub webhook_due: Notify,
     /// The rows may have missed some of the judge's news.
-    pub gap: Notify,
+    pub has_gap: AtomicBool,
+    /// There is that, or a row has news.
+    pub news: Notify,
 }

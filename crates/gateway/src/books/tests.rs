@@ -1,7 +1,7 @@
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
 use rusqlite::Connection;
-use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
+use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, Page, PartyKey, Refunds};
 
 use super::holds::Holds;
 use super::limits::{Lines, Room};
@@ -14,6 +14,23 @@ fn empty() -> Connection {
     sql::equip(&db).unwrap();
     schema::create(&db).unwrap();
     db
+}
+
+/// A transaction at a time that the test sets.
+pub struct At<'a>(pub &'a dyn Sql, pub i64);
+
+impl Sql for At<'_> {
+    fn execute(&self, sql: &str, params: &[&dyn Param]) -> Result<()> {
+        self.0.execute(sql, params)
+    }
+
+    fn query(&self, sql: &str, params: &[&dyn Param]) -> Result<Vec<Row>> {
+        self.0.query(sql, params)
+    }
+
+    fn now_s(&self) -> i64 {
+        self.1
+    }
 }
 
 pub fn ann() -> Spender {
@@ -29,6 +46,10 @@ pub fn listed(db: &dyn Sql) -> Vec<Answer> {
 }
 
 pub fn order(db: &dyn Sql, byte: u8) {
+    try_order(db, byte).unwrap();
+}
+
+fn try_order(db: &dyn Sql, byte: u8) -> Result<()> {
     let origin = Origin {
         spender: ann(),
         request_id: "r".into(),
@@ -37,7 +58,7 @@ pub fn order(db: &dyn Sql, byte: u8) {
         shape: None,
         request_hash: Some([byte; 32]),
     };
-    rows::add(db, id(byte), &origin, 0).unwrap();
+    rows::add(db, id(byte), &origin, 0)?;
     let order = Order {
         id: id(byte),
         nonce: [byte; 16],
@@ -46,7 +67,7 @@ pub fn order(db: &dyn Sql, byte: u8) {
         epoch: 1,
         tag: [0; 8],
     };
-    rows::reserve(db, &order).unwrap();
+    rows::reserve(db, &order)
 }
 
 pub fn claim(byte: u8) -> Claim {
@@ -65,7 +86,7 @@ pub fn claim(byte: u8) -> Claim {
 }
 
 pub fn sale(db: &dyn Sql, byte: u8) -> Result<()> {
-    order(db, byte);
+    try_order(db, byte)?;
     rows::set_claim(db, &claim(byte)).map(drop)
 }
 
@@ -93,8 +114,9 @@ fn an_undone_answer_whose_order_has_expired_is_read_again_after_another_restore(
         rows::set_unclaimed(&db, id(1), LogTime(9), LogTime(99)).unwrap();
         rows::plan_look(&db, id(1), 10, LogTime(9), 300).unwrap();
         assert!(rows::looks_due(&db, 99, 300, 9).unwrap().is_empty());
-        rows::enter_epoch(&db, epoch).unwrap();
-        assert_eq!(rows::unclosed(&db, i64::MAX, 9).unwrap(), [(1, id(1))]);
+        cursor::note_gap(&db, epoch).unwrap();
+        let below = cursor::read(&db).unwrap().review_below.unwrap();
+        assert_eq!(rows::below_entry(&db, below, 9).unwrap(), [(1, id(1))]);
     }
     rows::set_claim(&db, &claim(1)).unwrap();
     assert_eq!((rows::spent(&db, &ann()).unwrap(), listed(&db).len()), (Credits(10), 1));
@@ -126,24 +148,129 @@ fn spending_does_not_fall_when_old_answers_are_pruned() {
         order(&db, byte);
         rows::set_claim(&db, &claim(byte)).unwrap();
     }
-    rows::prune(&db, 1).unwrap();
+    rows::prune(&db, 1, i64::MAX).unwrap();
     assert!(rows::adds_up(&db).unwrap());
     assert_eq!((rows::spent(&db, &ann()).unwrap(), listed(&db).len()), (Credits(30), 1));
 }
 
+/// Notes the next page of the judge's list of refunds.
+fn note_page(db: &dyn Sql, refunded: &[u64], next: Option<u64>, closed_below: u64) -> bool {
+    let page = Page { items: refunded.iter().copied().map(AnswerNo).collect(), next };
+    let refunds = Refunds { page, closed_below: AnswerNo(closed_below) };
+    cursor::read(db).unwrap().note_page(db, &refunds).unwrap()
+}
+
 #[test]
-fn a_row_is_closed_a_retention_after_its_answer_is_settled_until_the_epoch_changes() {
+fn a_row_is_pruned_only_once_the_judge_cannot_change_it_and_its_news_has_been_heard() {
     let db = empty();
-    let is_closed = || rows::unclosed(&db, i64::MAX, 9).unwrap().is_empty();
-    rows::enter_epoch(&db, 1).unwrap();
-    order(&db, 1);
-    for (now, expected) in [(None, false), (Some(5), false), (Some(15), false), (Some(16), true)] {
-        rows::set_settled(&db, id(1), now.map(LogTime), 10).unwrap();
-        rows::enter_epoch(&db, 1).unwrap();
-        assert_eq!(is_closed(), expected);
+    cursor::note_gap(&db, 1).unwrap();
+    (1..=5).for_each(|byte| sale(&db, byte).unwrap());
+    let kept = || {
+        cursor::prune(&db, 1).unwrap();
+        Vec::from_iter(listed(&db).iter().map(|it| it.claim.id.0[0]))
+    };
+    assert_eq!(kept(), [5, 4, 3, 2, 1], "a pending answer would miss its verdict");
+    note_page(&db, &[2], None, 3);
+    assert_eq!(kept(), [5, 4, 3, 2]);
+    let earlier_news = rows::known(&db, id(2)).unwrap().unwrap().news;
+    rows::note_news(&db, id(2)).unwrap();
+    rows::note_heard(&db, id(2), earlier_news).unwrap();
+    assert_eq!(kept(), [5, 4, 3, 2]);
+    rows::note_heard(&db, id(2), rows::known(&db, id(2)).unwrap().unwrap().news).unwrap();
+    assert_eq!(kept(), [5, 4, 3]);
+
+    cursor::note_gap(&db, 2).unwrap();
+    note_page(&db, &[], None, 9);
+    assert_eq!(kept(), [5, 4, 3], "a new history may have undone them");
+    cursor::read(&db).unwrap().note_review(&db, None).unwrap();
+    assert_eq!(kept(), [5]);
+}
+
+#[test]
+fn a_restart_goes_on_with_the_lap_and_the_review_that_it_finds_and_then_makes_another_lap() {
+    let db = empty();
+    (1..=5).for_each(|byte| sale(&db, byte).unwrap());
+    let restart = || {
+        cursor::note_gap(&db, 1).unwrap();
+        let cursor = cursor::read(&db).unwrap();
+        (cursor.lap_from, cursor.review_below)
+    };
+    assert_eq!(restart(), (Some(0), Some(6)));
+    let slow_peer = cursor::read(&db).unwrap();
+    assert!(note_page(&db, &[], Some(4), 0));
+    slow_peer.note_review(&db, Some(3)).unwrap();
+    assert_eq!(restart(), (Some(4), Some(3)));
+    assert!(note_page(&db, &[4], None, 0));
+    assert_eq!(rows::with_news(&db, 9).unwrap(), [id(4)]);
+    let before_gap =
+        Refunds { page: Page { items: vec![], next: None }, closed_below: AnswerNo(0) };
+    slow_peer.note_page(&db, &before_gap).unwrap();
+    assert_eq!(cursor::read(&db).unwrap().lap_from, Some(0));
+    note_page(&db, &[], None, 2);
+    assert!(!note_page(&db, &[], None, 2));
+    assert_eq!(restart().0, Some(2));
+}
+
+#[test]
+fn a_restore_of_the_judge_deletes_no_proof_and_leaves_none_wanted() {
+    let db = empty();
+    let save = |of: &Claim, file| proofs::save(&db, of.id, (of.number, of.server), file).unwrap();
+    let undo = |byte| rows::set_unclaimed(&db, id(byte), LogTime(9), LogTime(9)).unwrap();
+    for byte in 1..=2 {
+        sale(&db, byte).and(proofs::want(&db, id(byte), &ann(), Some(100))).unwrap();
     }
-    rows::enter_epoch(&db, 2).unwrap();
-    assert!(!is_closed());
+    save(&claim(1), Some("first"));
+    [1, 2].into_iter().for_each(undo);
+    assert_eq!(proofs::unkept(&db).unwrap(), 0);
+    let other = Claim { server: PartyKey([3; 32]), ..claim(1) };
+    for (claim, file) in [(claim(1), None), (other, Some("second")), (claim(1), Some("first"))] {
+        rows::set_claim(&db, &claim).unwrap();
+        proofs::prune(&db).unwrap();
+        assert!(proofs::files(&db, id(1)).unwrap().contains(&"first".to_owned()));
+        assert_eq!(
+            proofs::find(&db, id(1)).unwrap().unwrap().file,
+            None,
+            "it may be another claim's"
+        );
+        save(&claim, file);
+        assert_eq!(proofs::find(&db, id(1)).unwrap().unwrap().file.as_deref(), file);
+        undo(1);
+    }
+}
+
+#[tokio::test]
+async fn an_owed_write_outlasts_a_full_queue_and_takes_effect_once_whatever_replies_are_lost() {
+    let memory = Memory::new(|| 0);
+    let books = memory.books(1);
+    let add = |db: &dyn Sql| db.execute("INSERT INTO earlier_notices VALUES (x'', '')", params![]);
+    memory.stall(true);
+    let reads = Vec::from_iter((0..99).map(|_| books.read(|_| Ok(()))));
+    (0..3).for_each(|_| books.write_eventually(add));
+    [Fault::LoseAcknowledgement, Fault::Refuse, Fault::LoseAcknowledgement]
+        .into_iter()
+        .for_each(|fault| memory.fail_next(fault));
+    memory.stall(false);
+    books.write_eventually(add);
+    assert!(futures::future::join_all(reads).await.contains(&Err(Unavailable)));
+    let count = |db: &dyn Sql| Ok(db.query("SELECT 1 FROM earlier_notices", params![])?.len());
+    let counts = [(); 3].map(|()| books.write(count));
+    assert_eq!(
+        futures::future::join_all(counts).await,
+        [Err(Unavailable), Err(Unavailable), Ok(4)]
+    );
+}
+
+#[tokio::test]
+async fn a_job_that_fails_for_its_own_data_leaves_no_trace_and_fails_no_other() {
+    let memory = Memory::new(|| 0);
+    let books = memory.books(1);
+    let bad = |db: &dyn Sql| sale(db, 9).and(Err::<(), _>(anyhow::anyhow!("its data is bad")));
+    memory.stall(true);
+    books.write_eventually(bad);
+    let jobs = [books.write(|db| sale(db, 1)), books.write(bad), books.write(|db| sale(db, 2))];
+    memory.stall(false);
+    assert_eq!(books.write(|db| rows::spent(db, &ann())).await, Ok(Credits(20)));
+    assert_eq!(futures::future::join_all(jobs).await, [Ok(()), Err(Unavailable), Ok(())]);
 }
 
 #[test]
@@ -250,23 +377,28 @@ fn a_proof_is_fetched_by_one_gateway_once_it_is_claimed_and_kept_for_its_time_or
             order(db, byte);
             proofs::want(db, id(byte), &ann(), Some(100))?;
         }
-        assert_eq!(proofs::take_due(db, 9)?, []);
+        let take_due = || proofs::take_due(db, &(USER, "m".into()), 9);
+        assert_eq!(take_due()?, []);
         rows::set_claim(db, &claim(1))?;
         rows::set_claim(db, &claim(2))?;
-        assert_eq!([proofs::take_due(db, 9)?.len(), proofs::take_due(db, 9)?.len()], [2, 0]);
+        assert_eq!(proofs::needs_due(db)?, [(USER, "m".to_owned())]);
+        for needs in [(USER, "other".into()), (PartyKey([9; 32]), "m".into())] {
+            assert_eq!(proofs::take_due(db, &needs, 9)?, [], "it could not make those");
+        }
+        assert_eq!([take_due()?.len(), take_due()?.len()], [2, 0]);
         let save = |of: Claim, file| proofs::save(db, of.id, (of.number, of.server), Some(file));
         let undone = Claim { server: PartyKey([3; 32]), ..claim(1) };
         rows::set_claim(db, &undone)?;
         save(undone.clone(), "undone")?;
         rows::set_claim(db, &claim(1))?;
         save(undone, "late")?;
-        assert_eq!(proofs::take_due(db, 9)?, [(id(1), USER)]);
+        assert_eq!(take_due()?, [id(1)]);
         save(claim(1), "one")?;
         rows::set_claim(db, &claim(1))?;
 
         // The gateway that took the second has died, and the third order has expired.
         NOW_S.fetch_add(99, SeqCst);
-        assert_eq!(proofs::take_due(db, 9)?, [(id(2), USER)]);
+        assert_eq!(take_due()?, [id(2)]);
         save(claim(2), "two")?;
         rows::set_unclaimed(db, id(3), LogTime(9), LogTime(9))?;
         proofs::prune(db)?;
@@ -418,7 +550,7 @@ async fn a_mark_whose_reply_was_lost_is_taken_back_before_the_first_retry_that_r
     use keyless::{Finding, Request, Search};
     let is_away = Arc::<std::sync::atomic::AtomicBool>::default();
     let store = Unreachable { db: empty(), is_away: is_away.clone(), has_lost_reply: false };
-    let books = Books::start(StoreThread::start(|| store), 1).await;
+    let books = Books::start(StoreThread::start(1, || store), 1).await;
     let take = async |token: u8| {
         let request = Request {
             fingerprint: [1; 32],

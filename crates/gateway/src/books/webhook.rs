@@ -61,10 +61,16 @@ impl Webhook {
         blake3::hash(self.url.to_string().as_bytes()).into()
     }
 
+    /// The path and the query. A URL may have the second without the first.
+    fn target(&self) -> String {
+        let path = self.url.path();
+        self.url.query().map_or(path.to_owned(), |query| format!("{path}?{query}"))
+    }
+
     /// Succeeds at any status of 2xx. No redirect is followed.
     pub(super) async fn post(&self, id: &str, body: String) -> anyhow::Result<()> {
         let now_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
-        let request = Request::post(self.url.path_and_query().map_or("/", |it| it.as_str()))
+        let request = Request::post(self.target())
             .header(HOST, self.url.authority().map_or("", |it| it.as_str()))
             .header(CONTENT_TYPE, "application/json")
             .header("webhook-id", id)
@@ -158,6 +164,14 @@ mod tests {
         ];
         for (url, secret, expected) in cases {
             assert!(webhook(url, secret).err().unwrap().to_string().contains(expected), "{url}");
+        }
+    }
+
+    #[test]
+    fn a_url_with_a_query_and_no_path_is_posted_to_at_its_root() {
+        for (rest, target) in [("?token=a", "/?token=a"), ("", "/"), ("/hook?a=b", "/hook?a=b")] {
+            let webhook = webhook(&format!("http://example.com{rest}"), SECRET).unwrap();
+            assert_eq!(Request::post(webhook.target()).body(()).unwrap().uri(), target);
         }
     }
 

@@ -1,26 +1,21 @@
-//! The thread that runs a gateway's jobs on a [`Store`]. Those that wait together share a commit.
+//! Running a gateway's jobs on a [`Store`], in batches that share a commit.
+//!
+//! It has no thread and no clock, so the simulator runs it too. Three rules hold whatever the store does:
+//!
+//! 1. A job that fails for its own data fails alone. The rest of its batch is run again without it.
+//! 2. If the store fails, so does the whole batch, and its commit may have been made all the same.
+//! 3. An owed write takes effect once, before any later write. Its number is committed with it, so it is passed over
+//!    if a commit that seemed to fail has made it.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use anyhow::Context;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
-use super::{Access, Database, Job, Output, Result, Sql, Unavailable};
-
-/// With a disk that hangs, later jobs are refused.
-const WAITING_JOBS: usize = 1 << 16;
-/// The most jobs that share a flush.
-const BATCH: usize = 1024;
-/// How long writes that nobody waits for may wait for one whose commit they can share.
-const LINGER: Duration = Duration::from_millis(2);
-/// A disk that takes longer over one batch counts as hung.
-const HUNG_AFTER: Duration = Duration::from_secs(30);
-/// How long a stop waits for a slow disk.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
+use super::failure::{InJob, is_jobs_own};
+use super::queue::{BATCH, Queued};
+use super::{Access, GatewayId, Job, Result, Sql, params};
 
 /// A database that blocks its caller.
 pub trait Store {
@@ -41,157 +36,135 @@ pub trait Store {
     fn close(self);
 }
 
-/// A job has failed if its `reply` is dropped.
-struct Queued {
-    access: Access,
-    job: Job,
-    reply: oneshot::Sender<Output>,
-}
-
-/// It is closed when it is dropped, at the latest.
-pub struct StoreThread {
-    jobs: Mutex<Option<mpsc::SyncSender<Queued>>>,
-    health: Arc<Mutex<Health>>,
-    /// Hangs up when the thread has closed the store.
-    closed: Mutex<mpsc::Receiver<()>>,
-}
-
+/// What a worker tells its gateway.
 #[derive(Default)]
-struct Health {
-    /// Why a job has failed, unless a write has succeeded since.
-    fault: Option<String>,
-    busy_since: Option<Instant>,
+pub struct Condition {
+    /// Why the store has failed, unless a write has succeeded since.
+    pub fault: Option<String>,
+    /// How many owed writes have failed, and are yet to be made.
+    pub owed: usize,
 }
 
-impl Health {
-    fn is_hung(&self) -> bool {
-        self.busy_since.is_some_and(|since| since.elapsed() > HUNG_AFTER)
-    }
-}
-
-impl StoreThread {
-    /// Runs jobs on the store that `open` makes.
-    pub fn start<S: Store>(open: impl FnOnce() -> S + Send + 'static) -> Self {
-        let (jobs, waiting) = mpsc::sync_channel(WAITING_JOBS);
-        let health = Arc::<Mutex<Health>>::default();
-        let shared_health = health.clone();
-        let (is_open, closed) = mpsc::channel();
-        thread::spawn(move || {
-            Worker { store: open(), health: shared_health, owed: VecDeque::new() }.serve(waiting);
-            drop(is_open);
-        });
-        Self { jobs: Some(jobs).into(), health, closed: closed.into() }
-    }
-}
-
-impl Database for StoreThread {
-    fn run(&self, access: Access, job: Job) -> BoxFuture<'static, Result<Output, Unavailable>> {
-        let (reply, mut result) = oneshot::channel();
-        if let Some(jobs) = &*self.jobs.lock() {
-            _ = jobs.try_send(Queued { access, job, reply });
-        }
-        let health = self.health.clone();
-        Box::pin(async move {
-            while !health.lock().is_hung() {
-                if let Ok(result) = tokio::time::timeout(HUNG_AFTER / 30, &mut result).await {
-                    return result.map_err(|_| Unavailable);
-                }
-            }
-            Err(Unavailable)
-        })
-    }
-
-    fn health(&self) -> Result<(), String> {
-        let health = self.health.lock();
-        if health.is_hung() {
-            return Err(
-                "the books have waited over 30 s for their disk or their database".to_owned()
-            );
-        }
-        health.fault.clone().map_or(Ok(()), Err)
-    }
-
-    fn close(&self) {
-        self.jobs.lock().take();
-        _ = self.closed.lock().recv_timeout(CLOSE_TIMEOUT);
-    }
-}
-
-impl Drop for StoreThread {
-    fn drop(&mut self) {
-        self.close();
-    }
-}
-
-struct Worker<S> {
+pub struct Worker<S> {
     store: S,
-    health: Arc<Mutex<Health>>,
-    /// The [owed writes](Access::OwedWrite) that have failed, the oldest first.
-    owed: VecDeque<Job>,
+    gateway: GatewayId,
+    condition: Arc<Mutex<Condition>>,
+    /// How many owed writes it has been given.
+    numbered: i64,
+    /// Those that have failed, the oldest first.
+    owed: VecDeque<Write>,
+}
+
+struct Write {
+    queued: Queued,
+    /// Only an owed write has one.
+    number: Option<i64>,
 }
 
 impl<S: Store> Worker<S> {
-    fn serve(mut self, jobs: mpsc::Receiver<Queued>) {
-        while let Ok(first) = jobs.recv() {
-            let mut batch = vec![first];
-            let due = Instant::now() + LINGER;
-            while batch.len() < BATCH
-                && batch.last().is_some_and(|it| it.access == Access::OwedWrite)
-                && let Ok(next) = jobs.recv_timeout(due.saturating_duration_since(Instant::now()))
-            {
-                batch.push(next);
-            }
-            batch.extend(jobs.try_iter().take(BATCH - batch.len()));
-            self.health.lock().busy_since = Some(Instant::now());
-            let (reads, writes): (Vec<_>, Vec<_>) =
-                batch.into_iter().partition(|it| it.access == Access::Read);
-            if !writes.is_empty() {
-                self.commit(writes);
-            }
-            for Queued { job, reply, .. } in reads {
-                match self.store.read(|db| job(db)) {
-                    Ok(output) => _ = reply.send(output),
-                    Err(error) => self.note_failure(&error),
-                }
-            }
-            self.health.lock().busy_since = None;
+    pub fn new(store: S, gateway: GatewayId, condition: Arc<Mutex<Condition>>) -> Self {
+        Self { store, gateway, condition, numbered: 0, owed: VecDeque::new() }
+    }
+
+    /// Runs a batch's writes, and then its reads.
+    pub fn run(&mut self, batch: Vec<Queued>) {
+        let (reads, writes): (Vec<_>, Vec<_>) =
+            batch.into_iter().partition(|it| it.access == Access::Read);
+        let writes = Vec::from_iter(writes.into_iter().map(|queued| {
+            let is_owed = queued.access == Access::OwedWrite;
+            self.numbered += i64::from(is_owed);
+            Write { queued, number: is_owed.then_some(self.numbered) }
+        }));
+        if !writes.is_empty() {
+            let failed = if self.make_owed_writes() { self.commit(writes, false) } else { writes };
+            self.owed.extend(failed.into_iter().filter(|it| it.number.is_some()));
+            self.condition.lock().owed = self.owed.len();
         }
-        _ = self.make_owed_writes();
+        for Queued { job, reply, .. } in reads {
+            match self.store.read(|db| run_job(&job, db)) {
+                Ok(output) => _ = reply.send(output),
+                Err(error) => self.note_failure(&error),
+            }
+        }
+    }
+
+    pub fn close(mut self) {
+        self.make_owed_writes();
         self.store.close();
     }
 
-    /// Makes and reports all of the `writes`, or none.
-    fn commit(&mut self, writes: Vec<Queued>) {
-        let must_flush = writes.iter().any(|it| it.access == Access::Write);
-        let work = |db: &dyn Sql| writes.iter().map(|it| (it.job)(db)).collect::<Result<Vec<_>>>();
-        let committed = self.make_owed_writes().and_then(|()| self.store.write(must_flush, work));
-        let (outputs, has_written) = match committed {
-            Ok(committed) => committed,
-            Err(error) => {
-                let owed = writes.into_iter().filter(|it| it.access == Access::OwedWrite);
-                self.owed.extend(owed.map(|it| it.job).take(WAITING_JOBS - self.owed.len()));
-                return self.note_failure(&error);
+    /// Says whether none is left.
+    fn make_owed_writes(&mut self) -> bool {
+        while !self.owed.is_empty() {
+            let oldest = self.owed.drain(..self.owed.len().min(BATCH)).collect();
+            let failed = self.commit(oldest, true);
+            if !failed.is_empty() {
+                failed.into_iter().rev().for_each(|write| self.owed.push_front(write));
+                return false;
             }
-        };
-        if has_written && must_flush && self.health.lock().fault.take().is_some() {
-            tracing::info!("the books can be used again");
         }
-        writes.into_iter().zip(outputs).for_each(|(write, output)| _ = write.reply.send(output));
+        true
     }
 
-    fn make_owed_writes(&mut self) -> Result<()> {
-        while let count @ 1.. = self.owed.len().min(BATCH) {
-            let jobs = self.owed.range(..count);
-            self.store.write(false, |db| jobs.clone().try_for_each(|job| job(db).map(drop)))?;
-            self.owed.drain(..count);
+    /// Makes and reports the `writes`, in order, and gives back those that the store has failed.
+    fn commit(&mut self, mut writes: Vec<Write>, may_be_made: bool) -> Vec<Write> {
+        let must_flush = writes.iter().any(|it| it.queued.access == Access::Write);
+        let gateway = self.gateway;
+        let work = |db: &dyn Sql| {
+            let made = if may_be_made { last_owed_write(db, gateway)? } else { None };
+            let due = writes.iter().filter(|it| it.number.is_none() || it.number > made);
+            if let Some(last) = due.clone().filter_map(|it| it.number).max() {
+                note_owed_write(db, gateway, last)?;
+            }
+            due.map(|it| run_job(&it.queued.job, db)).collect::<Result<Vec<_>>>()
+        };
+        match self.store.write(must_flush, work) {
+            Ok((outputs, has_written)) => {
+                if has_written && must_flush && self.condition.lock().fault.take().is_some() {
+                    tracing::info!("the books can be used again");
+                }
+                // Only owed writes are passed over, and nobody waits for those.
+                for (write, output) in writes.into_iter().zip(outputs) {
+                    _ = write.queued.reply.send(output);
+                }
+                Vec::new()
+            }
+            // The transaction has been rolled back. Which job was at fault may not be known.
+            Err(error) if is_jobs_own(&error) && writes.len() > 1 => {
+                let later = writes.split_off(writes.len() / 2);
+                let mut failed = self.commit(writes, may_be_made);
+                let later = if failed.is_empty() { self.commit(later, may_be_made) } else { later };
+                failed.extend(later);
+                failed
+            }
+            Err(error) => {
+                self.note_failure(&error);
+                if is_jobs_own(&error) { Vec::new() } else { writes }
+            }
         }
-        Ok(())
     }
 
     fn note_failure(&self, error: &anyhow::Error) {
+        if is_jobs_own(error) {
+            return tracing::error!("the books have refused one job, and go on: {error:#}");
+        }
         let fault = format!("cannot use the books in {}: {error:#}", self.store.place());
-        if self.health.lock().fault.replace(fault.clone()).as_ref() != Some(&fault) {
+        if self.condition.lock().fault.replace(fault.clone()).as_ref() != Some(&fault) {
             tracing::error!("nothing is ordered until this is mended: {fault}");
         }
     }
+}
+
+fn run_job(job: &Job, db: &dyn Sql) -> Result<super::Output> {
+    job(db).context(InJob)
+}
+
+fn last_owed_write(db: &dyn Sql, gateway: GatewayId) -> Result<Option<i64>> {
+    db.row("SELECT number FROM owed_writes WHERE gateway = ?1", params![gateway], |row| row.get(0))
+}
+
+fn note_owed_write(db: &dyn Sql, gateway: GatewayId, number: i64) -> Result<()> {
+    let upsert = "INSERT INTO owed_writes VALUES (?1, ?2, ?3)
+        ON CONFLICT (gateway) DO UPDATE SET number = ?2, made_s = ?3";
+    db.execute(upsert, params![gateway, number, db.now_s()])
 }

@@ -16,7 +16,7 @@ use super::models::Model;
 use super::payer::spender;
 use super::{Gateway, auth};
 use crate::api_keys::ApiKey;
-use crate::books::{keyless, proofs};
+use crate::books::keyless;
 
 /// Long enough for an election.
 const JUDGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -104,8 +104,7 @@ pub async fn publish(
         Refusal::Pruned => ApiError::new(StatusCode::GONE, "answer_pruned", refusal.to_string()),
         _ => ApiError::unavailable("no_judge", refusal.to_string()),
     })?;
-    let id = view.receipt.id;
-    gateway.books.write(move |db| proofs::want(db, id, &spender(&key), None)).await?;
+    super::proofs::keep_published(&gateway, key, &view).await?;
     Ok(Json(describe(&AnswerView { is_public: true, ..view })))
 }
 

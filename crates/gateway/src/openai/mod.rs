@@ -113,6 +113,7 @@ pub struct Gateway {
     api_keys: ApiKeys,
     idempotency: Idempotency,
     books: Books,
+    collector: proofs::Collector,
     purchase_log: PurchaseLog,
     budgets: Arc<Budgets>,
     steering: SteeringCache,
@@ -150,6 +151,7 @@ impl Gateway {
             steering: SteeringCache::new(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             strangers: Semaphore::new(proofs::STRANGERS),
+            collector: <_>::default(),
             is_stopping: AtomicBool::new(false),
             dispatches: watch::Sender::new(()),
             client,
@@ -217,8 +219,10 @@ impl Gateway {
     }
 
     /// Waits until no request has a purchase. That of a closed stream outlasts its connection, until its run has been ended.
+    /// It then keeps the proofs that are still wanted.
     pub async fn until_settled(self: Arc<Self>) {
         self.dispatches.closed().await;
+        proofs::collect_rest(&self).await;
     }
 
     /// The API, under `/v1`.

@@ -9,7 +9,8 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
 use tollgate_evidence::{SavedProof, Texts};
 use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, Token};
@@ -19,14 +20,16 @@ use super::error::ApiError;
 use super::payer::spender;
 use super::{Gateway, auth};
 use crate::api_keys::ApiKey;
-use crate::books::keyless;
 use crate::books::proofs::{self, KeptProof};
+use crate::books::{Sql, keyless};
 
 /// How many requests for published proofs are served at once. They need no API key, and each may read the judge.
 pub const STRANGERS: usize = 8;
 const TAKEN_AT_ONCE: u32 = 256;
 const FETCHED_AT_ONCE: usize = 32;
 const POLL: Duration = Duration::from_secs(1);
+/// How long a stop waits for proofs.
+const LAST_ROUNDS: Duration = Duration::from_secs(10);
 
 /// The texts of a proof whose model has this `tokenizer`.
 pub fn proof_texts(tokenizer: &Tokenizer, prompt: &[Token], output: &[Token]) -> Texts {
@@ -88,10 +91,7 @@ async fn for_anyone(gateway: &Gateway, id: AnswerId) -> Result<Option<String>, A
         return Ok(Some(file));
     }
     let Some(view) = look_up(gateway, id).await?.filter(|it| it.is_public) else { return Ok(None) };
-    match kept.and_then(|it| it.file) {
-        Some(file) => Ok(Some(file)),
-        None => fetch(gateway, view, None).await?.ok_or_else(dropped).map(Some),
-    }
+    fetch(gateway, view, None).await?.ok_or_else(dropped).map(Some)
 }
 
 fn dropped() -> ApiError {
@@ -104,12 +104,29 @@ async fn look_up(gateway: &Gateway, id: AnswerId) -> Result<Option<AnswerView>, 
     in_time(gateway.client.agreed_answer(AnswerRef::Id(id))).await
 }
 
-/// Makes an answer's proof of what the judge has. None if that has dropped the tokens.
+/// The proof that the books have of this very claim. After restores of the judge they may have others.
+async fn kept_file(gateway: &Gateway, view: &AnswerView) -> Result<Option<String>, ApiError> {
+    let (receipt, server) = (view.receipt.clone(), view.server);
+    let files = gateway.books.read(move |db| proofs::files(db, receipt.id)).await?;
+    if files.is_empty() {
+        return Ok(None);
+    }
+    let is_of_claim = move |file: &String| {
+        serde_json::from_str::<SavedProof>(file).is_ok_and(|it| it.is_of(&receipt, server))
+    };
+    let find = move || files.into_iter().find(is_of_claim);
+    tokio::task::spawn_blocking(find).await.map_err(|_| ApiError::stopping())
+}
+
+/// An answer's proof, from the books or of what the judge has. None if that has dropped the tokens.
 async fn fetch(
     gateway: &Gateway,
     view: AnswerView,
     reader: Option<&Identity>,
 ) -> Result<Option<String>, ApiError> {
+    if let Some(file) = kept_file(gateway, &view).await? {
+        return Ok(Some(file));
+    }
     let client = &gateway.client;
     let transcript = client.agreed_transcript(view.receipt.answer, reader);
     let signed = client.certify(&view.receipt, view.server);
@@ -130,29 +147,80 @@ async fn fetch(
     tokio::task::spawn_blocking(write).await.map_err(|_| ApiError::stopping())
 }
 
-/// Fetches each proof that the books want, for as long as the gateway lives.
+/// Whether the gateway can make proofs for each model's name. A round of fetching has it locked.
+#[derive(Default)]
+pub struct Collector(Mutex<BTreeMap<String, bool>>);
+
+/// Fetches each proof that the books want and this gateway can make, for as long as it lives.
 pub async fn collect(gateway: Weak<Gateway>) {
     while let Some(gateway) = gateway.upgrade() {
-        let taking = gateway.books.write_unflushed(|db| proofs::take_due(db, TAKEN_AT_ONCE));
-        let due = taking.await.unwrap_or_default();
-        let has_more = due.len() == TAKEN_AT_ONCE as usize;
-        if !due.is_empty() {
-            let users = gateway.api_keys.users().into_iter().map(|user| (user.key(), user));
-            let users = BTreeMap::from_iter(users);
-            // One that fails is due again when its lease ends.
-            let keep = async |(id, user)| _ = keep(&gateway, id, users.get(&user)).await;
-            stream::iter(due).for_each_concurrent(FETCHED_AT_ONCE, keep).await;
-        }
+        while fetch_due(&gateway).await {}
         drop(gateway);
-        if !has_more {
-            sleep(POLL).await;
-        }
+        sleep(POLL).await;
     }
 }
 
-async fn keep(gateway: &Gateway, id: AnswerId, user: Option<&Identity>) -> Result<(), ApiError> {
-    // Without its user's key, it is left to a gateway that has that.
-    let Some(user) = user else { return Ok(()) };
+/// Fetches the last proofs of a gateway that stops. The judge may have dropped their tokens by its next start.
+pub async fn collect_rest(gateway: &Gateway) {
+    if timeout(LAST_ROUNDS, async { while fetch_due(gateway).await {} }).await.is_err() {
+        tracing::warn!(
+            "some proofs are yet to be kept; start a gateway on these books within the judge's retention"
+        );
+    }
+}
+
+/// Fetches some of the proofs that are due, and says whether there are more.
+async fn fetch_due(gateway: &Gateway) -> bool {
+    let mut offered = gateway.collector.0.lock().await;
+    let mut has_more = false;
+    for needs in gateway.books.read(proofs::needs_due).await.unwrap_or_default() {
+        let user = gateway.api_keys.users().into_iter().find(|user| user.key() == needs.0);
+        if !offered.contains_key(&needs.1)
+            && let Ok(is_offered) = offers(gateway, &needs.1).await
+        {
+            offered.insert(needs.1.clone(), is_offered);
+        }
+        let Some(user) = user.filter(|_| offered.get(&needs.1) == Some(&true)) else { continue };
+        let take = move |db: &dyn Sql| proofs::take_due(db, &needs, TAKEN_AT_ONCE);
+        let due = gateway.books.write_unflushed(take).await.unwrap_or_default();
+        has_more |= due.len() == TAKEN_AT_ONCE as usize;
+        // One that fails is due again when its lease ends.
+        let keep = async |id| _ = keep(gateway, id, &user).await;
+        stream::iter(due).for_each_concurrent(FETCHED_AT_ONCE, keep).await;
+    }
+    has_more
+}
+
+/// Has the proof of an answer that `key` has published kept for good. It is in the books when this succeeds, unless only
+/// another gateway has the model.
+pub async fn keep_published(
+    gateway: &Gateway,
+    key: Arc<ApiKey>,
+    view: &AnswerView,
+) -> Result<(), ApiError> {
+    let _place = gateway.admit(key.user.key())?;
+    let id = view.receipt.id;
+    let buyer = spender(&key);
+    gateway.books.write(move |db| proofs::want(db, id, &buyer, None)).await?;
+    match account::model_of(gateway, view.model).await? {
+        Some(_) => keep(gateway, id, &key.user).await,
+        None => Ok(()),
+    }
+}
+
+/// Whether the gateway has the model that was bought under this `name`, under any name.
+async fn offers(gateway: &Gateway, name: &str) -> Result<bool, ApiError> {
+    if gateway.models.named(name).is_ok() {
+        return Ok(true);
+    }
+    match in_time(gateway.client.editions()).await?.iter().find(|it| it.name == name) {
+        Some(manifest) => Ok(account::model_of(gateway, manifest.root()).await?.is_some()),
+        // Only a try can tell.
+        None => Ok(true),
+    }
+}
+
+async fn keep(gateway: &Gateway, id: AnswerId, user: &Identity) -> Result<(), ApiError> {
     let Some(view) = look_up(gateway, id).await? else { return Ok(()) };
     let claim = (view.receipt.answer, view.server);
     let file = fetch(gateway, view, Some(user)).await?;

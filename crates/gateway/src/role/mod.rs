@@ -167,8 +167,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let books = match database {
             Some(url) => {
                 tracing::info!("opening the books in {url}");
-                let former = [&folders.data].into_iter().chain(&folders.left).cloned().collect();
-                Books::connect(url, former, client.cluster()).await
+                Books::connect(url, folders.clone(), client.cluster()).await
             }
             None => {
                 tracing::info!(data = %folders.data.display(), "opening the books");

@@ -234,6 +234,65 @@ async fn a_refund_that_came_while_the_gateway_was_away_is_found() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_missed_refund_is_found_without_a_question_about_each_later_answer() {
+    let (square, user, gateway) = with_one_answer().await;
+    let count = |select: &str| {
+        let db = Connection::open(file(&square)).unwrap();
+        db.query_row(select, [], |row| row.get::<_, i64>(0)).unwrap()
+    };
+    let is_following =
+        "SELECT count(*) FROM history WHERE epoch IS NOT NULL AND review_below IS NULL";
+    eventually("it follows the judge", async || count(is_following) == 1).await;
+    stop(&square, gateway).await;
+    // The judge has none of these, so each one that it is asked about loses its claim.
+    let add_later = "WITH RECURSIVE later(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM later WHERE n < 500)
+        INSERT INTO purchases (id, user, key_name, request_id, created_s, model, serial, number, server,
+            prompt_tokens, cached_tokens, completion_tokens, price, refunded, overturned)
+        SELECT randomblob(32), zeroblob(32), '', '', 0, '', 1 + n, n, zeroblob(32), 0, 0, 0, 0, 0, 0 FROM later";
+    Connection::open(file(&square)).unwrap().execute_batch(add_later).unwrap();
+    let challenge = Transaction::Challenge { answer: AnswerNo(0), refunds: true };
+    square.bonded().await.transact_once(challenge).await.unwrap();
+    let gateway = start(&square, &user).await;
+    eventually("the refund is found", async || spent(&gateway).await == 0).await;
+    assert_eq!(count("SELECT count(serial) FROM purchases"), 501);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_was_bought_elsewhere_gets_an_epoch_for_a_restore_to_void_it_by() {
+    let (square, user, _gateway) = with_one_answer().await;
+    let elsewhere = start_on(&square, &user, Books::in_memory(), Duration::ZERO).await;
+    let has =
+        async |select| elsewhere.books().read(move |db| db.exists(select, &[])).await.unwrap();
+    eventually("it follows the judge", async || {
+        has("SELECT 1 FROM history WHERE epoch IS NOT NULL").await
+    })
+    .await;
+    assert_eq!(buy(&elsewhere, "limited", Some("first")).await.0, 200);
+    assert!(has("SELECT 1 FROM purchases WHERE epoch IS NOT NULL").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proof_is_in_the_books_when_its_publishing_is_confirmed_or_its_gateway_has_stopped() {
+    let (_square, _user, gateway) = with_one_answer().await;
+    let count = |db: &dyn tollgate_gateway::books::Sql| {
+        Ok(db.query("SELECT 1 FROM proofs WHERE file IS NOT NULL", &[])?.len())
+    };
+    let id = listed(&gateway, "limited").await[0]["id"].take();
+    let path = format!("/v1/answers/{}/publish", id.as_str().unwrap());
+    let request = axum::http::Request::post(path)
+        .header("x-api-key", "limited")
+        .body(axum::body::Body::empty());
+    let response = tower::ServiceExt::oneshot(gateway.clone().router(), request.unwrap()).await;
+    assert_eq!(response.unwrap().status(), StatusCode::OK);
+    assert_eq!(gateway.books().read(count).await, Ok(1));
+
+    gateway.keep_proofs(Duration::from_secs(9999));
+    assert_eq!(buy(&gateway, "free", Some("second")).await.0, 200);
+    gateway.clone().until_settled().await;
+    assert_eq!(gateway.books().read(count).await, Ok(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn events_that_a_webhook_refuses_hold_up_no_others() {
     const EVENTS: usize = 17;
     let square = Square::open_with(<_>::default()).await;

@@ -7,10 +7,11 @@ use std::iter;
 
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, ClaimNote, Credits, KeptClaim, Overview, Page,
-    PurchaseView, Query, Reader, Refusal, Reply, Scope, Status,
+    PurchaseView, Query, Reader, Refunds, Refusal, Reply, Scope, Status,
 };
 
 pub use self::tree::{AssertionCopy, NextMove};
+use crate::answers::answer::Answer;
 use crate::rows::numbers::AccountNo;
 use crate::{LiveAnswers, Rules, Store};
 
@@ -73,6 +74,7 @@ impl<S: Store> Rules<S> {
             }
             Query::Access(key) => Reply::Access(self.state.access(*key)),
             Query::Overturned(from) => Reply::Overturned(self.overturned(*from)),
+            Query::Refunds(from) => Reply::Refunds(self.refunds(*from)),
             Query::LateServers(from) => Reply::LateServers(self.late_servers(*from)),
             Query::PendingMoves { party, scope } => {
                 Reply::PendingMoves(self.pending_moves(*party, scope))
@@ -241,6 +243,24 @@ impl<S: Store> Rules<S> {
     /// Before this answer, only those that are still in dispute may need a check.
     fn first_listed(&self) -> AnswerNo {
         self.state.head.pruning_cursor.min(self.state.first_open())
+    }
+
+    fn refunds(&self, from: AnswerNo) -> Refunds {
+        let state = &self.state;
+        let has_refund = |status: Status, answer: &Answer| {
+            matches!(status, Status::Overturned(_))
+                || answer.refunded_by.is_some()
+                || state.audit_view(answer).is_some_and(|it| it.refunded_by.is_some())
+        };
+        let numbers = from.0..state.head.counts.claimed;
+        let page = page(numbers.map(|no| (no, AnswerNo(no))), |no| {
+            let row = self.read(&(), || state.answer(no));
+            let is_refunded = row.is_some_and(|it| has_refund(it.settled, &it))
+                || self.unpruned(no, |it| has_refund(it.status(state), &it.answer)) == Some(true);
+            (1, is_refunded.then_some(no))
+        });
+        let cursor = state.head.pruning_cursor;
+        Refunds { page, closed_below: state.spared.first().map_or(cursor, |&it| it.min(cursor)) }
     }
 
     /// Answers before the [first listed](Self::first_listed) are left out, since nobody can be about to check them.

@@ -83,6 +83,7 @@ fn attempt(room: &mut Harness, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
         Query::Offers { from: a },
         Query::Answer { answer: AnswerRef::No(answer), games_from: b },
         Query::Overturned(answer),
+        Query::Refunds(answer),
         Query::LateServers(answer),
         Query::PendingMoves { party: party.key(), scope: Scope::From(answer) },
         Query::Account(party.key()),

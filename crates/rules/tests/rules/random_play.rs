@@ -898,6 +898,7 @@ impl RandomPlay {
             Query::Overview,
             Query::Staffing,
             Query::LateServers(AnswerNo(from)),
+            Query::Refunds(AnswerNo(from)),
             Query::Account(party),
             Query::Offers { from },
             Query::Answer { answer: AnswerRef::No(answer), games_from: from },

@@ -154,3 +154,23 @@ fn late_answers_are_pruned_in_the_order_in_which_they_were_settled_and_32_in_a_t
     room.wait(0);
     assert_eq!(spared_rows(&room), 0);
 }
+
+#[test]
+fn a_refund_is_listed_for_good_and_its_answer_is_closed_only_once_its_tokens_have_gone() {
+    use tollgate_protocol::{Query, Reply};
+    let refunds = |room: &Harness| match room.rules.query(&Query::Refunds(AnswerNo(0))) {
+        Reply::Refunds(refunds) => (refunds.page.items, refunds.closed_below),
+        other => panic!("{other:?}"),
+    };
+    let (truth, lie) = (Run::honest(), Run::lying(4, 4));
+    let mut room = Harness::new();
+    let [first, fallen, last] = [&truth, &lie, &truth].map(|run| room.sell(run));
+    room.wait(WINDOW_MS - 1);
+    room.challenge(WATCHER, fallen);
+    assert_eq!(refunds(&room).1, first);
+    room.wait(RETENTION_MS + 2);
+    room.play_out(fallen, &[(SERVER, &lie), (WATCHER, &truth)]);
+    assert_eq!(refunds(&room), (vec![fallen], fallen));
+    assert_retained_from_now(&mut room, fallen);
+    assert_eq!(refunds(&room), (vec![fallen], last.next()));
+}

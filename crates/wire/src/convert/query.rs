@@ -7,8 +7,8 @@ use tollgate_protocol::{
     Counts, Economics, Edition, FloorSpeed, Funds, GameHistory, GameParams, GameView, HistoryRound,
     Issuer, LateServer, LeastMove, Lengths, Manifest, Obligation, Offer, Overview, OwedMoves, Page,
     PendingMove, Permit, Processes, PurchaseView, Query, Reader, Receipt, RecentSales, Record,
-    Redeemed, Redemption, Reply, ReportView, Retirement, Root, Scope, Sealed, SeatView, Span,
-    Staffing, Tariff, Transcript, Turn, Verdict, encode,
+    Redeemed, Redemption, Refunds, Reply, ReportView, Retirement, Root, Scope, Sealed, SeatView,
+    Span, Staffing, Tariff, Transcript, Turn, Verdict, encode,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -111,6 +111,7 @@ messages! {
     Page<Transcript> => TranscriptPage { items, next }
     Page<ClaimNote> => ClaimNotePage { items, next }
     Page<AnswerNo> => AnswerPage { items, next }
+    Refunds => Refunds { page, closed_below }
     Page<LateServer> => LateServerPage { items, next }
     Page<PendingMove> => DutyPage { items, next }
     OwedMoves => OwedMoves { items, bounds }
@@ -172,6 +173,7 @@ impl Convert<proto::Query> for Query {
             Self::Access(key) => Kind::Access(key.to_proto()),
             Self::ClaimNotes(from) => Kind::ClaimNotes(from.0),
             Self::Overturned(from) => Kind::Overturned(from.0),
+            Self::Refunds(from) => Kind::Refunds(from.0),
             Self::LateServers(from) => Kind::LateServers(from.0),
             Self::PendingMoves { party, scope } => Kind::Duties(proto::DutiesQuery {
                 party: party.to_proto(),
@@ -220,6 +222,7 @@ impl Convert<proto::Query> for Query {
             Kind::Access(key) => Self::Access(get(key)?),
             Kind::ClaimNotes(from) => Self::ClaimNotes(get(from)?),
             Kind::Overturned(from) => Self::Overturned(get(from)?),
+            Kind::Refunds(from) => Self::Refunds(get(from)?),
             Kind::LateServers(from) => Self::LateServers(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
                 Self::PendingMoves { party: get(party)?, scope: get(scope)? }
@@ -264,6 +267,7 @@ impl Convert<proto::Reply> for Reply {
             }
             Self::ClaimNotes(page) => Kind::ClaimNotes(page.to_proto()),
             Self::Overturned(page) => Kind::Overturned(page.to_proto()),
+            Self::Refunds(refunds) => Kind::Refunds(refunds.to_proto()),
             Self::LateServers(page) => Kind::LateServers(page.to_proto()),
             Self::PendingMoves(page) => Kind::Duties(page.to_proto()),
             Self::OwedMoves(page) => Kind::OwedMoves(page.to_proto()),
@@ -292,6 +296,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Missing(page) => Self::Missing(Page::<AnswerNo>::from_proto(page)?.items),
             Kind::ClaimNotes(page) => Self::ClaimNotes(get(page)?),
             Kind::Overturned(page) => Self::Overturned(get(page)?),
+            Kind::Refunds(refunds) => Self::Refunds(get(refunds)?),
             Kind::LateServers(page) => Self::LateServers(get(page)?),
             Kind::Duties(page) => Self::PendingMoves(get(page)?),
             Kind::OwedMoves(page) => Self::OwedMoves(get(page)?),

@@ -101,6 +101,10 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     });
     survives::<proto::Query, _>(Query::Offers { from: 0 });
     survives::<proto::Query, _>(Query::Overturned(AnswerNo(0)));
+    survives::<proto::Query, _>(Query::Refunds(AnswerNo(0)));
+    let page = Page { items: vec![AnswerNo(0)], next: Some(2) };
+    let refunds = tollgate_protocol::Refunds { page, closed_below: AnswerNo(1) };
+    survives::<proto::Reply, _>(Reply::Refunds(refunds));
     survives::<proto::Reply, _>(Reply::Overturned(Page { items: vec![AnswerNo(0)], next: None }));
     survives::<proto::Reply, _>(Reply::Answer(None));
     survives::<proto::Query, _>(Query::LateServers(answer));

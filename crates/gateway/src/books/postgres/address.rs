@@ -7,15 +7,23 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use percent_encoding::percent_decode_str;
+use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use crate::books::failure::TimedOut;
 use crate::books::trust;
 
 /// A link that has been silent for so long is probed, and one that leaves that or any data unanswered for so long is cut.
 const LINK_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long each host has to let a client in.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a host is tried alone, before the next is tried as well.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// Where a PostgreSQL database is, as `postgresql://USER:PASSWORD@HOST:PORT/NAME?OPTIONS`. It never shows the password.
 #[derive(Clone)]
@@ -31,10 +39,57 @@ impl DatabaseUrl {
         text.starts_with("postgres://") || text.starts_with("postgresql://")
     }
 
-    /// Connects, and has the current runtime run the connection.
+    /// Connects to the first host that takes writes, and has the current runtime run the connection.
     pub(super) async fn connect(&self, application_name: &str) -> Result<Client> {
-        let mut config = self.config.clone();
-        config.application_name(application_name);
+        let mut hosts = (0..self.config.get_hosts().len()).map(|place| {
+            let connecting = self.connect_to(self.of_host(place, application_name));
+            timeout(CONNECT_TIMEOUT, connecting).map(|it| it.unwrap_or(Err(TimedOut.into())))
+        });
+        let mut tries = FuturesUnordered::new();
+        let mut errors = Vec::new();
+        loop {
+            tries.extend(hosts.next());
+            match timeout(HEAD_START, tries.next()).await {
+                Ok(Some(Ok(client))) => return Ok(client),
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        // A server's own refusal says more than a standby or a silent host does.
+        let is_refusal = |error: &anyhow::Error| super::state(error).is_some();
+        Err(errors.into_iter().max_by_key(is_refusal).expect("the URL names a host"))
+    }
+
+    /// The settings for one host. The driver would give all of them one timeout, which the first can use up.
+    fn of_host(&self, place: usize, application_name: &str) -> Config {
+        let all = &self.config;
+        let mut one = Config::new();
+        match &all.get_hosts()[place] {
+            Host::Tcp(name) => one.host(name),
+            Host::Unix(folder) => one.host_path(folder),
+        };
+        all.get_hostaddrs().get(place).map(|&it| one.hostaddr(it));
+        all.get_ports().get(place).or(all.get_ports().first()).map(|&it| one.port(it));
+        all.get_user().map(|it| one.user(it));
+        all.get_password().map(|it| one.password(it));
+        all.get_dbname().map(|it| one.dbname(it));
+        all.get_options().map(|it| one.options(it));
+        all.get_keepalives_retries().map(|it| one.keepalives_retries(it));
+        one.application_name(application_name)
+            .ssl_mode(all.get_ssl_mode())
+            .ssl_negotiation(all.get_ssl_negotiation())
+            .channel_binding(all.get_channel_binding())
+            .target_session_attrs(TargetSessionAttrs::ReadWrite)
+            .connect_timeout(all.get_connect_timeout().copied().unwrap_or(LINK_TIMEOUT))
+            .tcp_user_timeout(all.get_tcp_user_timeout().copied().unwrap_or(2 * LINK_TIMEOUT))
+            .keepalives(all.get_keepalives())
+            .keepalives_idle(LINK_TIMEOUT)
+            .keepalives_interval(LINK_TIMEOUT / 3);
+        one
+    }
+
+    async fn connect_to(&self, config: Config) -> Result<Client> {
         if config.get_ssl_mode() == SslMode::Disable {
             let (client, connection) = config.connect(NoTls).await?;
             tokio::spawn(connection);
@@ -95,10 +150,6 @@ impl FromStr for DatabaseUrl {
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
-        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
-        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(LINK_TIMEOUT));
-        config.tcp_user_timeout(config.get_tcp_user_timeout().copied().unwrap_or(2 * LINK_TIMEOUT));
-        config.keepalives_idle(LINK_TIMEOUT).keepalives_interval(LINK_TIMEOUT / 3);
         Ok(Self { config: config.into(), authorities })
     }
 }

@@ -6,21 +6,25 @@ use std::error::Error;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use rusqlite::types::Value;
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::{sleep, timeout};
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
-use tokio_postgres::{Client, Statement};
+use tokio_postgres::{Client, SimpleQueryMessage, Statement};
 
+use super::address::CONNECT_TIMEOUT;
 use super::{DatabaseUrl, dialect};
+use crate::books::failure::TimedOut;
 use crate::books::sql::{Kind, Param, Row, Sql};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// TCP finds a link that is cut much sooner. This is for a server that hangs, and leaves time to update every purchase.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(300);
+/// While a reply takes longer, the URL is asked as often whether it still leads to this session's server.
+const SLOW_REPLY: Duration = Duration::from_secs(2);
 
 /// Every statement of the books has an index. A plan that was made for an empty table must not read all of a full one.
 const SETTINGS: &str = "SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
@@ -28,15 +32,26 @@ const SETTINGS: &str = "SET plan_cache_mode = force_generic_plan; SET enable_seq
     SET client_min_messages = warning;
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') != 'remote_apply'";
 const READ_CLOCK: &str = "SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint";
+/// The name of a connection that only asks where it has got to.
+const PROBE: &str = "tollgate probe";
+/// These tell one run of a server from any other, and one of its sessions.
+const OWN_SERVER: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())";
+const OWN_SESSION: &str = "SELECT pg_backend_pid()";
 const BETWEEN_CLOCK_READINGS: Duration = Duration::from_secs(10);
 
 type Reply = LocalBoxFuture<'static, Result<(), tokio_postgres::Error>>;
 
 #[derive(Debug, thiserror::Error)]
-#[error("the database has not answered in time")]
-pub struct TimedOut;
+#[error(
+    "a pooler, such as PgBouncer in transaction mode, shares the database's sessions among its clients. Name the \
+     database itself, and restart this gateway"
+)]
+pub struct Pooled;
 
 pub struct Session {
+    url: DatabaseUrl,
+    /// See [`OWN_SERVER`].
+    server: String,
     client: Rc<Client>,
     /// What has been sent, in order, and whose outcome nobody has looked at.
     unread: RefCell<VecDeque<MaybeDone<Reply>>>,
@@ -44,7 +59,22 @@ pub struct Session {
     /// The database's time in milliseconds since 1970, and when it was read. Gateways' own clocks may differ.
     clock: Cell<(i64, Instant)>,
     /// It runs the connection only while the caller waits, so no other thread has to wake.
-    runtime: Runtime,
+    runtime: Detached,
+}
+
+/// A runtime whose end does not wait for a lookup of a host's name.
+struct Detached(Option<Runtime>);
+
+impl Detached {
+    fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.0.as_ref().expect("it has not been dropped").block_on(future)
+    }
+}
+
+impl Drop for Detached {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 #[derive(Clone)]
@@ -57,21 +87,45 @@ impl Session {
     /// Connects under this application `name`, to the tables of one `schema`.
     pub fn open(url: &DatabaseUrl, name: &str, schema: &str) -> Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let connecting = async { tokio::time::timeout(CONNECT_TIMEOUT, url.connect(name)).await };
-        let client = match runtime.block_on(connecting) {
-            Ok(Ok(client)) => Rc::new(client),
-            failed => {
-                // A lookup of the host's name may still be under way.
-                runtime.shutdown_background();
-                return Err(failed.ok().and_then(Result::err).unwrap_or(TimedOut.into()));
-            }
+        let connecting = async {
+            let client = url.connect(name).await?;
+            let server =
+                timeout(CONNECT_TIMEOUT, identify(url, &client)).await.map_err(|_| TimedOut)??;
+            anyhow::Ok((Rc::new(client), server))
         };
+        let runtime = Detached(Some(runtime));
+        let (client, server) = runtime.block_on(connecting)?;
         let clock = Cell::new((0, Instant::now()));
-        let session =
-            Self { client, unread: <_>::default(), statements: <_>::default(), clock, runtime };
+        let url = url.clone();
+        let session = Self {
+            url,
+            server,
+            client,
+            unread: <_>::default(),
+            statements: <_>::default(),
+            clock,
+            runtime,
+        };
         session.send_script(format!("SET search_path = {schema}; {SETTINGS}"));
         session.read_clock()?;
         Ok(session)
+    }
+
+    /// Fails unless the database can store any text.
+    pub fn ensure_unicode(&self) -> Result<()> {
+        let encoding: String = self.query("SHOW server_encoding", &[])?[0].get(0)?;
+        ensure!(
+            ["UTF8", "SQL_ASCII"].contains(&&*encoding),
+            "its encoding is {encoding}, in which some prompts and names cannot be stored. Make a database in UTF8, \
+             and take any books there with `tollgate books move`"
+        );
+        Ok(())
+    }
+
+    /// The database's time, in milliseconds since 1970.
+    pub fn now_ms(&self) -> i64 {
+        let (reading_ms, read_at) = self.clock.get();
+        reading_ms + read_at.elapsed().as_millis() as i64
     }
 
     /// Sends statements that take no parameters. Any failure shows at the next wait.
@@ -127,10 +181,28 @@ impl Session {
             Ok::<_, tokio_postgres::Error>(())
         };
         let both = async {
-            tokio::time::timeout(REPLY_TIMEOUT, futures::future::join(earlier, request)).await
+            tokio::select! {
+                biased;
+                replies = futures::future::join(earlier, request) => Some(replies),
+                _ = timeout(REPLY_TIMEOUT, self.until_replaced()) => None,
+            }
         };
-        let (earlier, result) = self.runtime.block_on(both).map_err(|_| TimedOut)?;
+        let (earlier, result) = self.runtime.block_on(both).ok_or(TimedOut)?;
         Ok(earlier.and(result)?)
+    }
+
+    /// Waits until the URL leads to another server that takes writes. A frozen primary keeps its connections open.
+    async fn until_replaced(&self) {
+        loop {
+            sleep(SLOW_REPLY).await;
+            let ask = async { ask(&self.url.connect(PROBE).await?, OWN_SERVER).await };
+            if timeout(2 * CONNECT_TIMEOUT, ask)
+                .await
+                .is_ok_and(|it| it.is_ok_and(|it| it != self.server))
+            {
+                return;
+            }
+        }
     }
 
     /// The statement, and the values of its `params`. Those must be of the same kinds each time.
@@ -177,9 +249,39 @@ impl Sql for Session {
     }
 
     fn now_s(&self) -> i64 {
-        let (reading_ms, read_at) = self.clock.get();
-        (reading_ms + read_at.elapsed().as_millis() as i64) / 1000
+        self.now_ms() / 1000
     }
+}
+
+/// Gives the server of a new `client`, unless a pooler lends its session to others between transactions.
+async fn identify(url: &DatabaseUrl, client: &Client) -> Result<String> {
+    let first = ask(client, OWN_SESSION).await?;
+    // A pool either gives this client the first one's session, or has it hold one while the first asks again.
+    let second = async {
+        let other = url.connect(PROBE).await?;
+        anyhow::Ok((
+            ask(&other, OWN_SERVER).await?,
+            ask(&other, &format!("BEGIN; {OWN_SESSION}")).await?,
+            other,
+        ))
+    };
+    let second = timeout(SLOW_REPLY, second).await.ok().and_then(Result::ok);
+    if let Some((server, _, other)) = second.as_ref().filter(|it| it.1 == first) {
+        // A pool of one has no other session to lend.
+        other.batch_execute("ROLLBACK").await?;
+        ensure!(ask(client, OWN_SERVER).await? != *server, Pooled);
+    }
+    ensure!(ask(client, OWN_SESSION).await? == first, Pooled);
+    ask(client, OWN_SERVER).await
+}
+
+/// The one value that `script` gives. It prepares no statement, which a pooler would lose.
+async fn ask(client: &Client, script: &str) -> Result<String> {
+    let value = client.simple_query(script).await?.into_iter().find_map(|message| match message {
+        SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+        _ => None,
+    });
+    value.context("the database has given no row")
 }
 
 fn value(row: &tokio_postgres::Row, column: usize) -> Result<Value> {

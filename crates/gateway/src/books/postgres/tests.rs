@@ -1,6 +1,3 @@
-#[path = "../../../tests/support/postgres.rs"]
-mod server;
-
 use std::cell::Cell;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -12,13 +9,13 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use tollgate_protocol::{AnswerNo, Credits, LogTime};
 
-use self::server::PostgresServer;
 use super::*;
 use crate::books::keyless::{self, Finding, Request, Search, Standing, Tenure};
 use crate::books::sqlite::{Folders, Sqlite};
-use crate::books::tests::{USER, ann, claim, id, listed, order, sale};
+use crate::books::test_server::PostgresServer;
+use crate::books::tests::{At, USER, ann, claim, id, listed, order, sale};
 use crate::books::{
-    Claim, Location, Order, Param, Row, holds, logprobs, notices, proofs, rows, transfer,
+    Claim, Location, Order, cursor, customers, holds, logprobs, notices, proofs, rows, transfer,
 };
 
 const CLUSTER: ClusterId = ClusterId([7; 32]);
@@ -38,23 +35,6 @@ fn books_in(store: &mut impl Store) -> (Vec<u8>, u64) {
         Ok((listed(db).iter().map(|it| it.claim.id.0[0]).collect(), rows::spent(db, &ann())?.0))
     };
     store.read(read).unwrap()
-}
-
-/// A transaction at a time that the test sets.
-struct At<'a>(&'a dyn Sql, i64);
-
-impl Sql for At<'_> {
-    fn execute(&self, sql: &str, params: &[&dyn Param]) -> Result<()> {
-        self.0.execute(sql, params)
-    }
-
-    fn query(&self, sql: &str, params: &[&dyn Param]) -> Result<Vec<Row>> {
-        self.0.query(sql, params)
-    }
-
-    fn now_s(&self) -> i64 {
-        self.1
-    }
 }
 
 fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
@@ -86,10 +66,13 @@ fn job_on_purchases(db: &dyn Sql, random: &mut ChaCha8Rng) -> Result<String> {
             )?
         }
         4 => rows::void_before(db, id(byte), 1 + u64::from(yes))?,
-        5 => rows::set_settled(db, id(byte), yes.then_some(now), 3)?,
+        5 if yes => {
+            rows::note_news(db, id(byte)).and(rows::note_news_by_number(db, AnswerNo(1)))?
+        }
+        5 => rows::note_heard(db, id(byte), rows::known(db, id(byte))?.and_then(|it| it.news))?,
         6 => rows::set_unclaimed(db, id(byte), now, LogTime(9))?,
         7 => rows::plan_look(db, id(byte), db.now_s(), now, 300)?,
-        8 => rows::enter_epoch(db, now.0 / 6)?,
+        8 => cursor::note_gap(db, now.0 / 6)?,
         9 => {
             let (key_name, id) = (also.then_some("ann"), yes.then_some(id(byte)));
             let held = holds::Held { user: USER, key_name, nonce: [byte; 16], credits: cost, id };
@@ -116,9 +99,11 @@ fn job_on_purchases(db: &dyn Sql, random: &mut ChaCha8Rng) -> Result<String> {
         rows::spent(db, &ann())?,
         rows::list(db, &ann(), yes, also.then_some(id(byte)), 3)?,
         sorted(rows::looks_due(db, db.now_s(), 300, 9)?),
-        Vec::from_iter(rows::unclosed(db, i64::MAX, 9)?.into_iter().map(|it| it.1)),
-        rows::lowest_number(db)?,
-        sorted(proofs::take_due(db, 9)?),
+        Vec::from_iter(rows::below_entry(db, i64::MAX, 9)?.into_iter().map(|it| it.1)),
+        rows::first_number_from(db, AnswerNo(2))?,
+        proofs::needs_due(db)?,
+        sorted(proofs::take_due(db, &(USER, "m".into()), 9)?),
+        sorted(rows::with_news(db, 9)?),
         proofs::unkept(db)?,
     );
     let of_one = (
@@ -126,7 +111,7 @@ fn job_on_purchases(db: &dyn Sql, random: &mut ChaCha8Rng) -> Result<String> {
         rows::ordered(db, USER, id(byte))?,
         rows::has_rival(db, USER, id(byte), [0; 32])?,
         rows::is_for_request(db, id(byte), [byte; 32])?,
-        rows::standing(db, AnswerNo(byte.into()))?,
+        sorted(proofs::files(db, id(byte))?),
         holds::is_kept_for_another(db, [byte; 16], id(1))?,
         logprobs::read(db, id(byte))?,
         proofs::find(db, id(byte))?.map(|it| (it.is_public, it.file)),
@@ -185,7 +170,7 @@ fn random_jobs_give_the_same_results_in_both_databases() {
                     + &job_of_requests(&db, &mut random, &mut held)?)
             };
             let results = (0..1500).map(step).collect();
-            rows::prune(db, 1).and(rows::probe(db)).and(results)
+            rows::prune(db, 1, i64::MAX).and(rows::probe(db)).and(results)
         };
         store.write(true, run).unwrap().0
     }
@@ -308,7 +293,7 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
     for (folder, first) in folders.iter().zip([1, 11]) {
         let fill = |db: &dyn Sql| {
             (first..first + 3).try_for_each(|byte| sale(db, byte))?;
-            rows::prune(db, 2)?;
+            rows::prune(db, 2, i64::MAX)?;
             order(db, first + 3);
             notices::register(db, [1; 32]).and(notices::add(db, id(first + 1)))?;
             proofs::want(db, id(first), &ann(), None)?;
@@ -319,23 +304,14 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
     }
     let [first, second, third] = folders.each_ref().map(|it| Location::Folder(it.path().into()));
     let database: Location = server.url().parse().unwrap();
-    assert!(
-        transfer(third.clone(), database.clone(), CLUSTER)
-            .unwrap_err()
-            .to_string()
-            .contains("no books")
-    );
+    assert!(transfer(&third, &database, CLUSTER).unwrap_err().to_string().contains("no books"));
     for (from, to) in
         [(&first, &database), (&second, &database), (&second, &database), (&database, &third)]
     {
-        transfer(from.clone(), to.clone(), CLUSTER).unwrap();
+        transfer(from, to, CLUSTER).unwrap();
     }
     let stale = in_folder(folders[0].path()).read(|_| Ok(())).unwrap_err().to_string();
     assert!(stale.contains("have been moved to"), "{stale}");
-    transfer(database.clone(), first.clone(), CLUSTER).unwrap();
-    in_folder(folders[0].path()).read(|_| Ok(())).unwrap();
-    transfer(first, database, CLUSTER).unwrap();
-
     fn check(mut store: impl Store) {
         assert_eq!(books_in(&mut store), (vec![13, 12, 3, 2], 60));
         let rest = |db: &dyn Sql| {
@@ -352,12 +328,15 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
             store.read(rest).unwrap(),
             (2, 2, Some(vec![11]), ["proof"; 2].map(String::from))
         );
-        store.write(true, |db| sale(db, 21)).unwrap();
-        assert_eq!(books_in(&mut store).0[0], 21);
     }
-    check(gateway_at(&server.url()));
-    check(in_folder(folders[0].path()).even_if_moved());
     check(in_folder(folders[2].path()));
+    transfer(&third, &first, CLUSTER).unwrap();
+    check(in_folder(folders[0].path()));
+    transfer(&first, &database, CLUSTER).unwrap();
+    check(gateway_at(&server.url()));
+    let mut store = gateway_at(&server.url());
+    store.write(true, |db| sale(db, 21)).unwrap();
+    assert_eq!(books_in(&mut store).0[0], 21);
 }
 
 #[test]
@@ -374,6 +353,7 @@ fn a_database_of_format_3_keeps_its_purchases_and_periods() {
     ));
     crate::books::tests::fill_format_3(&earlier).and_then(|()| earlier.commit()).unwrap();
     gateway.write(true, crate::books::tests::check_format_3).unwrap();
+    assert!(earlier.query("SELECT 1 FROM commits", &[]).is_err(), "an earlier gateway can commit");
 }
 
 #[test]
@@ -390,4 +370,222 @@ fn a_crash_of_the_database_loses_no_write_that_a_living_gateway_has_made() {
     assert_eq!(books_in(&mut gateway), (vec![1], 10));
     let setting = |db: &dyn Sql| db.row("SHOW synchronous_commit", &[], |row| row.get::<String>(0));
     assert_eq!(gateway.read(setting).unwrap().unwrap(), "on", "a standby may lack purchases");
+}
+
+fn offer_an_answer(store: &mut impl Store, byte: u8) {
+    store.write(true, |db| keyless::import(db, [byte; 32], [byte; 16], false)).unwrap();
+}
+
+fn run_tool(server: &PostgresServer, line: &str) {
+    let output = server.command(line).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_database_that_has_gone_back_is_dealt_with_once_however_many_gateways_find_that() {
+    let Some(mut server) = PostgresServer::start() else { return };
+    let mut stopped = [(); 2].map(|()| gateway_at(&server.url()));
+    offer_an_answer(&mut stopped[0], 1);
+    server.crash();
+    run_tool(&server, "cp -a data old");
+    server.run("");
+    stopped.iter_mut().for_each(|it| offer_an_answer(it, 2));
+    server.crash();
+    run_tool(&server, "mv data new");
+    run_tool(&server, "mv old data");
+    server.run("");
+    let mut restarted = gateway_at(&server.url());
+    for (round, peer) in [0, 0, 1].into_iter().enumerate() {
+        stopped[peer].failure = None;
+        let refusal = stopped[peer].read(keyless::unsent).unwrap_err().to_string();
+        assert!(refusal.contains("they lack purchases"), "{refusal}");
+        assert_eq!(restarted.read(keyless::unsent).unwrap() as usize, round);
+        offer_an_answer(&mut restarted, 3 + round as u8);
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_after_a_restore_from_a_dump_offers_none_of_its_answers() {
+    let Some(server) = PostgresServer::start() else { return };
+    offer_an_answer(&mut gateway_at(&server.url()), 1);
+    run_tool(&server, &format!("pg_dump -Fc -f dump -d {}", server.url()));
+    assert_eq!(gateway_at(&server.url()).read(keyless::unsent).unwrap(), 1);
+    run_tool(&server, &format!("pg_restore --clean -d {} dump", server.url()));
+    let mut first = gateway_at(&server.url());
+    assert_eq!(first.read(keyless::unsent).unwrap(), 0);
+    offer_an_answer(&mut first, 2);
+    assert_eq!(gateway_at(&server.url()).read(keyless::unsent).unwrap(), 1);
+}
+
+#[test]
+fn a_new_timeline_counts_as_a_loss_unless_a_running_gateway_finds_all_its_commits() {
+    let Some(mut server) = PostgresServer::start() else { return };
+    let mut running = gateway_at(&server.url());
+    offer_an_answer(&mut running, 1);
+    let mut fail_over = || {
+        server.crash();
+        run_tool(&server, "touch data/standby.signal");
+        server.run("");
+        run_tool(&server, "pg_ctl promote -t 300 -D data");
+        gateway_at(&server.url())
+    };
+    let mut starting = fail_over();
+    assert_eq!([&mut running, &mut starting].map(|it| it.read(keyless::unsent).unwrap()), [1, 1]);
+    [running, starting].into_iter().for_each(Store::close);
+    assert_eq!(fail_over().read(keyless::unsent).unwrap(), 0);
+}
+
+/// A port that leads to the server's until the flag is set. It then takes connections, and passes nothing on.
+fn freezing(server_port: u16) -> (u16, Arc<AtomicBool>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let flag = Arc::new(AtomicBool::new(false));
+    let is_frozen = flag.clone();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect(("127.0.0.1", server_port)).unwrap();
+            for (mut from, mut to) in
+                [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)]
+            {
+                let is_frozen = is_frozen.clone();
+                thread::spawn(move || {
+                    let mut bytes = [0; 1 << 16];
+                    while let Ok(count @ 1..) = from.read(&mut bytes) {
+                        _ = (!is_frozen.load(SeqCst)).then(|| to.write_all(&bytes[..count]));
+                    }
+                    _ = to.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    (port, flag)
+}
+
+#[test]
+fn a_frozen_first_host_keeps_neither_a_new_nor_a_running_gateway_from_the_second() {
+    let Some((first, second)) = PostgresServer::start().zip(PostgresServer::start()) else {
+        return;
+    };
+    let (port, is_frozen) = freezing(first.port);
+    let url = format!("postgresql://tollgate@127.0.0.1:{port},127.0.0.1:{}/postgres", second.port);
+    let alone = Session::open(&second.url().parse().unwrap(), "test", "public").unwrap();
+    let port_of = |db: &dyn Sql| db.row("SHOW port", &[], |row| row.get::<String>(0));
+    let mut running = gateway_at(&url);
+    running.read(port_of).unwrap();
+    is_frozen.store(true, SeqCst);
+    for gateway in [&mut gateway_at(&url), &mut running] {
+        assert_eq!(gateway.read(port_of).unwrap(), port_of(&alone).unwrap());
+    }
+}
+
+#[test]
+fn a_database_that_cannot_store_all_text_is_refused_by_its_encoding() {
+    let Some(server) = PostgresServer::start() else { return };
+    let make =
+        format!("createdb -h 127.0.0.1 -p {} -U tollgate -E LATIN1 -T template0 old", server.port);
+    run_tool(&server, &make);
+    let url = format!("postgresql://tollgate@localhost:{}/old", server.port);
+    let refusal = gateway_at(&url).read(|_| Ok(())).unwrap_err().to_string();
+    assert!(refusal.contains("LATIN1") && refusal.contains("UTF8"), "{refusal}");
+    gateway_at(&url).for_moving().write(true, |db| sale(db, 1)).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    transfer(&url.parse().unwrap(), &Location::Folder(folder.path().into()), CLUSTER).unwrap();
+    assert_eq!(books_in(&mut in_folder(folder.path())), (vec![1], 10));
+}
+
+#[tokio::test]
+async fn a_value_that_the_database_refuses_fails_only_its_own_job() {
+    let Some(server) = PostgresServer::start() else { return };
+    let books =
+        crate::books::Books::connect(server.url().parse().unwrap(), Folders::default(), CLUSTER)
+            .await;
+    let bad = |db: &dyn Sql| db.execute("INSERT INTO imports VALUES (?1, 0, 0)", params!["\0"]);
+    books.write_eventually(bad);
+    let jobs = [books.write(|db| sale(db, 1)), books.write(bad), books.write(|db| sale(db, 2))];
+    let results = futures::future::join_all(jobs).await;
+    assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, true]);
+    assert_eq!(books.health(), Ok(()));
+    assert_eq!(books.read(|db| rows::spent(db, &ann())).await, Ok(Credits(20)));
+}
+
+#[test]
+fn a_quiet_keys_lists_read_no_more_rows_than_they_may_return() {
+    let Some(server) = PostgresServer::start() else { return };
+    let mut gateway = gateway_at(&server.url());
+    let fill = |db: &dyn Sql| {
+        db.execute(
+            "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, serial, number, server,
+                prompt_tokens, completion_tokens, price, refunded, overturned)
+            SELECT sha256(int8send(n)), ?1, 'al', '', 0, 'm', n, n, ?1, 0, 0, 0, false, n % 2 = 0
+            FROM generate_series(1, 4000::bigint) AS n",
+            params![USER.0],
+        )?;
+        db.execute(
+            "INSERT INTO customers (hash, key_name, user, manager, created_s, terms)
+            SELECT id, serial::text, user, 'boss', 0, '{}' FROM purchases",
+            params![],
+        )?;
+        db.execute("ANALYZE purchases, customers", params![])
+    };
+    gateway.write(true, fill).unwrap();
+    let count = "SELECT sum(seq_tup_read + idx_tup_fetch)::bigint FROM pg_stat_xact_user_tables";
+    let list = |db: &dyn Sql| {
+        let fetched = || db.row(count, params![], |row| row.get::<i64>(0)).unwrap().unwrap();
+        let before = fetched();
+        for only_overturned in [false, true] {
+            assert!(rows::list(db, &ann(), only_overturned, None, 20)?.unwrap().is_empty());
+        }
+        assert!(customers::list(db, &ann(), "", 20)?.is_empty());
+        Ok(fetched() - before)
+    };
+    let fetched = gateway.read(list).unwrap();
+    assert!(fetched < 100, "{fetched} rows were read");
+}
+
+/// A port whose clients take turns on one of the server's sessions, a message each.
+fn pooling(server_port: u16) -> u16 {
+    /// Reads one message, whose length follows so many bytes.
+    fn message(stream: &mut TcpStream, before_length: usize) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; before_length + 4];
+        stream.read_exact(&mut bytes).ok()?;
+        let length = u32::from_be_bytes(*bytes.last_chunk()?) as usize;
+        bytes.resize(before_length + length, 0);
+        stream.read_exact(&mut bytes[before_length + 4..]).ok().map(|()| bytes)
+    }
+    fn exchange(server: &mut TcpStream, request: &[u8]) -> Vec<u8> {
+        server.write_all(request).unwrap();
+        let mut replies = Vec::<Vec<u8>>::new();
+        while replies.last().is_none_or(|it| it[0] != b'Z') {
+            replies.push(message(server, 1).unwrap());
+        }
+        replies.concat()
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let server =
+        Arc::new(parking_lot::Mutex::new(TcpStream::connect(("127.0.0.1", server_port)).unwrap()));
+    thread::spawn(move || {
+        let mut greeting = None;
+        for mut client in listener.incoming().flatten() {
+            let hello = message(&mut client, 0).unwrap();
+            _ = client
+                .write_all(greeting.get_or_insert_with(|| exchange(&mut server.lock(), &hello)));
+            let server = server.clone();
+            thread::spawn(move || {
+                while let Some(query) = message(&mut client, 1).filter(|it| it[0] == b'Q') {
+                    _ = client.write_all(&exchange(&mut server.lock(), &query));
+                }
+            });
+        }
+    });
+    port
+}
+
+#[test]
+fn a_pooler_that_shares_a_session_is_refused_by_name() {
+    let Some(server) = PostgresServer::start() else { return };
+    let url = server.url().replace(&server.port.to_string(), &pooling(server.port).to_string());
+    let refusal = gateway_at(&url).read(|_| Ok(())).unwrap_err().to_string();
+    assert!(refusal.contains("pooler"), "{refusal}");
+    assert!(!gateway_at(&server.url()).has_books().unwrap());
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 use tollgate_protocol::ClusterId;
 
 use super::damage;
@@ -48,15 +48,26 @@ impl Contents {
             purchases: db.query_row("SELECT count(*) FROM purchases", [], |row| row.get(0))?,
         })
     }
+}
 
-    /// Whether these contents are a later state of the books that the `earlier` ones are of.
-    fn follow(&self, earlier: &Self) -> bool {
-        let next_branch = self.ancestry.get(earlier.ancestry.len());
-        let last_shared = next_branch.map_or(self.revision, |it| it.since);
-        self.ancestry.starts_with(&earlier.ancestry)
-            && last_shared >= earlier.revision
-            && (self.purchases > 0 || earlier.purchases == 0)
-    }
+/// Whether `later` is a later state of the books that `earlier` is of.
+fn follows(later: &Connection, earlier: &Connection) -> Result<bool> {
+    let (new, old) = (Contents::of(later)?, Contents::of(earlier)?);
+    let next_branch = new.ancestry.get(old.ancestry.len());
+    let last_shared = next_branch.map_or(new.revision, |it| it.since);
+    Ok(new.ancestry.starts_with(&old.ancestry)
+        && last_shared >= old.revision
+        && (new.purchases > 0 || old.purchases == 0)
+        && (!old.ancestry.is_empty() || has_last_answer(later, earlier)?))
+}
+
+/// Format 2 has no ancestry, so the last answer in its lists must show whose books these are.
+fn has_last_answer(later: &Connection, earlier: &Connection) -> Result<bool> {
+    let select = "SELECT id, request_id FROM purchases WHERE serial IS NOT NULL ORDER BY serial DESC LIMIT 1";
+    let last: Option<(Vec<u8>, String)> =
+        earlier.query_row(select, [], |row| row.try_into()).optional()?;
+    let mut find = later.prepare("SELECT 1 FROM purchases WHERE id = ? AND request_id = ?")?;
+    Ok(last.map_or(Ok(true), |last| find.exists(last))?)
 }
 
 /// Copies the books in `data` to `file`, and says how many purchases they have. The `cluster` is needed only if
@@ -83,23 +94,25 @@ pub fn make(data: &Path, cluster: Option<ClusterId>, file: &Path) -> Result<i64>
         disk::open(&draft.0).with_context(|| format!("cannot write in {}", folder.display()))?;
     damage::copy(&source, &draft.0).context("cannot copy the books")?;
     written.sync_all()?;
-    let copy = Contents::of(&damage::open(&draft.0).context("the copy is not sound")?)?;
+    let copy = damage::open(&draft.0).context("the copy is not sound")?;
     if generations::unless_gone(file.metadata())?.is_some_and(|it| it.len() > 0) {
-        let Ok(last) = damage::open(file).and_then(|db| Contents::of(&db)) else {
+        let Ok(last) = damage::open(file) else {
             bail!(
                 "{} exists, and is no backup that this release can read; name another file",
                 file.display()
             );
         };
         ensure!(
-            copy.follow(&last),
+            follows(&copy, &last)?,
             "{} is a backup of other books, or of a later state of these; name another file",
             file.display()
         );
     }
+    let purchases = Contents::of(&copy)?.purchases;
+    drop(copy);
     fs::rename(&draft.0, file).with_context(|| format!("cannot write {}", file.display()))?;
     disk::flush_names(&[file.to_owned()])?;
-    Ok(copy.purchases)
+    Ok(purchases)
 }
 
 /// Makes the backup in `file` the books in `data`, which must have none, and says how many purchases they have.

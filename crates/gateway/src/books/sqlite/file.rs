@@ -19,6 +19,8 @@ const LONG_LOG_BYTES: u64 = 64 << 20;
 pub struct OpenFile {
     pub db: Connection,
     pub generation: u64,
+    /// Set once the books have been made ready.
+    pub presence: Option<progress::Presence>,
     path: PathBuf,
     inodes: Inodes,
 }
@@ -39,7 +41,7 @@ impl OpenFile {
         let db = damage::open(&path)?;
         // The second statement opens the write-ahead log of a backup that had none.
         db.execute_batch("PRAGMA journal_mode = WAL; PRAGMA user_version")?;
-        Ok(Self { db, generation, inodes: inodes(&path)?, path })
+        Ok(Self { db, generation, presence: None, inodes: inodes(&path)?, path })
     }
 
     /// Whether a gateway that opened this generation now would get the same files.
@@ -99,7 +101,7 @@ impl OpenFile {
 }
 
 fn name_commit(db: &Connection) -> Result<Commit> {
-    let insert = "INSERT INTO changes (id, mark) VALUES (x'', random()) RETURNING revision, mark";
+    let insert = "INSERT INTO changes (id, mark) VALUES (x'04', random()) RETURNING revision, mark";
     let read = |row: &rusqlite::Row| Ok(Commit { revision: row.get(0)?, mark: row.get(1)? });
     let commit = db.prepare_cached(insert)?.query_row([], read)?;
     // To delete a row at every commit would write another page each time.

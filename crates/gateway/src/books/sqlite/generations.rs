@@ -60,6 +60,17 @@ impl Generations {
         self.folder.join(format!("purchases.{}.{extension}", self.market))
     }
 
+    /// Where format 3 has moved the books, by the note that it left beside them.
+    pub fn moved_to(&self) -> io::Result<Option<String>> {
+        unless_gone(fs::read_to_string(self.beside("moved")))
+    }
+
+    /// The books have a seal in place of that note.
+    pub fn remove_note_of_move(&self) -> io::Result<()> {
+        let note = self.beside("moved");
+        unless_gone(fs::remove_file(&note))?.map_or(Ok(()), |()| disk::flush_names(&[note]))
+    }
+
     pub fn latest(&self) -> io::Result<Option<u64>> {
         Ok(names(&self.folder)?.iter().filter_map(|name| self.generation_of(name)).max())
     }

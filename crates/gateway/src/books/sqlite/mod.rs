@@ -3,21 +3,22 @@
 pub mod backup;
 mod damage;
 mod file;
-mod format_1;
 mod generations;
 mod progress;
 mod sources;
 mod store;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use tollgate_protocol::ClusterId;
 
 use self::generations::Generations;
 pub(super) use self::generations::market;
+pub(super) use self::sources::find_own;
 pub(super) use self::store::Sqlite;
 
 /// Where a gateway's books are, and where they may have been before.
@@ -35,21 +36,17 @@ pub struct Folders {
     pub address: Option<SocketAddr>,
 }
 
-/// Whether `folder` has books of the market `cluster`.
-pub(super) fn has_books(folder: PathBuf, cluster: ClusterId) -> std::io::Result<bool> {
-    Ok(Generations { folder, market: market(cluster) }.latest()?.is_some())
+/// Whether `folder` has books of the market `cluster`. It fails if they are in use where no seal can stop that.
+pub(super) fn has_books(folder: PathBuf, cluster: ClusterId) -> Result<bool> {
+    let books = Generations { folder, market: market(cluster) };
+    ensure!(
+        !sources::has_gateway_of_format_2(&books),
+        "a gateway of an earlier release still uses these books. Stop it"
+    );
+    Ok(books.latest()?.is_some())
 }
 
-/// Notes where the books of `folder` have been moved to, or with no `place` that they are back.
-pub(super) fn note_move(
-    folder: PathBuf,
-    cluster: ClusterId,
-    place: Option<String>,
-) -> std::io::Result<()> {
-    let note = Generations { folder, market: market(cluster) }.beside(store::MOVED);
-    match place {
-        Some(place) => std::fs::write(&note, place)?,
-        None => _ = generations::unless_gone(std::fs::remove_file(&note))?,
-    }
-    crate::disk::flush_names(&[note])
+/// Opens and checks a file of format 1.
+pub(super) fn open_format_1(path: &std::path::Path) -> Result<rusqlite::Connection> {
+    damage::open_as(path, 1..=1, |_| Ok(true))
 }

@@ -6,8 +6,9 @@
 //!
 //! The note also names its own file, by inode and time of birth, so a copy of the whole folder is known for one. That
 //! file is made anew now and then, so an old note that is written over it is known too. `chown` changes neither.
+//! Books that a running gateway has open are no copy, whatever the note says.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
@@ -54,6 +55,25 @@ struct Note {
     written_ms: i64,
 }
 
+/// Shows that a process has the books open, by a shared lock on a file beside them. That file names the books' inode.
+pub struct Presence {
+    _lock: File,
+}
+
+impl Presence {
+    /// Also says whether another process has the file with this `inode` open. The caller must have the books locked.
+    pub fn enter(books: &Generations, inode: u64) -> io::Result<(Self, bool)> {
+        let path = books.beside("users");
+        let lock = disk::open(&path)?;
+        let is_locked = matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
+        let is_in_use = is_locked && fs::read(&path)? == inode.to_le_bytes();
+        // With no locks or no room, the note alone decides.
+        _ = lock.try_lock_shared();
+        _ = lock.write_all_at(&inode.to_le_bytes(), 0);
+        Ok((Self { _lock: lock }, is_in_use))
+    }
+}
+
 /// The number of the last commit.
 pub fn revision(db: &Connection) -> Result<i64> {
     let mut select = db.prepare_cached("SELECT coalesce(max(revision), 0) FROM changes")?;
@@ -70,7 +90,11 @@ pub fn note(books: &Generations, revision: i64, occasion: Occasion) -> io::Resul
             born_ns: born_ns(found),
             written_ms: jiff::Timestamp::now().as_millisecond(),
         };
-        file.write_all_at(&encode(&(note, checksum(&note))), 0)
+        file.write_all_at(&encode(&(note, checksum(&note))), 0)?;
+        // So a later time shows another program's write. The time of this one could be late, as after a pause, or be
+        // kept without its data, as after a power cut.
+        _ = found.created().and_then(|born| file.set_modified(born));
+        io::Result::Ok(())
     };
     let path = books.beside("progress");
     let file = disk::open(&path)?;

@@ -1,5 +1,6 @@
 //! One gateway's way to the latest generation of its books, whatever its peers do to them.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -7,10 +8,11 @@ use tollgate_protocol::ClusterId;
 
 use super::file::OpenFile;
 use super::generations::{self, Generations, log_of};
-use super::progress::{self, Occasion, Progress};
-use super::{Folders, damage, format_1, sources};
+use super::progress::{self, Occasion, Presence, Progress};
+use super::{Folders, damage, sources};
+use crate::books::home::{Purpose, lineage, seal};
 use crate::books::worker::Store;
-use crate::books::{GatewayId, Sql, leases, rows, schema};
+use crate::books::{GatewayId, Sql, failure, leases, rows, schema};
 use crate::disk;
 
 /// The least time between two attempts to open a faulty file, each of which may read all of it.
@@ -19,9 +21,6 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 16;
 /// How often the length of the write-ahead log is looked at.
 const COMMITS_PER_LOOK: i64 = 256;
-
-/// The extension of the file that names the database which has taken over these books.
-pub const MOVED: &str = "moved";
 
 pub struct Sqlite {
     books: Generations,
@@ -32,8 +31,7 @@ pub struct Sqlite {
     reported: i64,
     /// When and why the last attempt to open the books failed.
     failure: Option<(Instant, String)>,
-    /// Whether it may open books that have been moved to a database.
-    may_be_stale: bool,
+    purpose: Purpose,
 }
 
 impl Sqlite {
@@ -47,19 +45,24 @@ impl Sqlite {
             file: None,
             reported: 0,
             failure: None,
-            may_be_stale: false,
+            purpose: Purpose::Selling,
         }
     }
 
-    /// The same, for a transfer. Nothing is sold on them, so they need not be the latest books.
-    pub fn even_if_moved(self) -> Self {
-        Self { may_be_stale: true, ..self }
+    /// The same, for either end of a move.
+    pub fn for_moving(self) -> Self {
+        Self { purpose: Purpose::Moving, ..self }
     }
 }
 
 impl Store for Sqlite {
     fn read<T>(&mut self, work: impl Fn(&dyn Sql) -> Result<T>) -> Result<T> {
-        self.with_latest(|_, file| work(&*file.db.transaction()?).map(Some))
+        let purpose = self.purpose;
+        self.with_latest(|_, file| {
+            let db = file.db.transaction()?;
+            purpose.ensure_allowed(&*db)?;
+            work(&*db).map(Some)
+        })
     }
 
     fn write<T>(
@@ -67,6 +70,7 @@ impl Store for Sqlite {
         must_flush: bool,
         work: impl Fn(&dyn Sql) -> Result<T>,
     ) -> Result<(T, bool)> {
+        let purpose = self.purpose;
         let mut in_doubt = None;
         let (result, commit) = self.with_latest(|books, file| {
             if let Some((_, Some(commit))) = in_doubt
@@ -74,7 +78,11 @@ impl Store for Sqlite {
             {
                 return Ok(in_doubt.take());
             }
-            in_doubt = Some(file.commit(must_flush, |db| work(db))?);
+            // The first look keeps it from waiting for the lock of a move that is filling sealed books.
+            purpose.ensure_allowed(&file.db)?;
+            in_doubt = Some(
+                file.commit(must_flush, |db| purpose.ensure_allowed(db).and_then(|()| work(db)))?,
+            );
             Ok(if stands(books, file)? { in_doubt.take() } else { None })
         })?;
         if let Some(commit) = commit.filter(|_| must_flush) {
@@ -99,7 +107,9 @@ impl Store for Sqlite {
 
     fn close(mut self) {
         let gateway = self.gateway;
-        if self.file.is_some() {
+        if self.file.is_some() && self.purpose == Purpose::Selling {
+            // A lease in sealed books is ended too.
+            self.purpose = Purpose::Moving;
             _ = self.write(true, |db| leases::end(db, gateway));
         }
         _ = self.file.map(|file| file.close(&self.books));
@@ -118,7 +128,7 @@ impl Sqlite {
         for _ in 0..ATTEMPTS {
             let latest = self.books.latest()?;
             let written_at = self.written_at(latest);
-            let followed = self.follow(latest);
+            let followed = self.follow(latest).map_err(failure::of_store);
             let has_opened = followed.is_ok();
             let outcome = followed.and_then(|was_open| match &mut self.file {
                 Some(file) if was_open || Some(file.generation) == self.books.latest()? => {
@@ -169,9 +179,6 @@ impl Sqlite {
             }
             return Ok(Some(file.generation) == latest);
         }
-        if self.file.is_none() && !self.may_be_stale {
-            self.ensure_unmoved()?;
-        }
         let progress = Progress::read(&self.books)?;
         match latest {
             Some(generation) => self.file = self.open(generation, &progress)?.or(self.file.take()),
@@ -184,53 +191,47 @@ impl Sqlite {
         Ok(false)
     }
 
-    /// Books that a database has taken over lack all that has been spent and revoked since.
-    fn ensure_unmoved(&self) -> Result<()> {
-        let note = self.books.beside(MOVED);
-        let Some(place) = generations::unless_gone(std::fs::read_to_string(&note))? else {
-            return Ok(());
-        };
-        bail!(
-            "they have been moved to {place}. Give that as --database, or bring them back with `tollgate books move`. \
-             To go on without what has happened there, remove {}",
-            note.display()
-        )
-    }
-
     /// Checks a generation, and makes it ready for this gateway. None if it has been left behind meanwhile.
     fn open(&self, generation: u64, progress: &Progress) -> Result<Option<OpenFile>> {
         let mut file = OpenFile::open(&self.books, generation)?;
-        let is_copy = progress.is_copy(&file.db)?;
+        let looks_copied = progress.is_copy(&file.db)?;
         let revision = progress::revision(&file.db)?;
         ensure!(
             revision >= self.reported,
             "they lack purchases that this gateway has made. To go on without those, restart it"
         );
-        if is_copy && revision > 0 && damage::format(&file.db)? >= schema::FORMAT_WITH_IDENTITY {
-            tracing::warn!(
-                "these books have been restored, copied or moved. Limits count only the purchases in them"
-            );
-        }
         // The gateway that named the file may have been paused before it flushed the name.
         disk::flush_names(&[self.books.path(generation)])?;
-        let earlier = format_1::open_all(self.folders.earlier.as_deref(), &self.books.market)?;
+        let has_identity = damage::format(&file.db)? >= schema::FORMAT_WITH_IDENTITY;
+        let moved_to = self.books.moved_to()?;
         let address = self.folders.address.map(|it| it.to_string());
-        let ((), commit) = file.commit(true, |db| {
+        let inode = self.books.path(generation).metadata()?.ino();
+        let (presence, commit) = file.commit(true, |db| {
             schema::create(db)?;
-            let identify = "INSERT INTO identity SELECT ?, random(), ?
-                WHERE ? OR NOT EXISTS (SELECT 1 FROM identity)";
-            db.execute(identify, (&self.books.market, revision, is_copy))?;
-            format_1::take_over(db, earlier)?;
-            if is_copy {
+            // The books are locked, so no peer can arrive between these two.
+            let (presence, is_in_use) = Presence::enter(&self.books, inode)?;
+            let is_copy = looks_copied && !is_in_use && self.file.is_none();
+            if is_copy && revision > 0 && has_identity {
+                tracing::warn!(
+                    "these books have been restored, copied or moved. Limits count only the purchases in them"
+                );
+            }
+            if is_copy || !db.prepare("SELECT 1 FROM identity")?.exists([])? {
+                lineage::branch(db, &self.books.market, revision)?;
                 schema::upon_copy(db)?;
             }
-            leases::begin(db, self.gateway, address.as_deref())?;
-            rows::probe(db)
+            moved_to.map(|place| seal::set(db, None, &place)).transpose()?;
+            if self.purpose == Purpose::Selling {
+                leases::begin(db, self.gateway, address.as_deref())?;
+            }
+            rows::probe(db).map(|()| presence)
         })?;
+        file.presence = Some(presence);
         if !stands(&self.books, &file)? {
             return Ok(None);
         }
         _ = commit.map(|it| progress::note(&self.books, it.revision, Occasion::Opening));
+        self.books.remove_note_of_move()?;
         _ = self.books.remove_before(generation);
         Ok(Some(file))
     }

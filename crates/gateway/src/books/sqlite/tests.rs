@@ -7,11 +7,12 @@ use tollgate_protocol::{Credits, encode};
 
 use super::generations::Generations;
 use super::*;
+use crate::books::home::Home;
 use crate::books::tests::{USER, ann, claim, id, listed, order, sale};
 use crate::books::worker::Store;
-use crate::books::{Answer, Books, Claim, Result, Sql, leases, notices, rows, unix_s};
+use crate::books::{Answer, Books, Claim, Result, Sql, keyless, leases, notices, rows, unix_s};
 
-const CLUSTER: ClusterId = ClusterId([0; 32]);
+pub const CLUSTER: ClusterId = ClusterId([0; 32]);
 
 struct Location(Folders);
 
@@ -30,7 +31,8 @@ impl Location {
 
     /// The books as a gateway that starts has left them.
     fn open(&self) -> Result<Connection> {
-        self.store().read(|_| damage::connect(&self.path()))
+        Home::new(self.store(), CLUSTER, None, self.0.clone())
+            .read(|_| damage::connect(&self.path()))
     }
 
     fn count(&self) -> usize {
@@ -50,7 +52,7 @@ fn sell(store: &mut Sqlite, byte: u8) {
 }
 
 /// A log of format 1 with these answers, in which Ann has `spent` so much.
-fn earlier_log(folder: &TempDir, port: u16, answers: &[u8], spent: i64) -> Connection {
+pub fn earlier_log(folder: &TempDir, port: u16, answers: &[u8], spent: i64) -> Connection {
     let name = format!("127.0.0.1:{port}.0000000000000000.sqlite");
     let db = Connection::open(folder.path().join(name)).unwrap();
     db.execute_batch(concat!("PRAGMA journal_mode = WAL;", include_str!("format_1.sql"))).unwrap();
@@ -270,7 +272,7 @@ fn a_write_ahead_log_that_is_removed_under_its_gateway_loses_nothing() {
 }
 
 /// Books of format 2 in `folder` with these answers, as a gateway that was killed has left them.
-fn format_2(folder: &std::path::Path, answers: &[u8]) -> Generations {
+pub fn format_2(folder: &std::path::Path, answers: &[u8]) -> Generations {
     let books = Generations { folder: folder.to_owned(), market: generations::market(CLUSTER) };
     fs::create_dir_all(folder).unwrap();
     fs::write(books.path(0), "").unwrap();
@@ -610,4 +612,63 @@ fn restored_books_replace_the_backup_that_they_came_from_and_never_a_later_one()
 
     (10..=30).for_each(|byte| sell(&mut store, byte));
     assert!(backup::make(&location.0.data, None, &weekly).is_err());
+}
+
+#[test]
+fn books_that_a_gateway_has_open_are_no_copy_whatever_their_note_says() {
+    let (_folder, location) = location();
+    let mut running = location.store();
+    running.write(true, |db| keyless::import(db, [1; 32], [1; 16], false)).unwrap();
+    // So a write of the note leaves it, if that is held up for two seconds.
+    let make_late = || {
+        let note = fs::File::options().write(true).open(location.generations().beside("progress"));
+        note.unwrap()
+            .set_modified(std::time::SystemTime::now() + std::time::Duration::from_secs(2))
+            .unwrap();
+    };
+    make_late();
+    assert_eq!(location.store().read(keyless::unsent).unwrap(), 1);
+    fs::remove_dir_all(&location.0.data).unwrap();
+    assert_eq!(running.read(keyless::unsent).unwrap(), 1, "it has put its own books back");
+    drop(running);
+    fs::remove_file(location.generations().beside("progress")).unwrap();
+    assert_eq!(location.store().read(keyless::unsent).unwrap(), 0);
+}
+
+#[test]
+fn a_backup_of_format_2_is_replaced_only_by_a_later_state_of_its_own_books() {
+    let (folder, mut location) = location();
+    let file = folder.path().join("backup");
+    let [own, other] = ["own", "other"].map(|name| folder.path().join(name));
+    format_2(&own, &[1, 2]);
+    format_2(&other, &[3, 4, 5, 6]);
+    backup::make(&own, None, &file).unwrap();
+    let refusal = backup::make(&other, None, &file).unwrap_err().to_string();
+    assert!(refusal.contains("other books"), "{refusal}");
+    assert_eq!(backup::make(&own, None, &file).unwrap(), 2);
+    location.0.data = own;
+    sell(&mut location.store(), 7);
+    assert_eq!(backup::make(&location.0.data, None, &file).unwrap(), 3);
+}
+
+#[test]
+fn a_power_cut_that_keeps_the_notes_time_and_loses_its_data_makes_no_copy() {
+    let (_folder, location) = location();
+    let mut store = location.store();
+    store.write(true, |db| keyless::import(db, [1; 32], [1; 16], false)).unwrap();
+    let path = location.generations().beside("progress");
+    let Ok(born) = path.metadata().unwrap().created() else {
+        return eprintln!("SKIPPED: this file system records no times of birth");
+    };
+    let flushed = fs::read(&path).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    sell(&mut store, 1);
+    drop(store);
+    let found = path.metadata().unwrap();
+    // A note that has been made anew has been flushed.
+    if found.created().unwrap() == born {
+        fs::write(&path, flushed).unwrap();
+        fs::File::open(&path).unwrap().set_modified(found.modified().unwrap()).unwrap();
+    }
+    assert_eq!(location.store().read(keyless::unsent).unwrap(), 1);
 }

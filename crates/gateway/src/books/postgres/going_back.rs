@@ -1,0 +1,90 @@
+//! Noticing, once, that the database has gone back. Its books may then offer answers that have since been sent.
+//!
+//! | Sign | What it shows |
+//! |---|---|
+//! | A gateway misses its own last commit | Any loss, but only to a gateway that has kept running |
+//! | The server or the tables are other ones | A restore from a dump |
+//! | The server is on another timeline | A restore to a point in time, or a failover |
+//!
+//! A failover to a synchronous replica loses nothing. Every gateway writes each second, so one that finds its last
+//! commit on the new timeline is a *witness* to that. With no witness, the books count as having gone back.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+
+use super::session::Session;
+use crate::books::{Sql, leases, params, schema};
+
+/// How long a gateway that starts waits for one that was running to connect again.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
+/// A gateway that was silent for longer before a failover is not waited for.
+const WITNESS_SILENCE_S: i64 = 60 * leases::LEASE_S;
+
+/// A commit that a gateway has reported.
+#[derive(Clone, Copy)]
+pub struct LastCommit {
+    pub number: i64,
+    /// By the database's clock.
+    pub made_ms: i64,
+}
+
+/// What the books have noted of their server, beside what it is now.
+struct Server {
+    is_other: bool,
+    is_on_other_timeline: bool,
+    /// When it was last found to have gone back.
+    went_back_ms: i64,
+}
+
+const PRESENT: &str = "SELECT system_identifier || ' ' || 'purchases'::regclass::oid AS identity,
+    substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8) AS timeline FROM pg_control_system()";
+
+fn compare(db: &dyn Sql) -> Result<Server> {
+    let select = format!(
+        "SELECT coalesce(server.identity != present.identity, false), coalesce(server.timeline != present.timeline, false),
+            went_back_ms FROM server, ({PRESENT}) AS present"
+    );
+    let server = db.row(&select, params![], |row| {
+        Ok(Server {
+            is_other: row.get(0)?,
+            is_on_other_timeline: row.get(1)?,
+            went_back_ms: row.get(2)?,
+        })
+    })?;
+    server.context("the table `server` has lost its row")
+}
+
+/// Gives the gateways that were running at a failover the time to show that it has lost nothing.
+pub fn wait_for_witness(db: &dyn Sql) -> Result<()> {
+    let began = Instant::now();
+    let was_running = "SELECT 1 FROM gateways WHERE renewed_s > ?1";
+    while began.elapsed() < WITNESS_PATIENCE
+        && compare(db).map(|it| it.is_on_other_timeline && !it.is_other)?
+        && db.exists(was_running, params![db.now_s() - WITNESS_SILENCE_S])?
+    {
+        std::thread::sleep(WITNESS_PATIENCE / 50);
+    }
+    Ok(())
+}
+
+/// Deals with a database that has gone back, unless another gateway has. This one has `reported` a commit, and `found` is
+/// the number of its last in the books. Says whether they have all that it has reported.
+pub fn check(session: &Session, reported: Option<LastCommit>, found: i64) -> Result<bool> {
+    let server = compare(session)?;
+    let lost = reported.filter(|it| found < it.number);
+    let has_gone_back = server.is_other
+        || match lost {
+            Some(lost) => server.is_on_other_timeline || server.went_back_ms < lost.made_ms,
+            None => server.is_on_other_timeline && reported.is_none(),
+        };
+    if has_gone_back {
+        tracing::warn!(
+            "the database has been restored, copied or replaced. Limits count only the purchases in it"
+        );
+        schema::upon_copy(session)?;
+        session.execute("UPDATE server SET went_back_ms = ?1", params![session.now_ms()])?;
+    }
+    session.execute(&format!("UPDATE server SET (identity, timeline) = ({PRESENT})"), params![])?;
+    Ok(lost.is_none())
+}
