@@ -11,7 +11,7 @@
 **Rejected.**
 - Making them control tokens. That changes the tokenizer's digest, and so a registered model's root. `<tool_call>` would also vanish from outputs.
 - Escaping every added token. Gemma has thousands, among them runs of spaces and HTML tags, and its prompts would change for nothing.
-- Escaping `<think>`. It parts no turns, templates split an assistant's message at it, and a prefill needs the token.
+- Escaping `<think>` in every message. Templates split an assistant's message at it, and a prefill needs the token. Escaping it in none was the first version, and [left a hole](bug-G22-faults-of-the-text-fixes.md).
 
 **Cost.** A chat that spells such a mark has another prompt, and a few more tokens. It is laid out twice, since a retry from before the upgrade must find the answer to its old prompt. A client that writes `<tool_response>` into a user's message by hand now gets text there.
 

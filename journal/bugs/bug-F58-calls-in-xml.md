@@ -17,7 +17,7 @@
 
 **A wrong guess.** The first version took a function with no wrapper for a call if another `<function=` followed it. The property test found `<function=write></function><function=write>.` in quoted text within 400 answers. Such a function now counts only if real calls alone follow it.
 
-**Cost.** A client sees a call when the answer ends, and not value by value. A call that is cut off comes back as text. With `parallel_tool_calls: false`, text after the call is billed until a second call begins. JSON inside `<tool_call>` is no longer a call from a model that was told to write XML.
+**Cost.** A client sees a call when the answer ends, and not value by value. A call that is cut off comes back as text. With `parallel_tool_calls: false`, text after the call is billed until a second call begins. From a model that was told to write XML, JSON is a call only between the wrapper's own tokens.
 
 **What no reader can know.** A value that holds `</parameter>` and then `<parameter=KEY>`, with no opening before them, has the very tokens of two parameters.
 

@@ -14,4 +14,4 @@
 
 **Cost.** A name that has moved is dialled once more at its old address if its lookup takes over 100 ms. A replica's start still waits for its own lookups.
 
-**Tests.** `a_slow_lookup_outlives_its_caller_and_holds_up_no_later_one` and `an_address_that_drops_packets_does_not_hide_the_next`.
+**Tests.** `a_slow_lookup_outlives_its_caller_and_holds_up_no_later_one` and `an_address_that_drops_packets_does_not_hide_the_next` test the new module. The two scripts failed on `36a35853`, and now pass.

@@ -111,6 +111,7 @@ fn ending(is_complete: bool) -> Ending {
     };
     Ending {
         is_complete,
+        has_own_end: false,
         stop_string: None,
         provider: "a".into(),
         logprobs: None,

@@ -343,10 +343,20 @@ impl Completion {
         });
         let stop_string = self.stops.found().map(str::to_owned);
         let reasoning_tokens = self.reply.reasoning.count(tokenizer, &bought.output);
+        let has_own_end = tokenizer.without_end(&bought.output).len() < bought.output.len();
         let cost = payer::cost(&bought);
         (
             rest,
-            Ending { is_complete, stop_string, provider, logprobs, reasoning_tokens, cost, bought },
+            Ending {
+                is_complete,
+                has_own_end,
+                stop_string,
+                provider,
+                logprobs,
+                reasoning_tokens,
+                cost,
+                bought,
+            },
         )
     }
 }

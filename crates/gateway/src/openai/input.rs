@@ -190,9 +190,9 @@ fn chat_tokens(
         encode_chat(chat, request.endpoint, is_constrained, tokenizer)?;
     let is_tag_open = opens_reasoning(&tokens, tokenizer)?;
     request.starts_in_reasoning = is_tag_open || tokenizer.opens_analysis(&tokens)?;
-    // An automaton allows no control token, and knows a tag only by its text.
+    // An automaton allows no control token.
     request.has_channels = !is_constrained && tokenizer.has_channels(&tokens);
-    request.has_tag_tokens = !is_constrained && has_tag_tokens(&tokens, is_tag_open, tokenizer)?;
+    request.has_tag_tokens = has_tag_tokens(&tokens, is_tag_open, tokenizer)?;
     request.earlier_prompts = unchecked.into_iter().chain(unescaped).map(Arc::from).collect();
     if let Some(format) = format {
         request.use_format(format);

@@ -22,6 +22,9 @@ pub const OTHER_REASONING_TAGS: [&str; 2] = ["[THINK]", "[/THINK]"];
 
 /// What ends a message's header in gpt-oss's format.
 pub const END_OF_HEADER: &str = "<|message|>";
+/// The control tokens that end a message of that format, or begin a header. Any other in a message means nothing.
+pub const BEFORE_HEADER: [&str; 5] =
+    ["<|channel|>", "<|end|>", "<|call|>", "<|return|>", "<|start|>"];
 /// The word in such a header that makes its message reasoning.
 pub const REASONING_CHANNEL: &str = "analysis";
 
@@ -110,6 +113,9 @@ pub fn spelling(tokenizer: &Tokenizer, token: Token) -> (TokenKind, &[u8]) {
         [true, _] => TokenKind::Opening,
         [_, true] => TokenKind::Closing,
         _ if name == END_OF_HEADER => TokenKind::Closing,
+        _ if BEFORE_HEADER.contains(&name) && tokenizer.has_literal(BEFORE_HEADER[0]) => {
+            TokenKind::Opening
+        }
         _ => TokenKind::Control,
     };
     (kind, name.as_bytes())

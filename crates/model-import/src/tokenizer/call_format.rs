@@ -41,7 +41,7 @@ pub struct CallFormat {
 pub enum Dialect {
     /// As its [`CallFormat`] says.
     Json,
-    /// As `<function=NAME>` and `<parameter=KEY>`, as Qwen3-Coder does.
+    /// As `<function=NAME>` and `<parameter=KEY>`, as Qwen3-Coder does, between the tags `open` and `close`.
     Xml,
     /// With the name in a message's header, as gpt-oss does.
     Harmony,
@@ -86,12 +86,31 @@ impl CallFormat {
         };
         let as_xml = format!("<function={}><parameter={KEY}>1</parameter></function>", NAMES[0]);
         let in_header = format!("<|start|>assistant {RECIPIENT}{}<|channel|>", NAMES[0]);
-        for (dialect, call) in [(Dialect::Xml, as_xml), (Dialect::Harmony, in_header)] {
-            if single.contains(DESCRIPTION) && single.replace('\n', "").contains(&call) {
-                return Ok(Some(Self { dialect, ..Self::fallback() }));
+        let call = single.replace('\n', "");
+        if single.contains(DESCRIPTION) {
+            if let Some((before, after)) = call.split_once(&as_xml) {
+                return Ok(Some(Self::xml(before, after)));
+            } else if call.contains(&in_header) {
+                return Ok(Some(Self { dialect: Dialect::Harmony, ..Self::fallback() }));
             }
         }
         Ok(Self::read(&plain, &single, double.as_deref()))
+    }
+
+    /// The format whose `open` and `close` are the tags that end `before` a function in XML and begin `after` it.
+    fn xml(before: &str, after: &str) -> Self {
+        let name = after.strip_prefix("</").and_then(|it| Some(it.split_once('>')?.0));
+        let name =
+            name.filter(|name| before.ends_with(&format!("<{name}>"))).unwrap_or("tool_call");
+        let [open, close] = [format!("<{name}>"), format!("</{name}>")];
+        Self {
+            open,
+            middle: String::new(),
+            between: None,
+            close,
+            mark: None,
+            dialect: Dialect::Xml,
+        }
     }
 
     /// The format as a reader knows it, to whom `show` gives each of its pieces, unless no call can be found so.

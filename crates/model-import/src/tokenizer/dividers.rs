@@ -5,25 +5,53 @@
 
 use std::collections::BTreeSet;
 
+use serde_json::Value;
 use tollgate_vm::Token;
 
 use super::call_format::{probe, unless_refused};
+use super::escaping::edit_strings;
 use super::{Conversation, Encoder, Message, Template, TextError, Tokenizer};
 
-/// They part no turns. A template looks for them in an assistant's message, and a prefill may open its reasoning so.
 const REASONING_TAGS: [&str; 2] = ["<think>", "</think>"];
 
 /// The dividers that are no control tokens. Earlier releases knew none.
 #[derive(Debug, Default)]
-pub(super) struct Dividers(BTreeSet<Token>);
+pub(super) struct Dividers {
+    marks: BTreeSet<Token>,
+    /// The tags of reasoning part no turns, but a model that copies one from a user or a tool would end its reasoning.
+    /// They stay tokens in an assistant's message, where templates look for them, and in the system's, which may teach them.
+    tags: BTreeSet<Token>,
+}
 
 impl Dividers {
     pub fn has(&self, token: Token) -> bool {
-        self.0.contains(&token)
+        self.marks.contains(&token)
+    }
+
+    /// Whether it is a divider, or a tag of reasoning.
+    pub fn has_or_tags(&self, token: Token) -> bool {
+        self.has(token) || self.tags.contains(&token)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.marks.is_empty() && self.tags.is_empty()
+    }
+
+    /// Gives `edit` every string in the JSON of a `chat`, with a test for the tokens of these that it must not become.
+    pub fn edit_chat(
+        &self,
+        chat: &mut Value,
+        edit: &mut impl FnMut(&mut String, &dyn Fn(Token) -> bool),
+    ) {
+        let mut messages = chat["messages"].take();
+        edit_strings(chat, &mut |text| edit(text, &|token| self.has_or_tags(token)));
+        for message in messages.as_array_mut().into_iter().flatten() {
+            let keeps_tags = message["role"] == "assistant" || message["role"] == "system";
+            let is_escaped =
+                |token| if keeps_tags { self.has(token) } else { self.has_or_tags(token) };
+            edit_strings(message, &mut |text| edit(text, &is_escaped));
+        }
+        chat["messages"] = messages;
     }
 }
 
@@ -48,7 +76,12 @@ impl Tokenizer {
         tokens.retain(|&token| {
             !self.is_control(token) && self.literal(token).is_some_and(may_divide)
         });
-        Ok(self.dividers.get_or_init(|| Dividers(tokens)))
+        let tags = REASONING_TAGS
+            .iter()
+            .filter(|tag| self.has_literal(tag))
+            .flat_map(|tag| self.literals_in(tag));
+        let tags = tags.map(|(_, token)| token).filter(|&token| !self.is_control(token)).collect();
+        Ok(self.dividers.get_or_init(|| Dividers { marks: tokens, tags }))
     }
 
     /// The templates' sources, and their prompts for made-up chats. Those show a token that is built, as from a role.

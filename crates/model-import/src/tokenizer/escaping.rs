@@ -4,6 +4,7 @@
 //! in a message is first marked by an *escape*: a character that no message has. The encoder takes it out again.
 
 use serde_json::Value;
+use tollgate_vm::Token;
 
 use super::dividers::Dividers;
 use super::json::ESCAPES;
@@ -20,8 +21,9 @@ impl Tokenizer {
         let mut chat = serde_json::to_value(chat).map_err(unencodable)?;
         let mut has_control_token = false;
         let mut unused = Vec::from_iter(ESCAPES);
-        edit_strings(&mut chat, &mut |text| {
-            has_control_token |= self.dividers_in(text, dividers).next().is_some();
+        dividers.edit_chat(&mut chat, &mut |text, is_escaped| {
+            has_control_token |=
+                self.literals_in(text).any(|(_, it)| self.is_control(it) || is_escaped(it));
             for used in text.chars().filter(|it| ESCAPES.contains(it)) {
                 unused.retain(|&escape| escape != used);
             }
@@ -32,25 +34,27 @@ impl Tokenizer {
         let &escape = unused.first().ok_or_else(|| {
             TextError::Unencodable("it has a control token, and every noncharacter".into())
         })?;
-        edit_strings(&mut chat, &mut |text| {
-            *text = self.replace_dividers(text, dividers, |literal| format!("{escape}{literal}"));
+        dividers.edit_chat(&mut chat, &mut |text, is_escaped| {
+            *text = self.replace_dividers(text, is_escaped, |literal| format!("{escape}{literal}"));
         });
         Ok(Some((serde_json::from_value(chat).map_err(unencodable)?, escape)))
     }
 
     /// What a reader sees of `text` once a model has written it.
     pub(super) fn without_control_tokens(&self, text: &str) -> String {
-        self.replace_dividers(text, &Dividers::default(), |_| String::new())
+        self.replace_dividers(text, &|_| false, |_| String::new())
     }
 
     fn replace_dividers(
         &self,
         text: &str,
-        dividers: &Dividers,
+        is_divider: &dyn Fn(Token) -> bool,
         replacement: impl Fn(&str) -> String,
     ) -> String {
         let (mut replaced, mut done) = (String::new(), 0);
-        for (start, token) in self.dividers_in(text, dividers) {
+        for (start, token) in
+            self.literals_in(text).filter(|&(_, it)| self.is_control(it) || is_divider(it))
+        {
             let literal = self.literal(token).unwrap_or_default();
             replaced += &text[done..start];
             replaced += &replacement(literal);

@@ -10,7 +10,7 @@ use serde_json::json;
 use tollgate_vm::Token;
 
 use super::dividers::Dividers;
-use super::escaping::{edit_strings, unencodable};
+use super::escaping::unencodable;
 use super::prefill::Layout;
 use super::tracing::Traced;
 use super::{CallFormat, Conversation, Json, Message, TextError, Tokenizer, rearranging};
@@ -97,12 +97,14 @@ impl Tokenizer {
         format: Option<&CallFormat>,
         dividers: &Dividers,
     ) -> Result<bool, TextError> {
-        let spells = |text: &str| self.literals_in(text).any(|(_, token)| dividers.has(token));
-        let is_written = format.is_some_and(|it| it.mark.is_none() && spells(&it.open));
+        let spells = |text: &str, is_divider: &dyn Fn(Token) -> bool| {
+            self.literals_in(text).any(|(_, token)| is_divider(token))
+        };
+        let is_written = format
+            .is_some_and(|it| it.mark.is_none() && spells(&it.open, &|token| dividers.has(token)));
         let mut is_spelt = false;
-        edit_strings(&mut serde_json::to_value(chat).map_err(unencodable)?, &mut |text| {
-            is_spelt |= spells(text)
-        });
+        let mut chat = serde_json::to_value(chat).map_err(unencodable)?;
+        dividers.edit_chat(&mut chat, &mut |text, is_divider| is_spelt |= spells(text, is_divider));
         Ok(is_written || is_spelt)
     }
 }

@@ -53,8 +53,9 @@ impl ToolSupport {
                 if format.dialect == Dialect::Harmony {
                     harmony::keep_reasoning_before_calls(&mut chat.messages);
                 }
-                // An automaton knows only text, however the model spells it.
-                let mark = format.mark.clone().filter(|_| !is_constrained);
+                // An automaton allows no control token, so a mark must then be one with a text.
+                let mark =
+                    format.mark.clone().filter(|it| !is_constrained || format.open.starts_with(it));
                 (chat, CallFormat { mark, ..format.clone() })
             }
             _ => self.as_text(chat),

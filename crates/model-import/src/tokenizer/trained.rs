@@ -236,7 +236,7 @@ impl Encoding<'_> {
         let adds_space = rules.prefix.applies_to(text, self.tokens.is_empty());
         let text = [if adds_space { " " } else { "" }, text].concat().replace(' ', "▁");
         let part = |start: u32, end: u32| &text[start as usize..end as usize];
-        let is_plain = |&token: &Token| !self.dividers.has(token);
+        let is_plain = |&token: &Token| !self.dividers.has_or_tags(token);
         let token = |start, end| self.index.get(part(start, end)).copied().filter(is_plain);
         let characters = text.char_indices().map(|(start, character)| {
             let (start, end) = (start as u32, (start + character.len_utf8()) as u32);
@@ -267,7 +267,7 @@ impl Encoding<'_> {
     /// Begins with bytes, and joins the pairs in the file's list.
     fn push_word(&mut self, rules: &BytePairs, word: &str) {
         let bytes = || word.bytes().map(usize::from);
-        let is_plain = |token: Token| !self.dividers.has(token);
+        let is_plain = |token: Token| !self.dividers.has_or_tags(token);
         if rules.pre.keeps_known_words {
             let spelling: String = bytes().map(|byte| rules.characters[byte]).collect();
             if let Some(&token) = self.index.get(spelling.as_str()).filter(|&&it| is_plain(it)) {

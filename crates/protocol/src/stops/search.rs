@@ -51,7 +51,7 @@ pub enum ReasoningStart {
     InPrompt,
     /// It may begin reasoning.
     InOutput,
-    /// The output is messages, which only tokens divide. Any control token begins a header, and a
+    /// The output is messages, which only tokens divide. An [opening](TokenKind::Opening) one begins a header, and a
     /// [closing](TokenKind::Closing) one ends it. A message is reasoning if its header has the opening tag.
     InChannels {
         /// Whether the first message, whose header is in the prompt, is reasoning.
@@ -326,7 +326,7 @@ impl StopSearch {
 
     /// Takes a control token of this `kind`. No string is matched across it, unless it names such a token.
     fn follow_header(&mut self, kind: TokenKind) {
-        if self.has_stopped {
+        if self.has_stopped || kind == TokenKind::Control {
             return;
         }
         let names_reasoning = self.section == Section::Header(true);

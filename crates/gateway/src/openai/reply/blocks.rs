@@ -110,8 +110,8 @@ impl Blocks {
     pub fn finish(&mut self, spans: &[Span], ending: &mut Ending) -> Vec<Change> {
         let end = match &ending.stop_string {
             _ if !ending.is_complete => End::CutOff,
-            Some(string) => End::AtStop(string),
-            None => End::Own,
+            Some(string) if !ending.has_own_end => End::AtStop(string),
+            _ => End::Own,
         };
         let changes = self.push(spans, Some(end));
         let has_whole_call =

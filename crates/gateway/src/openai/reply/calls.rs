@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tollgate_constraints::{REASONING_TAGS, is_name_byte};
 use tollgate_model_import::CallFormat;
 
+use super::nesting::Nesting;
 use super::piece::Piece;
 use super::varied;
 
@@ -73,33 +74,6 @@ enum State {
     },
 }
 
-/// Where in a JSON object the text is.
-#[derive(Clone, Copy)]
-struct Nesting {
-    depth: usize,
-    is_in_string: bool,
-    is_escaped: bool,
-}
-
-impl Nesting {
-    const OPENED: Self = Self { depth: 1, is_in_string: false, is_escaped: false };
-
-    /// None if `character` ends the object.
-    fn after(self, character: char) -> Option<Self> {
-        let Self { depth, is_in_string, is_escaped } = self;
-        let depth = match character {
-            '{' | '[' if !is_in_string => depth + 1,
-            '}' | ']' if !is_in_string => depth - 1,
-            _ => depth,
-        };
-        (depth > 0).then_some(Self {
-            depth,
-            is_in_string: is_in_string != (character == '"' && !is_escaped),
-            is_escaped: is_in_string && character == '\\' && !is_escaped,
-        })
-    }
-}
-
 impl CallParser {
     /// `steering` is the order's.
     pub fn new(
@@ -143,7 +117,9 @@ impl CallParser {
     pub fn without_free_text(self, format: &CallFormat, strict: &[&str]) -> Self {
         let lead = |name| format!("{}{name}{}{{", format.open, format.middle);
         let strict_leads = strict.iter().map(lead).collect();
-        Self { strict_leads, state: State::Undecided, outside_calls: State::Json, ..self }
+        // The automaton may force a call's opening in any tokens.
+        let format = CallFormat { mark: None, ..format.clone() };
+        Self { format, strict_leads, state: State::Undecided, outside_calls: State::Json, ..self }
     }
 
     /// The pieces that `text` completes. They never depend on how the text was split.
@@ -295,6 +271,10 @@ impl CallParser {
                 let needs_mark = !is_after_call
                     || self.format.mark.as_ref().is_some_and(|it| self.marker.starts_with(it));
                 let is_meant = marker.is_some_and(|at| !needs_mark || self.is_marked_at(at));
+                // An automaton takes a quoted call for a real one, and so holds none that its arguments have.
+                if marker.is_some() && !is_meant && !self.steering.is_empty() {
+                    return self.take_as_text(is_after_call);
+                }
                 if lead.contains(&self.marker) && !is_meant {
                     return self.give_up();
                 }
@@ -306,13 +286,19 @@ impl CallParser {
             None if is_after_call && self.close.starts_with(&self.compact) => {}
             None if !matches!(self.outside_calls, State::Text) => return self.give_up(),
             None if self.middle_read == Some(self.middle.len()) => {
-                let lead = if is_after_call { self.give_up() } else { self.take_held() };
-                lead.chars().for_each(|character| self.emit(Piece::Text, character));
-                self.state = State::UnknownCall(Nesting::OPENED);
+                return self.take_as_text(is_after_call);
             }
             None if self.middle_read.is_some() => {}
             None => return self.give_up(),
         }
+        String::new()
+    }
+
+    /// The held lead, and the arguments that follow it, stay text. Nothing is to be read again.
+    fn take_as_text(&mut self, is_after_call: bool) -> String {
+        let lead = if is_after_call { self.give_up() } else { self.take_held() };
+        lead.chars().for_each(|character| self.emit(Piece::Text, character));
+        self.state = State::UnknownCall(Nesting::OPENED);
         String::new()
     }
 

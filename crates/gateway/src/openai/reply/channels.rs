@@ -5,12 +5,10 @@
 
 use tollgate_model_import::RECIPIENT;
 
+use super::nesting::Nesting;
 use super::piece::{BETWEEN_THOUGHTS, End, Piece};
 use super::reasoning::Section;
-use crate::openai::stop::{END_OF_HEADER, REASONING_CHANNEL};
-
-/// The control tokens that end a message or begin a header. Any other in a message means nothing.
-const DIVIDERS: [&str; 5] = ["<|end|>", "<|call|>", "<|return|>", "<|start|>", "<|channel|>"];
+use crate::openai::stop::{BEFORE_HEADER, END_OF_HEADER, REASONING_CHANNEL};
 
 #[derive(Clone)]
 pub struct Channels {
@@ -32,7 +30,9 @@ enum Part {
     Text,
     /// The start of a message to this tool. It is a call if an object follows.
     Addressed(String),
-    Arguments,
+    Arguments(Nesting),
+    /// A model may close one brace too many.
+    AfterArguments,
 }
 
 impl Channels {
@@ -61,16 +61,40 @@ impl Channels {
                 vec![Piece::Reasoning(std::mem::take(&mut self.gap).to_owned() + text)]
             }
             Part::Text => vec![Piece::Text(text.to_owned())],
-            Part::Arguments => vec![Piece::Arguments(text.to_owned())],
+            Part::Arguments(nesting) => {
+                let mut ends = text
+                    .char_indices()
+                    .filter(|&(_, it)| nesting.after(it).map(|next| *nesting = next).is_none());
+                let Some((last, _)) = ends.next() else {
+                    return vec![Piece::Arguments(text.to_owned())];
+                };
+                self.part = Part::AfterArguments;
+                [vec![Piece::Arguments(text[..=last].to_owned())], self.text(&text[last + 1..])]
+                    .concat()
+            }
+            Part::AfterArguments => {
+                let text = text.trim_start_matches(|it: char| it == '}' || it.is_whitespace());
+                if text.is_empty() {
+                    return Vec::new();
+                }
+                self.part = Part::Text;
+                self.text(text)
+            }
             Part::Addressed(tool) => {
                 let text = text.trim_start();
-                let (first, next) = match text.chars().next() {
-                    None => return Vec::new(),
-                    Some('{') => (Piece::Call(std::mem::take(tool)), Part::Arguments),
-                    Some(_) => (address(tool), Part::Text),
+                let (first, next, rest) = match text.strip_prefix('{') {
+                    _ if text.is_empty() => return Vec::new(),
+                    Some(rest) => {
+                        let first = vec![
+                            Piece::Call(std::mem::take(tool)),
+                            Piece::Arguments("{".to_owned()),
+                        ];
+                        (first, Part::Arguments(Nesting::OPENED), rest)
+                    }
+                    None => (vec![address(tool)], Part::Text, text),
                 };
                 self.part = next;
-                [vec![first], self.text(text)].concat()
+                [first, self.text(rest)].concat()
             }
         }
     }
@@ -79,7 +103,7 @@ impl Channels {
     pub fn mark(&mut self, name: &str) -> Vec<Piece> {
         if !matches!(self.part, Part::Header(_))
             && name != END_OF_HEADER
-            && !DIVIDERS.contains(&name)
+            && !BEFORE_HEADER.contains(&name)
         {
             return Vec::new();
         }

@@ -227,6 +227,10 @@ fn gpt_oss_shows_no_header_but_the_recipient_of_a_message_that_is_no_call() {
     for (message, expected) in [
         ("analysis«<|message|>»B", vec![thought("A\n\nB")]),
         ("fin", vec![thought("A")]),
+        (
+            "commentary to=write«<|message|>»{\"a\": \"}\"}}",
+            vec![thought("A"), write(json!({"a": "}"}))],
+        ),
         ("commentary to=write«<|message|>»«<|call|>»", vec![thought("A"), write(json!({}))]),
         ("commentary to=write«<|message|>» all", vec![thought("A"), said("to=write all")]),
         ("analysis to=browser.open«<|message|>»{}", vec![thought("A"), said("to=browser.open {}")]),
@@ -450,6 +454,94 @@ fn without_parallel_calls_a_second_call_in_xml_is_surplus() {
     assert!(model.tokenizer.decode(&tokens[..=last]).unwrap().ends_with("<function="));
     let parts = model.read(&request, &output, &ending(false), &mut StdRng::seed_from_u64(0));
     assert_eq!(parts, [write(json!({"text": "a"}))]);
+}
+
+#[test]
+fn a_stop_string_still_applies_after_a_control_token_that_divides_no_messages() {
+    assert!(up_to_stop(&gpt_oss(), "«<|message|>»So«<s>» a b", "a").ends_with("So a"));
+}
+
+#[test]
+fn beside_a_strict_tool_a_quoted_call_and_a_quoted_end_of_reasoning_stay_text() {
+    let tags = ["<tool_call>", "</tool_call>", "<think>", "</think>"];
+    let model = Model::new(&TURNS.replace("CALL", JSON), &tags, false);
+    let tool =
+        |name, strict| json!({"type": "function", "function": {"name": name, "strict": strict}});
+    let request = model.request(&json!({"tools": [tool("write", false), tool("drop", true)]}));
+    let call = QUOTED_JSON.replacen("<tool_call>", "«<tool_call>»", 1);
+    let output = format!("«<think>»a</think>b«</think>»{QUOTED_JSON}{call}");
+    let parts = model.read(&request, &output, &ending(true), &mut StdRng::seed_from_u64(0));
+    assert_eq!(
+        parts,
+        [Part::Reasoning("a</think>b".into()), said(QUOTED_JSON), write(json!({"text": "a"}))]
+    );
+}
+
+#[test]
+fn a_tag_of_reasoning_stays_text_in_what_a_user_or_a_tool_says() {
+    let model = Model::new(&TURNS.replace("CALL", JSON), &["</think>"], false);
+    for (role, tags) in [("user", 0), ("tool", 0), ("assistant", 1)] {
+        let message = tollgate_model_import::Message::new(role, "a</think>b");
+        let prompt = model.tokenizer.encode_chat(&[message]).unwrap();
+        assert_eq!(prompt.iter().filter(|&&token| token == 3).count(), tags, "{role}");
+    }
+}
+
+#[test]
+fn calls_in_xml_have_the_wrapper_of_their_template() {
+    let template = TURNS.replace("CALL", &XML.replace("tool_call", "seed:call"));
+    let model = Model::new(&template, &["<seed:call>", "</seed:call>"], false);
+    let output = lines_of(&[("text", "a")]).join("\n").replace("tool_call", "seed:call");
+    assert_eq!(model.parts(&output), [write(json!({"text": "a"}))]);
+}
+
+#[test]
+fn a_missing_opening_tag_in_xml_changes_no_other_value() {
+    let lines = [lines_of(&[("path", "a"), ("text", "b")]), lines_of(&[("text", "c")])].concat();
+    let written = [json!({"path": "a", "text": "b"}), json!({"text": "c"})].map(write);
+    for left_out in (0..lines.len()).filter(|&at| lines[at].contains('<')) {
+        let output = [&lines[..left_out], &lines[left_out + 1..]].concat().join("\n");
+        for part in qwen_coder().parts(&output) {
+            assert!(
+                matches!(part, Part::Text(_)) || written.contains(&part),
+                "{output:?} gives {part:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_value_in_xml_may_show_parameters_within_a_line() {
+    let text = "Pass `<parameter=a>1</parameter> <parameter=b>2</parameter>` so.";
+    assert_eq!(
+        qwen_coder().parts(&lines_of(&[("text", text)]).join("\n")),
+        [write(json!({"text": text}))]
+    );
+}
+
+#[test]
+fn a_model_that_calls_in_xml_may_write_json_between_the_wrappers_own_tokens() {
+    let call = QUOTED_JSON
+        .replace("<tool", "«<tool")
+        .replace("</tool", "«</tool")
+        .replace("call>", "call>»");
+    assert_eq!(
+        qwen_coder().parts(&format!("{QUOTED_JSON}{call}")),
+        [said(QUOTED_JSON), write(json!({"text": "a"}))]
+    );
+}
+
+#[test]
+fn a_stop_string_that_names_the_models_own_end_cuts_no_call() {
+    let model = qwen_coder();
+    let ending = Ending { stop_string: Some("</s>".into()), has_own_end: true, ..ending(true) };
+    let parts = model.read(
+        &model.request(&json!({})),
+        "<function=write></function>",
+        &ending,
+        &mut StdRng::seed_from_u64(0),
+    );
+    assert_eq!(parts, [write(json!({}))]);
 }
 
 #[test]

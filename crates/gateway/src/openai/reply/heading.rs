@@ -29,6 +29,8 @@ pub struct Heading {
 pub struct Ending {
     /// Whether it ended by itself or at a stop string, and not for want of tokens.
     pub is_complete: bool,
+    /// Whether the last token is one by which the model ends its answers. A stop string may name that too.
+    pub has_own_end: bool,
     pub stop_string: Option<String>,
     /// The name of the server that claimed it.
     pub provider: String,

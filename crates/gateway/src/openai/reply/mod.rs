@@ -10,6 +10,7 @@ mod channels;
 mod chat;
 mod heading;
 mod marks;
+mod nesting;
 mod piece;
 mod reader;
 mod reasoning;

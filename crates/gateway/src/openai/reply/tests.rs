@@ -296,6 +296,7 @@ pub(super) fn ending(is_complete: bool) -> Ending {
     };
     Ending {
         is_complete,
+        has_own_end: false,
         stop_string: None,
         provider: "a".into(),
         logprobs: None,
@@ -443,7 +444,10 @@ fn calls_in_xml_become_json_by_their_schemas_however_their_text_is_split() {
     let body =
         json!({"model": "m", "messages": [{"role": "user", "content": "hi"}], "tools": [tool]});
     let mut request = Request::parse(Endpoint::Chat, body.to_string().as_bytes()).unwrap();
-    request.use_format(CallFormat { dialect: Dialect::Xml, ..CallFormat::fallback() });
+    request.use_format(CallFormat {
+        dialect: Dialect::Xml,
+        ..format("<tool_call>", "", None, "</tool_call>")
+    });
     request.shed_schemas(&[]);
     let read = |pieces: &[&str], end| {
         let mut blocks = Reply::new(&request, AnswerId([0; 32]), zeros(), Section::Answer).blocks;

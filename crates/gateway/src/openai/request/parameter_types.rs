@@ -3,6 +3,7 @@
 //! Such a call writes a string bare, so only the schema says whether `3.10` is text or a number.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ptr;
 
 use percent_encoding::percent_decode_str;
 use serde::de::IgnoredAny;
@@ -36,23 +37,33 @@ impl ParameterTypes {
     pub fn of(schema: &Value) -> Self {
         let mut resolver = Resolver { root: schema, known: HashMap::new() };
         let mut types = Self { named: BTreeMap::new(), others: Some(ValueType::default()) };
-        let mut followed = BTreeSet::new();
+        let mut visited = BTreeSet::new();
         let mut unvisited = vec![schema];
         while let Some(object) = unvisited.pop() {
+            if !visited.insert(ptr::from_ref(object)) {
+                continue;
+            }
             for (key, property) in object["properties"].as_object().into_iter().flatten() {
                 let known = types.named.entry(key.clone()).or_default();
                 *known = known.or(resolver.type_of(property, 0));
             }
-            types.others = match &object["additionalProperties"] {
-                Value::Bool(false) if object["patternProperties"].is_null() => None,
-                others => types.others.map(|known| known.or(resolver.type_of(others, 0))),
-            };
-            let reference = object["$ref"].as_str().filter(|&it| followed.insert(it));
-            unvisited.extend(
-                reference.and_then(|it| resolver.target(it)).into_iter().chain(branches(object)),
-            );
+            // No pattern is matched, so a key that is not named may have the type of any.
+            let patterns =
+                object["patternProperties"].as_object().into_iter().flat_map(|it| it.values());
+            let mut others = patterns
+                .chain([&object["additionalProperties"]])
+                .filter(|&it| it != false)
+                .peekable();
+            let known = types.others.filter(|_| others.peek().is_some());
+            types.others =
+                known.map(|known| others.fold(known, |sum, it| sum.or(resolver.type_of(it, 0))));
+            unvisited.extend(resolver.parts(object));
         }
         types
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.named.keys().map(String::as_str)
     }
 
     pub fn names(&self, key: &str) -> bool {
@@ -121,14 +132,11 @@ fn as_json(text: &str) -> Option<&str> {
     serde_json::from_str::<IgnoredAny>(json).is_ok().then_some(json)
 }
 
-fn branches(schema: &Value) -> impl Iterator<Item = &Value> {
-    BRANCHES.iter().filter_map(|&keyword| schema[keyword].as_array()).flatten()
-}
-
 struct Resolver<'a> {
     root: &'a Value,
-    /// The type behind each reference. One that is being followed has none yet, which ends a circle.
-    known: HashMap<&'a str, ValueType>,
+    /// The type of each part of it, however many references lead there. One that is being read has none yet, which
+    /// ends a circle.
+    known: HashMap<*const Value, ValueType>,
 }
 
 impl<'a> Resolver<'a> {
@@ -136,26 +144,26 @@ impl<'a> Resolver<'a> {
         self.root.pointer(&percent_decode_str(reference.strip_prefix('#')?).decode_utf8().ok()?)
     }
 
+    /// The branches of `schema`, and what it refers to.
+    fn parts(&self, schema: &'a Value) -> impl Iterator<Item = &'a Value> + use<'a> {
+        let branches = BRANCHES.iter().filter_map(|&keyword| schema[keyword].as_array()).flatten();
+        branches.chain(schema["$ref"].as_str().and_then(|reference| self.target(reference)))
+    }
+
     fn type_of(&mut self, schema: &'a Value, depth: usize) -> ValueType {
+        if let Some(&known) = self.known.get(&ptr::from_ref(schema)) {
+            return known;
+        }
+        self.known.insert(schema, ValueType::default());
         let list = |keyword: &str| schema[keyword].as_array().into_iter().flatten();
         let named = list("type").chain([&schema["type"]]).map(ValueType::named);
         let listed = list("enum").chain(schema.get("const")).map(ValueType::listing);
         let own = ValueType { takes_null: schema["nullable"] == true, ..ValueType::default() };
         let mut found = named.chain(listed).fold(own, ValueType::or);
-        if depth == MAX_DEPTH {
-            return found;
+        for part in self.parts(schema).filter(|_| depth < MAX_DEPTH) {
+            found = found.or(self.type_of(part, depth + 1));
         }
-        for branch in branches(schema) {
-            found = found.or(self.type_of(branch, depth + 1));
-        }
-        if let Some(reference) = schema["$ref"].as_str() {
-            if !self.known.contains_key(reference) {
-                self.known.insert(reference, ValueType::default());
-                let behind = self.target(reference).map(|it| self.type_of(it, depth + 1));
-                self.known.insert(reference, behind.unwrap_or_default());
-            }
-            found = found.or(self.known[reference]);
-        }
+        self.known.insert(schema, found);
         found
     }
 }
@@ -199,5 +207,22 @@ mod tests {
             |it: Value| ParameterTypes::of(&json!({"additionalProperties": it})).of_key("a");
         assert_eq!(other(json!({"type": "string"})).unwrap().read("1"), r#""1""#);
         assert_eq!(other(json!(false)), None);
+    }
+
+    #[test]
+    fn a_key_that_only_a_pattern_describes_has_its_type() {
+        let schema =
+            json!({"patternProperties": {"^A": {"type": "string"}}, "additionalProperties": false});
+        assert_eq!(ParameterTypes::of(&schema).of_key("A").unwrap().read("1"), r#""1""#);
+    }
+
+    #[test]
+    fn a_part_of_a_schema_is_read_once_however_its_references_are_spelt() {
+        let references =
+            ["#/$defs/ab", "#/$defs/%61b", "#/$defs/a%62"].map(|it| json!({"$ref": it}));
+        let schema = json!({"anyOf": references, "$defs": {"ab": {"type": "string"}}});
+        let mut resolver = Resolver { root: &schema, known: HashMap::new() };
+        assert!(resolver.type_of(&schema, 0).takes_text);
+        assert_eq!(resolver.known.len(), 1 + references.len() + 1);
     }
 }

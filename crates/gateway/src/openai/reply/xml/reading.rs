@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use super::tags::{Kind, Tag};
 use crate::openai::reply::piece::Piece;
+use crate::openai::reply::varied;
 use crate::openai::request::ParameterTypes;
 
 pub struct Reading<'a> {
@@ -20,6 +21,8 @@ pub struct Reading<'a> {
     pub tools: &'a BTreeMap<String, Arc<ParameterTypes>>,
     /// Whether the model has ended the text itself.
     pub has_ended: bool,
+    /// Whether the wrapper's tags are tokens.
+    pub has_tokens: bool,
 }
 
 /// What has the form of a call. Its ranges are of tags.
@@ -28,20 +31,22 @@ struct Call<'a> {
     tags: Range<usize>,
     /// Each key, with the tags that open and close its value.
     values: Vec<(&'a str, Range<usize>)>,
+    /// Its arguments, if it is written in JSON instead.
+    json: Option<&'a str>,
 }
 
 /// A tag that ends a value though it stands outside every call.
 struct Stray {
     tag: usize,
-    calls_before: usize,
+    follows_one_call: bool,
 }
 
 impl<'a> Reading<'a> {
     /// Takes time in proportion to the text.
     pub fn pieces(&self) -> Vec<Piece> {
-        // A stray end shows that some earlier value held a call's end. If there is only one call, it was that one's.
+        // A stray end may show that an earlier value held a call's end. If only one call has begun, it was that one's.
         let calls = match self.calls(0) {
-            (_, Some(Stray { tag, calls_before: 1 })) => self.calls(tag),
+            (_, Some(Stray { tag, follows_one_call: true })) => self.calls(tag),
             first => first,
         };
         let calls = if let (calls, None) = calls { calls } else { Vec::new() };
@@ -72,6 +77,7 @@ impl<'a> Reading<'a> {
     fn calls(&self, least: usize) -> (Vec<Call<'a>>, Option<Stray>) {
         let mut calls = Vec::new();
         let mut stray = None;
+        let mut has_broken_call = false;
         let mut opened = 0_usize;
         let mut at = 0;
         while let Some(tag) = self.tags.get(at) {
@@ -84,11 +90,20 @@ impl<'a> Reading<'a> {
                 calls.push(call);
                 continue;
             }
+            if let Some(call) = self.call_in_json(at) {
+                at = call.tags.end;
+                calls.push(call);
+                continue;
+            }
             match tag.kind {
+                Kind::Wrapper | Kind::Function(_) => has_broken_call |= !calls.is_empty(),
                 Kind::Parameter(_) => opened += 1,
                 Kind::ParameterEnd if opened > 0 => opened -= 1,
                 Kind::ParameterEnd if !calls.is_empty() && self.ends_value(at, false, 0) => {
-                    stray = Some(Stray { tag: at, calls_before: calls.len() });
+                    stray = Some(Stray {
+                        tag: at,
+                        follows_one_call: calls.len() == 1 && !has_broken_call,
+                    });
                 }
                 _ => {}
             }
@@ -131,7 +146,17 @@ impl<'a> Reading<'a> {
         for closing in [Kind::FunctionEnd, Kind::WrapperEnd] {
             at += usize::from(self.after(at) == Some(closing));
         }
-        Some(Call { name, tags: first..at + 1, values })
+        Some(Call { name, tags: first..at + 1, values, json: None })
+    }
+
+    /// A model may fall back on the JSON of its forebears. Only the wrapper's own tokens show that it means that as a call.
+    fn call_in_json(&self, at: usize) -> Option<Call<'a>> {
+        let [open, close] = self.tags.get(at..at + 2)? else { return None };
+        (self.has_tokens && open.kind == Kind::Wrapper && close.kind == Kind::WrapperEnd)
+            .then_some(())?;
+        let (name, arguments) = varied::read(&self.text[open.place.end..close.place.start])?;
+        let (name, _) = self.tools.get_key_value(&name)?;
+        Some(Call { name, tags: at..at + 2, values: Vec::new(), json: Some(arguments) })
     }
 
     fn end_of_value(
@@ -144,7 +169,7 @@ impl<'a> Reading<'a> {
         let mut opened = 0_usize;
         for (at, tag) in self.tags.iter().enumerate().skip(opening + 1) {
             match tag.kind {
-                // Any other is only mentioned, in the middle of a line.
+                // One in the middle of a line that nothing closes there is only mentioned.
                 Kind::Parameter(key)
                     if tag.begins_line
                         || tag.follows_tag
@@ -152,12 +177,19 @@ impl<'a> Reading<'a> {
                 {
                     opened += 1
                 }
+                Kind::Parameter(_) | Kind::Element if self.is_closed_in_line(at) => opened += 1,
                 Kind::ParameterEnd if opened > 0 => opened -= 1,
                 Kind::ParameterEnd if self.ends_value(at, is_wrapped, least) => return Some(at),
                 _ => {}
             }
         }
         None
+    }
+
+    fn is_closed_in_line(&self, at: usize) -> bool {
+        self.tags
+            .get(at + 1)
+            .is_some_and(|next| next.kind == Kind::ParameterEnd && next.shares_line)
     }
 
     /// Whether what follows the tag `at` is what must follow a value.
@@ -208,24 +240,16 @@ impl<'a> Reading<'a> {
 
     /// None for an unknown tool, a key that is repeated or forbidden, or a value that may have swallowed a parameter.
     fn arguments(&self, call: &Call) -> Option<String> {
+        if let Some(json) = call.json {
+            return Some(json.to_owned());
+        }
         let types = self.tools.get(call.name)?;
         let keys = BTreeSet::from_iter(call.values.iter().map(|&(key, _)| key));
         (keys.len() == call.values.len()).then_some(())?;
         let mut members = Vec::new();
         for (key, tags) in &call.values {
-            // The parameters of a function that the value quotes are that function's.
-            let mut quoted = 0_usize;
-            for tag in &self.tags[tags.start + 1..tags.end] {
-                match tag.kind {
-                    Kind::Function(_) => quoted += 1,
-                    Kind::FunctionEnd => quoted = quoted.saturating_sub(1),
-                    Kind::Parameter(inner)
-                        if quoted == 0 && types.names(inner) && !keys.contains(inner) =>
-                    {
-                        return None;
-                    }
-                    _ => {}
-                }
+            if self.may_hide_parameter(&self.tags[tags.start + 1..tags.end], types, &keys) {
+                return None;
             }
             let text = &self.text[self.tags[tags.start].place.end..self.tags[tags.end].place.start];
             let text = text.strip_prefix('\n').unwrap_or(text);
@@ -233,5 +257,32 @@ impl<'a> Reading<'a> {
             members.push(format!("{}: {}", Value::from(*key), types.of_key(key)?.read(text)));
         }
         Some(format!("{{{}}}", members.join(", ")))
+    }
+
+    /// Whether a value with these `tags` could be two, of which one has lost a tag. Its call has these `keys`.
+    fn may_hide_parameter(
+        &self,
+        tags: &[Tag],
+        types: &ParameterTypes,
+        keys: &BTreeSet<&str>,
+    ) -> bool {
+        // The parameters of a function that the value quotes are that function's.
+        let mut quoted = 0_usize;
+        let mut opened = 0_usize;
+        let mut has_lone_end = false;
+        for tag in tags {
+            match tag.kind {
+                Kind::Function(_) => quoted += 1,
+                Kind::FunctionEnd => quoted = quoted.saturating_sub(1),
+                Kind::Parameter(key) if quoted == 0 && types.names(key) && !keys.contains(key) => {
+                    return true;
+                }
+                Kind::Parameter(_) | Kind::Element => opened += 1,
+                Kind::ParameterEnd if opened > 0 => opened -= 1,
+                Kind::ParameterEnd => has_lone_end |= tag.begins_line,
+                _ => {}
+            }
+        }
+        has_lone_end && types.keys().any(|key| !keys.contains(key))
     }
 }
