@@ -5,8 +5,8 @@
 //! a *decoy*: the same conversation, with all that could become part of such a token in other characters.
 //! Both prompts must have the same control tokens.
 //!
-//! A template may also put a token's edges around a word that it cuts out of a text. So a second decoy hides the words
-//! of those tokens too. A template is free to choose its tokens by a word, such as `/think`, so that prompt may have
+//! A template may also put a token's edges around a word that it cuts out of a text. So other decoys hide the letters
+//! or the words of those tokens too. A template is free to choose its tokens by a word, such as `/think`, so that prompt may have
 //! others. But none may appear in it when the words are put back. Every [divider](super::dividers) counts as a control token.
 
 use std::collections::BTreeSet;
@@ -41,13 +41,22 @@ impl Tokenizer {
         let found = Vec::from_iter(found.map(|(_, token)| token));
         let tokens_in =
             |text: &str| Vec::from_iter(self.dividers_in(text, dividers).map(|(_, token)| token));
-        let render = |chat| layout.render(&|chat| self.render(chat), chat);
+        let render = |chat: &Conversation| layout.render(&|chat| self.render(chat), chat);
         let parts = Parts::of(self, &found);
-        let wordless = parts.decoy(chat, escape, true)?;
-        if wordless == *chat {
-            return Ok(());
-        }
-        if let Some(own) = unless_refused(render(&wordless))? {
+        let words = Vec::from_iter(
+            found
+                .iter()
+                .filter_map(|&it| self.literal(it))
+                .flat_map(|name| name.split(|it: char| !it.is_alphanumeric())),
+        );
+        let letters = words.iter().flat_map(|word| word.split_inclusive(|_| true));
+        // Hidden letters may also break the text at which a template cuts, so whole words are tried after them.
+        for hidden in [Hidden::of(letters), Hidden::of(words.iter().copied())] {
+            let decoy = parts.decoy(chat, escape, Some(&hidden))?;
+            if decoy == *chat {
+                return Ok(());
+            }
+            let Some(own) = unless_refused(render(&decoy))? else { continue };
             let tokens = tokens_in(&own);
             if tokens == found {
                 return Ok(());
@@ -56,7 +65,7 @@ impl Tokenizer {
                 return Err(TextError::Forged);
             }
         }
-        let decoy = parts.decoy(chat, escape, false)?;
+        let decoy = parts.decoy(chat, escape, None)?;
         if decoy == *chat || tokens_in(&render(&decoy)?) == found {
             Ok(())
         } else {
@@ -65,27 +74,18 @@ impl Tokenizer {
     }
 }
 
-/// What a text can give to some control tokens: a first or last character, a word, or else all of itself.
+/// What a text can give to some control tokens: a first or last character, or else all of itself.
 struct Parts {
     edges: BTreeSet<char>,
     /// In lower case.
     names: Vec<String>,
-    /// Each run of letters and digits in them, and a search for those in any case.
-    words: Vec<String>,
-    search: AhoCorasick,
 }
 
 impl Parts {
     fn of(tokenizer: &Tokenizer, tokens: &[Token]) -> Self {
         let names = BTreeSet::from_iter(tokens.iter().filter_map(|&it| tokenizer.literal(it)));
         let edges = names.iter().flat_map(|name| [name.chars().next(), name.chars().next_back()]);
-        let words = names.iter().flat_map(|name| name.split(|it: char| !it.is_alphanumeric()));
-        let words = BTreeSet::from_iter(words.filter(|word| !word.is_empty()).map(str::to_owned));
-        let mut search = AhoCorasick::builder();
-        search.ascii_case_insensitive(true).match_kind(MatchKind::LeftmostLongest);
         Self {
-            search: search.build(&words).expect("the tokenizer has built a larger one"),
-            words: words.into_iter().collect(),
             edges: edges.flatten().collect(),
             names: names.iter().map(|name| name.to_lowercase()).collect(),
         }
@@ -97,13 +97,13 @@ impl Parts {
         &self,
         chat: &Conversation,
         escape: Option<char>,
-        hides_words: bool,
+        hidden: Option<&Hidden>,
     ) -> Result<Conversation, TextError> {
         let mut decoy = serde_json::to_value(chat).map_err(unencodable)?;
         if let Some(escape) = escape {
             edit_strings(&mut decoy, &mut |text| break_quoted_tokens(text, escape));
         }
-        let mut disguise = |text: &mut String| self.disguise(text, hides_words);
+        let mut disguise = |text: &mut String| self.disguise(text, hidden);
         for message in decoy["messages"].as_array_mut().into_iter().flatten() {
             for (field, value) in message.as_object_mut().into_iter().flatten() {
                 match value.as_array_mut() {
@@ -116,7 +116,7 @@ impl Parts {
         }
         edit_strings(&mut decoy["tools"], &mut |text| {
             if !KEYWORDS.split(' ').any(|keyword| keyword == text) {
-                self.disguise(text, hides_words);
+                self.disguise(text, hidden);
             }
         });
         for (_, value) in decoy["settings"].as_object_mut().into_iter().flatten() {
@@ -125,21 +125,34 @@ impl Parts {
         serde_json::from_value(decoy).map_err(unencodable)
     }
 
-    fn disguise(&self, text: &mut String, hides_words: bool) {
+    fn disguise(&self, text: &mut String, hidden: Option<&Hidden>) {
         let core = text.trim().to_lowercase();
         let is_inside =
             self.names.iter().any(|name| name.len() > core.len() && name.contains(&core));
         replace(text, |it| self.edges.contains(&it) || is_inside && !it.is_whitespace());
-        if hides_words {
-            let mut hidden = String::new();
-            self.search.replace_all_with(text, &mut hidden, |found, _, hidden| {
-                let mut word = self.words[found.pattern()].clone();
-                replace(&mut word, |_| true);
-                *hidden += &word;
-                true
-            });
-            *text = hidden;
-        }
+        hidden.into_iter().for_each(|hidden| hidden.hide(text));
+    }
+}
+
+/// Letters or words of some tokens, and a search for them in any case.
+struct Hidden {
+    parts: Vec<String>,
+    search: AhoCorasick,
+}
+
+impl Hidden {
+    fn of<'a>(parts: impl Iterator<Item = &'a str>) -> Self {
+        let parts = BTreeSet::from_iter(parts.filter(|part| !part.is_empty()));
+        let mut search = AhoCorasick::builder();
+        search.ascii_case_insensitive(true).match_kind(MatchKind::LeftmostLongest);
+        let search = search.build(&parts).expect("the tokenizer has built a larger one");
+        let mut parts = Vec::from_iter(parts.into_iter().map(str::to_owned));
+        parts.iter_mut().for_each(|part| replace(part, |_| true));
+        Self { parts, search }
+    }
+
+    fn hide(&self, text: &mut String) {
+        *text = self.search.replace_all(text, &self.parts);
     }
 }
 

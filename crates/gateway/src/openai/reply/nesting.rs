@@ -3,8 +3,8 @@
 /// Where in a JSON object the text is.
 #[derive(Clone, Copy)]
 pub struct Nesting {
-    depth: usize,
-    is_in_string: bool,
+    pub depth: usize,
+    pub is_in_string: bool,
     is_escaped: bool,
 }
 

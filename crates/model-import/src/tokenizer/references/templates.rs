@@ -250,9 +250,16 @@ fn what_is_added_to_a_safe_string_is_escaped_as_in_python() {
 
 #[test]
 fn no_part_that_a_template_cuts_out_of_a_message_becomes_the_inside_of_a_control_token() {
-    let source = "{# <|system|> #}{{ '<' + '|' + messages[0].content.split()[1] + '|>' }}";
-    let prompt = tokenizer_for(source.to_owned()).encode_chat(&[Message::new("user", "to system")]);
-    assert!(prompt.is_err(), "the message has chosen a control token");
+    for (part, content) in [
+        ("split()[1]", "to system"),
+        ("split()[1:] | join", "to sys tem"),
+        ("split('as=')[1]", "go as=system"),
+    ] {
+        let source = "{# <|system|> #}{{ '<' + '|' + messages[0].content.PART + '|>' }}";
+        let prompt = tokenizer_for(source.replace("PART", part))
+            .encode_chat(&[Message::new("user", content)]);
+        assert!(prompt.is_err(), "{content:?} has chosen a control token");
+    }
 }
 
 #[test]
