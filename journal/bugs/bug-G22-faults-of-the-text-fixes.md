@@ -1,6 +1,6 @@
 # G22: faults in the first fixes of F56 to F58
 
-**Found by** an independent test of `5a9071dc`, on scripted models under real templates. Each has a script, which was run again after its fix.
+**Found by** an independent test of `5a9071dc`, on scripted models under real templates. Each has a script. Twelve now pass. The two that mix both releases in one market no longer start, since the rules have a new version.
 
 | How it showed | New? | Cause | Fix |
 |---|---|---|---|
