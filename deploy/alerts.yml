@@ -111,10 +111,12 @@ groups:
           action: Give it more cores, or a smaller --share.
 
       - alert: BuyerCheated
-        expr: increase(tollgate_purchases_total{outcome="cheated"}[30m]) > 0
+        expr: >
+          increase(tollgate_purchases_total{outcome="cheated"}[30m]) > 0
+          or ignoring (outcome) increase(tollgate_answers_overturned_total[30m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "A server has lied to {{ $labels.instance }}"
+          summary: "A server has lied to {{ $labels.instance }}, or has failed to defend its answer"
           action: Name the servers that you trust in `provider.only`.
 
   - name: tollgate-judge

@@ -50,3 +50,7 @@ A new user now gets four contexts, or 65,536 tokens if that is more, and earns a
 **Why not one order.** A chat with no stated limit counts as a whole context, and pays for a few hundred tokens. A gateway has one account for all its customers, so at a context of 8,192 it would earn its second place at a server after about a hundred answers, and at 131,072 after 1,700. Those are reasoned, not run. Counting tokens as they are made would have to stall runs that are under way, which is how [B48](bug-B48-batch-deadlocks-on-trust.md) deadlocked. Earning by an order's limit would let short answers buy trust for long ones.
 
 **Tests.** server `a_new_user_has_one_order_or_its_starting_trust_and_earns_the_rest_by_paying` and `a_user_who_never_pays_gets_its_starting_trust_and_16_more_orders_in_a_year`; gateway `a_new_user_of_a_wary_server_can_default_on_one_order_and_gets_no_other`. The last replaces an expected failure that asked for no token at all, which no server can give.
+
+## Defaults across a restart
+
+A server now writes its debtors to `debtors.json` within a second of any change, with each one's earned trust and what is left of its wait, and reads them before it takes an order. A lost or damaged file is logged, and stops no sale. The test is server `a_user_who_has_defaulted_on_its_trust_gets_none_from_a_restart`, which covers the file and not a real restart.

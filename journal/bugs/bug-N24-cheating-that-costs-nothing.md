@@ -1,4 +1,6 @@
-# N24: cheating that costs nothing (open)
+# N24: cheating that costs nothing (partly open)
+
+The fine is now [locked through the retention](bug-F47-fines-escape.md), and the expected failure below passes. The waste of advances stays, and no test shows it.
 
 **Found by** reading, in the designs of [late contradictions](../decisions/late-contradictions.md) and of [advances](../decisions/one-trip.md).
 

@@ -1,4 +1,6 @@
-# N27: a server can do work that is never paid (open)
+# N27: a server can do work that is never paid (partly open)
+
+The second case is fixed, since [a claim states its speed](../decisions/a-speed-for-each-claim.md), which no other process can lower. Its test now gives its server measured rates, as every real one has, and passes. The newer process may be slower than those few claims state, and then has the allowance and the undivided part of each deadline. The first case was not tried again.
 
 **Found by** reading, in [claiming what was accepted](../decisions/claiming-what-was-accepted.md#what-was-not-done). In both cases the buyer pays nothing for that run, and orders again.
 

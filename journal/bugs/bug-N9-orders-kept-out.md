@@ -1,5 +1,7 @@
 # N9: what is left of X45 (partly open)
 
+[A speed for each claim](../decisions/a-speed-for-each-claim.md) has since fixed what "What stays open" describes, and its expected failure passes. One thing is left: a server that measures itself too slow for an order can refuse it in mid-output. No test shows that.
+
 **Found by** the work on [X45](bug-X45-idle-and-full.md) and on [long batches](../decisions/speed-of-long-batches.md).
 
 **How it showed.** A chat with no length limit that outgrew its server's stake or speed ended in `order_too_large` in mid-output, unpaid.

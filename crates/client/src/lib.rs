@@ -63,7 +63,7 @@ use crate::credit::Slot;
 pub use crate::feed::{Feed, News};
 pub use crate::health::Standing;
 use crate::outbox::EncodedBatch;
-pub use crate::party::{Listener, Party, PaymentOutcome, Reckoning, Unconfirmed};
+pub use crate::party::{Bookmark, Listener, Party, PaymentOutcome, Reckoning, Unconfirmed};
 use crate::patience::ReadProgress;
 use crate::priority_reads::ReadScheduler;
 pub use crate::relayed::Relay;

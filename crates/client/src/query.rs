@@ -317,10 +317,12 @@ impl Client {
         ask!(self, Query::Charter => Charter)
     }
 
-    /// Every redemption of this history, in order.
-    pub async fn redemptions(&self) -> Vec<Redeemed> {
-        paged_list(|from| async move { ask!(self, Query::Redemptions { from } => Redemptions) })
-            .await
+    /// The redemptions of this history in order, from the one at the place `first` on.
+    pub async fn redemptions(&self, first: u64) -> Vec<Redeemed> {
+        paged_list(|from| async move {
+            ask!(self, Query::Redemptions { from: from.max(first) } => Redemptions)
+        })
+        .await
     }
 
     /// Every key that the operator has admitted or removed.

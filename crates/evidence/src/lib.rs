@@ -36,8 +36,14 @@ pub fn settlement(status: Status, price: Credits, collateral: Credits) -> Option
         Status::Overturned(By::Timeout) => "the server did not defend it in time",
         Status::Overturned(By::Contradiction) => "the server signed other tokens than it claimed",
     };
+    let reward = match status {
+        Status::Overturned(By::Contradiction) => {
+            " What is not burned of that goes to the user, unless a challenger or an auditor was in play."
+        }
+        _ => "",
+    };
     Some(format!(
-        "Overturned: {why}. The user gets {price} credits back, and the server loses {collateral}."
+        "Overturned: {why}. The user gets {price} credits back, and the server loses {collateral}.{reward}"
     ))
 }
 

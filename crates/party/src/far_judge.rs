@@ -227,6 +227,8 @@ fn account() -> AccountView {
         net_transfers: 0,
         owns_name: false,
         liability: Credits::ZERO,
+        timed_load: <_>::default(),
+        is_listed: true,
     }
 }
 

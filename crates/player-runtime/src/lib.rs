@@ -37,7 +37,7 @@ use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Refusal, Speed, Transcript}
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
-pub use crate::move_time::{ReplayRates, slack};
+pub use crate::move_time::ReplayRates;
 use crate::scheduler::MOST_KEYS;
 pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip, is_small, sales_bytes};
 use crate::shard::{Shard, Shared};

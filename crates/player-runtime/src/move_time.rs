@@ -1,10 +1,10 @@
-//! How long a server's move really takes on this machine, and where a deadline allows less.
+//! How long a server's move really takes on this machine.
 //!
 //! A server declares one speed, from its long batches. Some answers replay more slowly than that: very
-//! short ones, and on a GPU steered ones. A move on such an answer has a *shortfall*, which the server
-//! must find in the [`slack`] that every deadline has. It sells only what that covers.
+//! short ones, and on a GPU steered ones. So each claim states [the speed](ReplayRates::speed_for) at which its
+//! answer can be defended.
 
-use tollgate_protocol::{Bisection, GameParams, Lengths, Manifest, Side, Speed, Work};
+use tollgate_protocol::{Lengths, Manifest, Side, Speed, Work};
 
 /// A move is allowed so many times what the trials say that it takes.
 const MARGIN: f64 = 1.5;
@@ -22,6 +22,12 @@ pub struct ReplayRates {
 }
 
 impl ReplayRates {
+    /// Those of a machine that can defend every kind of answer at about `speed`.
+    pub fn even(speed: Speed) -> Self {
+        let rate = Speed::new(2 * speed.floors());
+        Self { shortest: rate, prompt: rate, output: rate, steered: rate, late: rate }
+    }
+
     /// The time that the worst move on an answer of these `lengths` adds to a backlog.
     pub fn time_for(&self, manifest: &Manifest, lengths: Lengths) -> Work {
         let floor = &manifest.floor;
@@ -59,47 +65,17 @@ impl ReplayRates {
         needed.min(manifest.worst_move(Side::Server, shortest))
     }
 
-    /// By how much a deadline for `speed` allows that move too little, with a margin for error.
-    ///
-    /// Every deadline assumes that one thread has the floor speed. So the margin ends there, and no move
-    /// falls short at that speed.
-    pub fn shortfall(&self, manifest: &Manifest, lengths: Lengths, speed: Speed) -> Work {
-        let needed_us = (self.time_for(manifest, lengths).0 as f64 * MARGIN) as u64;
-        let at_floor = manifest.worst_move(Side::Server, lengths);
-        Work(needed_us.min(at_floor.0).saturating_sub(speed.time_for(at_floor).0))
-    }
-
-    /// The most that answers of unknown lengths can fall short by together, if they add up to this `load`.
-    pub fn worst_shortfall(&self, manifest: &Manifest, load: Work, speed: Speed) -> Work {
-        // Every answer's work is a mixture of the work of these.
-        let longest = manifest.context - 1;
-        let extremes =
-            [(1, 1), (longest, 1), (1, longest)].into_iter().flat_map(|(prompt, output)| {
-                [0, 1].map(|steering| Lengths { prompt, steering, output })
-            });
-        let cost = |it| {
-            self.time_for(manifest, it).0 as f64 / manifest.worst_move(Side::Server, it).0 as f64
-        };
-        let cost = extremes.map(cost).fold(1.0 / self.slowest().floors() as f64, f64::max);
-        let needed_us = (load.0 as f64 * cost * MARGIN) as u64;
-        Work(needed_us.min(load.0).saturating_sub(speed.time_for(load).0))
+    /// The highest speed whose deadlines allow for that move, with a margin for error. Every deadline assumes that one
+    /// thread has the floor speed, so the margin ends there.
+    pub fn speed_for(&self, manifest: &Manifest, lengths: Lengths) -> Speed {
+        let needed_us = (self.time_for(manifest, lengths).0 as f64 * MARGIN).ceil() as u64;
+        Speed::new(manifest.worst_move(Side::Server, lengths).0 / needed_us.max(1))
     }
 
     /// The rate of the work that it is slowest at.
     pub fn slowest(&self) -> Speed {
         self.shortest.min(self.prompt).min(self.output).min(self.steered).min(self.late)
     }
-}
-
-/// The shortfall that a server may have on all its pending answers together.
-///
-/// Each deadline has a response window, and a batch at the floor speed in which to leave other work. Half
-/// of those is spare. Shortfalls add up over the moves of a game, so each move gets only its share.
-pub fn slack(settings: &GameParams, manifest: &Manifest) -> Work {
-    let longest = Lengths::plain(1, manifest.context - 1);
-    let rounds = Bisection::new(&manifest.graph, settings.arity).round_bound(longest);
-    let window_us = settings.response_window_ms.saturating_mul(1000);
-    Work(window_us.saturating_add(manifest.longest_stretch().0) / 2 / (u64::from(rounds) / 2 + 1))
 }
 
 #[cfg(test)]
@@ -114,9 +90,8 @@ mod tests {
         let (fast, slow) = (Speed::new(1000), Speed::new(200));
         let even =
             ReplayRates { shortest: fast, prompt: fast, output: fast, steered: fast, late: fast };
-        let falls_short = |rates: ReplayRates, lengths| {
-            rates.shortfall(&manifest, lengths, Speed::new(500)) > Work(0)
-        };
+        let falls_short =
+            |rates: ReplayRates, lengths| rates.speed_for(&manifest, lengths) < Speed::new(500);
         for (rates, lengths) in [
             (ReplayRates { shortest: slow, ..even }, Lengths::plain(2, 2)),
             (ReplayRates { output: slow, ..even }, Lengths::plain(10, 500)),

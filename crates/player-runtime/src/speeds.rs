@@ -1,8 +1,8 @@
 //! What speed a party declares, so that its operator does not have to choose one.
 //!
 //! A server times full batches on its own device, and declares up to half of its rate on prompts. Under the
-//! usual horizon that lets it sell all the time. It times the other kinds of work too, and chooses what it
-//! sells by [those](crate::move_time).
+//! usual horizon that lets it sell all the time. It times the other kinds of work too, and states each
+//! claim's own speed by [those](crate::move_time).
 //!
 //! A challenger cannot choose its work, and may have to decode a token at a time. So it times short moves,
 //! and declares up to a third of the result.

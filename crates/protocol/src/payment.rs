@@ -12,16 +12,20 @@ use crate::{Credits, LogTime, PartyKey};
 pub struct Reference(pub [u8; 16]);
 
 impl Reference {
-    /// The reference that people write as `text`. White space around it does not count, and nor do the zeros
-    /// that a spreadsheet drops from a whole number or adds to it.
+    /// The reference that people write as `text`.
     pub fn of(text: &str) -> Self {
+        let hash = blake3::derive_key("tollgate 1 reference", Self::plain(text).as_bytes());
+        Self(*hash.first_chunk().expect("a hash is longer"))
+    }
+
+    /// The part of `text` that counts. White space around it does not, and nor do the zeros that a spreadsheet drops
+    /// from a whole number or adds to it.
+    pub fn plain(text: &str) -> &str {
         let text = text.trim();
         let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
         let is_number =
             whole.bytes().all(|byte| byte.is_ascii_digit()) && matches!(fraction, "" | "0" | "00");
-        let text = if is_number { whole.trim_start_matches('0') } else { text };
-        let hash = blake3::derive_key("tollgate 1 reference", text.as_bytes());
-        Self(*hash.first_chunk().expect("a hash is longer"))
+        if is_number { whole.trim_start_matches('0') } else { text }
     }
 }
 

@@ -318,6 +318,8 @@ pub struct AccountView {
     /// One [worst move](Manifest::worst_move) for each of its pending answers and open games. An answer with a
     /// [speed of its own](crate::Claim::speed) counts as the work that takes as long at `speed`.
     pub load: Work,
+    /// The time for one worst move on each of those.
+    pub timed_load: Work,
     /// What it must stay online for: one entry for each model on which it has anything open.
     pub obligations: Vec<Obligation>,
     /// The version of its last offer.
@@ -326,6 +328,8 @@ pub struct AccountView {
     pub offer: Option<Offer>,
     /// When that offer expires.
     pub offer_expires_at: LogTime,
+    /// Whether buyers are shown its offer.
+    pub is_listed: bool,
     /// How many of its latest answers are under challenge.
     pub recent: RecentSales,
     /// The key that may volunteer for it with no bond.

@@ -23,6 +23,8 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 /// How long an order that has been paid for is held against a user who sends it again. Honest buyers
 /// do that in crowds when the judge has been away.
 const REPEAT_FORGIVEN_AFTER: Duration = Duration::from_secs(5);
+/// The wait after a default doubles so many times at most.
+const MOST_DOUBLINGS: u32 = 16;
 /// So many tokens that are paid for earn one of trust.
 const PAID_PER_TRUSTED: u64 = 4;
 /// The most users whose earned trust is remembered.
@@ -48,6 +50,20 @@ pub struct Exposures {
     users: BTreeMap<PartyKey, Exposure>,
     /// The trust that is held by runs which began on an advance. Their users' balances may not be known yet.
     advanced_tokens: BTreeMap<PartyKey, u64>,
+    /// Whether the [debts](Self::take_changed_debts) may have changed.
+    have_debts_changed: bool,
+}
+
+/// What is remembered across a restart of a user who has defaulted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Debt {
+    user: PartyKey,
+    defaulted_tokens: u64,
+    unpaid_tokens: u64,
+    earned_tokens: u64,
+    relapses: u32,
+    /// How much longer its unpaid runs are held against it.
+    wait_s: u64,
 }
 
 #[derive(Debug)]
@@ -79,6 +95,7 @@ impl Exposures {
             earned_tokens: BTreeMap::new(),
             users: BTreeMap::new(),
             advanced_tokens: BTreeMap::new(),
+            have_debts_changed: false,
         }
     }
 
@@ -211,10 +228,12 @@ impl Exposures {
             // The wait starts with the first unpaid run, so that rare ones never add up.
             if now >= exposure.forgiven_at {
                 exposure.unpaid_tokens = 0;
-                exposure.forgiven_at = now + FORGIVEN_AFTER * (1 << exposure.relapses.min(16));
+                exposure.forgiven_at =
+                    now + FORGIVEN_AFTER * (1 << exposure.relapses.min(MOST_DOUBLINGS));
                 exposure.relapses += u32::from(exposure.defaulted_tokens >= trust);
             }
             exposure.unpaid_tokens += unpaid_tokens;
+            self.have_debts_changed |= exposure.defaulted_tokens > 0;
         }
     }
 
@@ -222,6 +241,7 @@ impl Exposures {
     pub fn handle_default(&mut self, user: PartyKey, tokens: u64) {
         if let Some(exposure) = self.users.get_mut(&user) {
             exposure.defaulted_tokens = (exposure.defaulted_tokens + tokens).min(self.cap_tokens);
+            self.have_debts_changed |= tokens > 0;
         }
     }
 
@@ -233,6 +253,7 @@ impl Exposures {
             let made_up = earned.min(exposure.defaulted_tokens);
             exposure.defaulted_tokens -= made_up;
             earned -= made_up;
+            self.have_debts_changed |= made_up > 0;
             if exposure.defaulted_tokens == 0 {
                 exposure.relapses = 0;
             }
@@ -253,6 +274,34 @@ impl Exposures {
             exposure.repeats_forgiven_at = now + REPEAT_FORGIVEN_AFTER;
         }
         exposure.repeated_tokens += tokens;
+    }
+
+    /// Those of all users, unless none has changed since the last call.
+    pub fn take_changed_debts(&mut self, now: Instant) -> Option<Vec<Debt>> {
+        std::mem::take(&mut self.have_debts_changed).then_some(())?;
+        let debtors = self.users.iter().filter(|(_, it)| it.defaulted_tokens > 0);
+        let debt = |(&user, it): (&PartyKey, &Exposure)| Debt {
+            user,
+            defaulted_tokens: it.defaulted_tokens,
+            unpaid_tokens: it.unpaid_tokens,
+            earned_tokens: self.earned_tokens.get(&user).copied().unwrap_or(0),
+            relapses: it.relapses,
+            wait_s: (it.forgiven_at - now).as_secs(),
+        };
+        Some(debtors.map(debt).collect())
+    }
+
+    /// Takes over a `debt` that an earlier process noted so long `ago`.
+    pub fn inherit(&mut self, debt: Debt, ago: Duration, now: Instant) {
+        // A balance of nothing is read again before it is believed.
+        self.handle_reading(debt.user, Mark::default(), Credits::ZERO, now);
+        self.earned_tokens.insert(debt.user, debt.earned_tokens.min(self.cap_tokens));
+        let exposure = self.users.get_mut(&debt.user).expect("it has just had a reading");
+        exposure.defaulted_tokens = debt.defaulted_tokens.min(self.cap_tokens);
+        exposure.unpaid_tokens = debt.unpaid_tokens.min(self.cap_tokens);
+        exposure.relapses = debt.relapses.min(MOST_DOUBLINGS);
+        let wait = Duration::from_secs(debt.wait_s).min(FORGIVEN_AFTER * (1 << MOST_DOUBLINGS));
+        exposure.forgiven_at = now + wait.saturating_sub(ago);
     }
 
     /// Whether no user has been heard from lately.

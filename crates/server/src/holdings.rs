@@ -17,7 +17,7 @@ use tollgate_protocol::{
 };
 use tollgate_rules::{Quote, audit_price};
 
-use crate::capacity::Reservation;
+use crate::capacity::{NoRoom, Reservation};
 use crate::exposure::Risk;
 use crate::provider::OpenProvider;
 use crate::queue::CROWDED;
@@ -280,7 +280,7 @@ impl<'a> Room<'a> {
             memory: take_memory(memory, task.prompt_len)?,
             _steering_memory: take_memory(steering_memory, steering)
                 .or_else(|_| take_memory(memory, steering))?,
-            reservation: deal.provider().capacity.reservation(deal.lengths(task.max_tokens)),
+            reservation: deal.provider().capacity.reservation(),
             collateral: Credits::ZERO,
             locked: Credits::ZERO,
         };
@@ -304,7 +304,10 @@ impl<'a> Room<'a> {
         let positions = lengths.prompt + output - self.memory.num_permits() as u32;
         self.memory.merge(take_memory(&self.deal.shared.memory, positions)?);
 
-        let why_full = |_| if capacity.will_fit_soon(lengths) { CROWDED } else { AT_CAP };
+        let why_full = |why| match why {
+            NoRoom::Full(_) if !capacity.will_fit_soon(lengths) => AT_CAP,
+            NoRoom::Full(_) | NoRoom::Rationed => CROWDED,
+        };
         let speed = timeout(JUDGE_PATIENCE, self.reservation.extend(lengths)).await;
         let speed = speed.map_err(|_| NO_JUDGE)?.map_err(why_full)?;
         let mut held = self.hold_stake(self.deal.collateral(output, speed)).await;
@@ -318,12 +321,18 @@ impl<'a> Room<'a> {
         Ok(())
     }
 
+    /// What its claim of so much `output` is to state as [its speed](tollgate_protocol::Claim::speed).
+    pub fn own_speed(&self, output: u32) -> Option<Speed> {
+        self.reservation.own_speed(self.deal.lengths(output))
+    }
+
     /// The sale has ended in a claim that `is_new` to the judge or is not.
-    pub fn claim(&mut self, &Receipt { answer, output_len: output, .. }: &Receipt, is_new: bool) {
+    pub fn claim(&mut self, &Receipt { output_len: output, .. }: &Receipt, is_new: bool) {
         if is_new {
-            self.locked = self.deal.collateral(output, self.reservation.speed());
+            self.locked =
+                self.deal.collateral(output, self.reservation.speed_for(self.deal.lengths(output)));
         }
-        self.reservation.claim(answer, self.deal.lengths(output));
+        self.reservation.claim(self.deal.lengths(output));
     }
 
     async fn hold_stake(&mut self, collateral: Credits) -> Result<(), Decline> {

@@ -1,4 +1,4 @@
-//! All that a server keeps on disk: the claims that the judge has been slow to acknowledge.
+//! What a server keeps on disk of its sales: the claims that the judge has been slow to acknowledge.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

@@ -17,6 +17,7 @@ use tollgate_protocol::{
 };
 
 use crate::advance::Sponsor;
+use crate::discount;
 use crate::early_end::{EarlyEnd, LaterPermit};
 use crate::filing::file;
 use crate::funding::Funding;
@@ -204,9 +205,11 @@ impl Sale {
         filing.claim.takes_less = funding.takes_less();
         let cached =
             CachedPrefix { tokens: running.reused, discount: self.provider().cache_discount };
-        let cached = cached.fits(self.order.body.task.prompt_len).then_some(cached);
-        filing.claim.cached = cached;
         let made = output.len() as u32;
+        let sold = (self.order.body.tariff, self.deal().lengths(made));
+        let cached = discount::affordable(cached, sold, *self.shared.terms.lock(), manifest);
+        filing.claim.cached = cached;
+        filing.claim.speed = running.room.own_speed(made);
         let tokens = self.deal().tokens(made);
 
         let result = file(config, self.provider(), &filing).await;

@@ -11,7 +11,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tollgate_player_runtime::Speeds;
-use tollgate_protocol::{Decline, Delivery, EndPermit, PlacedOrder, Signed, Tariff, Token};
+use tollgate_protocol::{
+    Decline, Delivery, Economics, EndPermit, PlacedOrder, Signed, Tariff, Token,
+};
 use tollgate_vm::MAX_STEERING;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
@@ -150,6 +152,15 @@ impl Server {
     /// Has every provider list this `tariff`. Sales under way keep theirs.
     pub fn reprice(&self, tariff: Tariff) {
         self.0.providers.values().for_each(|it| _ = it.wanted.send_replace(tariff));
+    }
+
+    pub(crate) fn exposures(&self) -> &parking_lot::Mutex<Exposures> {
+        &self.0.exposures
+    }
+
+    /// Takes the operator's new `terms`. By itself it reads them only while it has customers.
+    pub fn handle_terms(&self, terms: Economics) {
+        *self.0.terms.lock() = terms;
     }
 
     /// Posts its offers no more, since they would displace a successor's.

@@ -46,11 +46,11 @@ pub struct Args {
     #[arg(long = "temperature", value_name = "T", default_value = "0", value_parser = temperature)]
     temperature_q16: u32,
 
-    /// Decides every draw when the temperature is above 0
+    /// Decides every draw when the temperature is above 0. It is part of the root at any temperature
     #[arg(long, default_value_t = 0)]
     seed: u64,
 
-    /// The `salt` of a purchase's receipt, to get that purchase's root. It changes no token
+    /// The `salt` of a purchase's receipt, to get the root of one that was greedy or named its seed. It changes no token
     #[arg(long, value_name = "HEX", value_parser = salt)]
     salt: Option<Salt>,
 

@@ -64,13 +64,14 @@ impl OldMirror<'_> {
             || ["base", "stretch", "archive.sqlite"].iter().any(|start| name.starts_with(start))
     }
 
-    /// Fails if it is a replica's, or if the mirror has stopped. It then has a log that the judge has left.
-    pub fn check(&self) -> anyhow::Result<()> {
+    /// Fails if it is a replica's. A mirror that has stopped has a log that the judge has left, so no backup goes on from
+    /// it, and its archive can only be set apart.
+    pub fn check(&self, sets_archive_apart: bool) -> anyhow::Result<()> {
         self.check_is_no_replica()?;
         ensure!(
-            self.findings()?.is_none_or(|status| !status.stopped),
-            "this mirror has stopped, at a deviation or a restore. Move its directory aside, and keep \
-             it with the old binary, which reads its archive and checks its evidence"
+            sets_archive_apart || self.findings()?.is_none_or(|status| !status.stopped),
+            "this mirror has stopped, at a deviation or a restore. Convert its archive by itself, with \
+             `tollgate upgrade --data DATA --new-archive`. Keep the old binary for its evidence"
         );
         Ok(())
     }

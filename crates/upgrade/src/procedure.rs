@@ -185,16 +185,17 @@ impl Upgrade {
         let stages = self.directories.iter().map(|data| about(data, data.stage()));
         let stages = stages.collect::<anyhow::Result<Vec<_>>>()?;
         let is_begun = stages.iter().any(|it| matches!(it, Stage::Sealed { .. } | Stage::Current));
-        let old_binary = old_binary.filter(|_| !is_begun && !self.replicas.is_empty());
         // The old judge needs all five replicas to start, even one that has lost its disk.
-        let is_blank_replica = stages == [Stage::Unused] && old_binary.is_some();
+        let is_blank_replica = old_binary.is_some() && self.is_blank_replica()?;
+        let old_binary =
+            old_binary.filter(|_| is_blank_replica || !is_begun && !self.replicas.is_empty());
         let due = self.due()?;
         if due.is_empty() && !is_blank_replica {
             self.upgrade_cluster_file()?;
             return Ok(None);
         }
         for data in &due {
-            about(data, self.check(data))?;
+            about(data, self.check(data, self.begins_archive && backup.is_none()))?;
         }
 
         if let ([mirror], [], None) = (&due[..], &self.replicas[..], backup) {
@@ -377,13 +378,26 @@ impl Upgrade {
         self.replicas.iter().any(|replica| replica.data == data.path)
     }
 
+    /// Whether this is the host of one replica that has nothing. This release may have been started on its empty disk.
+    fn is_blank_replica(&self) -> anyhow::Result<bool> {
+        let ([_], [data]) = (&self.replicas[..], &self.directories[..]) else { return Ok(false) };
+        match about(data, data.stage())? {
+            Stage::Unused => Ok(true),
+            Stage::Current => {
+                let _lock = about(data, data.lock_old_state())?;
+                about(data, replica::has_never_served(&data.path))
+            }
+            Stage::Old { .. } | Stage::Sealed { .. } | Stage::Undoing { .. } => Ok(false),
+        }
+    }
+
     /// The replicas as the old judge is to run them. One whose host has lost its disk runs on a scratch folder.
     /// It is sent a snapshot, of which nothing could tell whether the backup lacks any of it. So its own directory
     /// stays empty, and the new judge refills that.
     fn old_replicas(&self) -> anyhow::Result<Vec<Replica>> {
         let mut replicas = self.replicas.clone();
-        if let ([replica], [data]) = (&mut replicas[..], &self.directories[..])
-            && data.stage()? == Stage::Unused
+        if let [replica] = &mut replicas[..]
+            && self.is_blank_replica()?
         {
             self.remove_scratch()?;
             replica.data = self.work.join(SCRATCH);
@@ -438,12 +452,12 @@ impl Upgrade {
     }
 
     /// Fails if a process is running on `data`, or it is not what it was said to be.
-    fn check(&self, data: &DataDirectory) -> anyhow::Result<()> {
+    fn check(&self, data: &DataDirectory, sets_archive_apart: bool) -> anyhow::Result<()> {
         let _lock = data.lock_old_state()?;
         if self.is_replica(data) {
             replica::check(&data.path)
         } else {
-            OldMirror { data: &data.path, format: data.old_format()? }.check()
+            OldMirror { data: &data.path, format: data.old_format()? }.check(sets_archive_apart)
         }
     }
 

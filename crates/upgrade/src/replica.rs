@@ -91,6 +91,12 @@ pub fn is_whole(data: &Path, format: u32, backup: Position) -> anyhow::Result<bo
     Ok(!is_lost && OldLog::open(data, format)?.last >= backup)
 }
 
+/// Whether `data`, which is in this release's format, has had nothing from a judge or from an upgrade.
+pub fn has_never_served(data: &Path) -> anyhow::Result<bool> {
+    let is_converted = data.join(UPGRADED_AT).try_exists()?;
+    Ok(!is_converted && OldLog::open(data, DIRECTORY_FORMAT)?.last.index == 0)
+}
+
 /// Writes the new disk in `draft`.
 pub fn write(draft: &Path, conversion: &Conversion, is_whole: bool) -> anyhow::Result<()> {
     tollgate_judge::install_upgrade(draft, conversion.for_replica()?, is_whole)?;

@@ -383,6 +383,33 @@ fn a_host_that_joins_an_upgrade_on_an_empty_directory_is_not_refused_for_what_it
     assert!(fs::read_dir(&sent).unwrap().next().is_none() && !data.join("state").exists());
 }
 
+#[test]
+fn a_host_on_whose_empty_disk_this_release_has_been_started_still_runs_its_old_replica() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let [dir, data] = ["market", "empty"].map(|it| fixture.path(it));
+    claim_directory(&data).unwrap();
+    change_log(&data, |_| Ok(()));
+    let old_binary = old_binary(&fixture, "echo it has run >&2; exit 1");
+    let secrets = Founding::replica_path(&dir, 0);
+    let replica = Replica { id: 0, secrets, data: data.clone(), bind: None };
+    let outcome =
+        Upgrade::of_host(&dir, &data, Some(replica)).unwrap().run(Some(&old_binary), None);
+    assert!(format!("{:#}", outcome.err().expect("it found nothing to do")).contains("it has run"));
+}
+
+#[test]
+fn the_archive_of_a_mirror_that_has_stopped_is_set_apart_and_opens() {
+    let fixture = Fixture::unpack(LAST_RELEASE);
+    let mirror = tollgate_mirror::Directory(fixture.path("market/data/mirror-0"));
+    let status = tollgate_mirror::Status { stopped: true, ..Default::default() };
+    status.save(&mirror).unwrap();
+    assert!(upgrade_host(&fixture, "mirror-0", None).err().unwrap().contains("--new-archive"));
+    let upgrade = Upgrade::of_host(&fixture.path("market"), &mirror.0, None).unwrap();
+    upgrade.new_archive().run(None, None).unwrap().unwrap();
+    let archive = tollgate_archive::Archive::open(&mirror.0.join("archive-until-9")).unwrap();
+    assert!(archive.head.counts.claimed > 0);
+}
+
 fn undo(fixture: &Fixture) -> Result<usize, String> {
     let undone = Upgrade::of_local_market(&fixture.path("market")).unwrap().undo();
     undone.map(|directories| directories.len()).map_err(|error| format!("{error:#}"))

@@ -287,6 +287,12 @@ fn each_transfer_and_payout_is_made_once_through_restarts_lost_replicas_and_rest
 }
 
 #[test]
+fn every_answer_keeps_the_terms_of_its_claim_while_the_operator_changes_them() {
+    let events = ["amendments beside open games", "audits passed", "overturned by a step"];
+    assert_holds_through(&conduct(Kind::Amendments, 16, cores()), &events);
+}
+
+#[test]
 fn an_operator_who_vouches_for_every_waiting_replica_loses_nothing() {
     let events = ["disks wiped", "overturned by a step", "vouches", "vouches refused"];
     assert_holds_through(&conduct(Kind::Vouches, 32, cores()), &events);

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use tollgate_protocol::{Batch, Filing, Identity, Outcome, PartyKey, Transaction, encode};
 
 pub use self::payments::PaymentOutcome;
-pub use self::redemptions::Reckoning;
+pub use self::redemptions::{Bookmark, Reckoning};
 pub use self::requests::Unconfirmed;
 use crate::queues::{Queued, Queues};
 use crate::{Client, lock};

@@ -64,11 +64,14 @@ impl Party {
         let (refused, places): (Vec<_>, Vec<_>) = refused.unzip();
         if !refused.is_empty() && self.outwait(expiry).await {
             for (place, outcome) in places.into_iter().zip(self.transact_all(refused).await) {
-                if matches!(outcome, Ok(_) | Err(Refusal::Repeated)) {
-                    *place = Ok(false);
-                } else if let Err(Unconfirmed::Unknown(why)) = place {
-                    *place = Err(Unconfirmed::Refused(why.clone()));
-                }
+                let Err(Unconfirmed::Unknown(first)) = place else { continue };
+                *place = match outcome {
+                    Ok(_) => Ok(false),
+                    // Another sender may have used the reference meanwhile, and has been told that it was the first.
+                    Err(Refusal::Repeated) => Ok(true),
+                    Err(why @ Refusal::ReferenceUsed) => Err(Unconfirmed::Refused(why)),
+                    Err(_) => Err(Unconfirmed::Refused(first.clone())),
+                };
             }
         }
         outcomes

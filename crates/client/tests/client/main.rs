@@ -5,6 +5,7 @@ mod epochs;
 mod failover;
 mod hedging;
 mod patience;
+mod payments;
 mod priority_reads;
 mod resting;
 mod sample;

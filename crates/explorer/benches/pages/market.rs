@@ -227,6 +227,8 @@ impl Market {
             net_transfers: 0,
             owns_name: true,
             liability: Credits::ZERO,
+            timed_load: <_>::default(),
+            is_listed: true,
         }
     }
 }

@@ -53,6 +53,10 @@ impl Buyer {
         if let Some(seed) = self.written_seed.filter(|_| salt == Salt::NONE) {
             asked.sampling.seed = seed;
         }
+        // Earlier releases drew a seed for a greedy request too.
+        if (asked.sampling.temperature_q16, asked.sampling.seed) == (0, 0) {
+            asked.sampling.seed = earlier.task.sampling.seed;
+        }
         let is_same_model = view.model == self.manifest.root()
             || salt == Salt::NONE
                 && (self.client.models().await.iter()).any(|it| {

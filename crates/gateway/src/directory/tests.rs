@@ -34,6 +34,8 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
         net_transfers: 0,
         owns_name: true,
         liability: Credits::ZERO,
+        timed_load: <_>::default(),
+        is_listed: true,
         standby_version: 0,
         held_for_refunds: <_>::default(),
         processes: <_>::default(),

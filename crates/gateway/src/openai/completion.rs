@@ -382,6 +382,9 @@ fn bare_purchase(
     user: &Identity,
 ) -> Purchase<Lottery> {
     let &Request { temperature_q16, top_p_q16, seed, logprobs, .. } = request;
+    // A seed is in the root and not in the response. One that decides no token would only keep a buyer from
+    // reaching that root again.
+    let seed = seed.or((temperature_q16 == 0).then_some(0));
     Purchase {
         user: user.clone(),
         nonce: ticket.nonce,

@@ -215,13 +215,14 @@ async fn a_server_whose_key_has_retired_takes_no_more_orders() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "OverCap")]
 async fn a_sale_is_claimed_though_another_process_with_its_key_has_lowered_the_speed() {
     let (square, speed, long) = tight_square().await;
     let user = square.party(PLENTY).await;
     let provider = square.provider("server").await;
     let mut config = square.config(&provider);
-    config.limits.speeds = Speeds::exactly(speed);
+    // Every real server has measured its rates.
+    let rates = Some(tollgate_player_runtime::ReplayRates::even(speed));
+    config.limits.speeds = Speeds { rates, ..Speeds::exactly(speed) };
     let mut runs = Runs::hold(&mut config);
     let server = Server::open(config, vec![provider.clone()]).await.unwrap();
     let listing = square.list("server", &provider.identity, server);

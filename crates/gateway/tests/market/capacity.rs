@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use tollgate_gateway::buyer::{Failure, Listing, Purchase};
-use tollgate_player_runtime::{ReplayRates, Speeds, slack};
+use tollgate_player_runtime::{ReplayRates, Speeds};
 use tollgate_protocol::{BusyCause, Decline, GameParams, Lengths, Side, Speed};
 use tollgate_server::{Config, Full, Server};
 
@@ -61,7 +61,8 @@ async fn a_server_raises_its_speed_as_it_sells_and_stops_before_the_cap_refuses_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_server_sells_no_more_short_answers_than_it_could_defend_at_the_speed_that_it_declares() {
+async fn a_server_sells_no_more_short_answers_than_it_could_defend_in_the_time_that_the_judge_gives_them()
+ {
     let square = capped_square().await;
     let fast = Speed::new(2000);
     let rates = ReplayRates {
@@ -71,7 +72,6 @@ async fn a_server_sells_no_more_short_answers_than_it_could_defend_at_the_speed_
         steered: fast,
         late: fast,
     };
-    let slack = slack(&square.client.genesis().settings, &square.manifest);
     // The first would raise its speed under its short answers. The second has a high speed already.
     for (name, opening) in [("rising", 1), ("high", 12)] {
         let provider = square.provider(name).await;
@@ -87,10 +87,13 @@ async fn a_server_sells_no_more_short_answers_than_it_could_defend_at_the_speed_
 
         let account = square.client.account(listing.server).await.unwrap();
         let lengths = Lengths::plain(PROMPT.len() as u32, OUTPUT_LEN);
-        let each = rates.shortfall(&square.manifest, lengths, account.speed);
-        let all_us = account.obligations[0].answers * each.0;
-        assert!((1..=slack.0).contains(&all_us), "{name}: {all_us} of {slack:?}");
-        // The slack covers one game on each answer. The further moves need a time of their own.
+        let needed_us =
+            account.obligations[0].answers * rates.time_for(&square.manifest, lengths).0;
+        assert!(
+            (1..=account.timed_load.0).contains(&needed_us),
+            "{name}: {needed_us}: {account:?}"
+        );
+        // That covers one game on each answer. The further moves need a time of their own.
         assert!(account.least_move.time.0 > 0, "{name} has declared no least time for a move");
         assert_eq!(account.least_move.time, rates.least_move(&square.manifest));
     }

@@ -2,8 +2,8 @@
 
 use futures::StreamExt;
 use tollgate_gateway::buyer::Listing;
-use tollgate_player_runtime::{ReplayRates, Speeds, slack};
-use tollgate_protocol::{BusyCause, Decline, Delivery, GameParams, Lack, Lengths, Speed};
+use tollgate_player_runtime::{ReplayRates, Speeds};
+use tollgate_protocol::{BusyCause, Decline, Delivery, GameParams, Lack, Lengths, Side, Speed};
 use tollgate_server::Server;
 
 use crate::accepted::order;
@@ -55,20 +55,19 @@ fn short_responses() -> GameParams {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_idle_server_lowers_its_speed_to_one_at_which_it_can_defend_a_long_order() {
+async fn an_idle_server_sells_a_long_order_at_a_speed_at_which_it_can_defend_that() {
     let square = Square::open_with(short_responses()).await;
-    let slack = slack(&square.client.genesis().settings, &square.manifest);
     let unlimited = square.manifest.context - PROMPT.len() as u32;
     for (name, opening, limit) in
         [("raised", 1, LONG), ("high", MOST, LONG), ("grows", MOST, unlimited)]
     {
-        let shortfall =
-            |speed| slow_on_long_answers().shortfall(&square.manifest, lengths(limit), speed);
-        assert!(shortfall(Speed::new(MOST)) > slack, "{name}: it would fit as it is");
+        let needed = slow_on_long_answers().time_for(&square.manifest, lengths(limit));
+        let work = square.manifest.worst_move(Side::Server, lengths(limit));
+        assert!(Speed::new(MOST).time_for(work) < needed, "{name}: it would fit as it is");
         let (_, listing) = server(&square, name, MOST, speeds(opening)).await;
         assert_eq!(buy(&square, &listing, limit).await, Ok(limit), "{name}");
-        let declared = square.client.account(listing.server).await.unwrap().speed;
-        assert!(shortfall(declared) <= slack, "{name}: sold at {declared}");
+        let given = square.client.account(listing.server).await.unwrap().timed_load;
+        assert!(given >= needed, "{name}: it has {given:?} for {needed:?}");
     }
 }
 
@@ -93,11 +92,29 @@ async fn an_order_that_fits_at_no_speed_is_refused_for_good_and_the_server_measu
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "cause: Speed")]
 async fn a_server_whose_speed_has_risen_takes_a_long_order_while_an_answer_is_pending() {
     let params = GameParams { challenge_window_ms: 3_600_000, ..short_responses() };
     let square = Square::open_with(params).await;
     let (_, listing) = server(&square, "server", MOST, speeds(MOST)).await;
     assert!(buy(&square, &listing, 1).await.is_ok());
     buy(&square, &listing, LONG).await.unwrap();
+}
+
+/// The first process has sold at its highest speed, and the next knows nothing of those answers but their load.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_server_sells_the_slow_orders_that_it_sold_before() {
+    let params = GameParams { challenge_window_ms: 3_600_000, ..short_responses() };
+    let square = Square::open_with(params).await;
+    let provider = square.provider("server").await;
+    let rates = ReplayRates { shortest: Speed::FLOOR, ..ReplayRates::even(Speed::new(MOST)) };
+    for _start in 0..2 {
+        let mut config = square.config(&provider);
+        config.limits.speeds = Speeds { rates: Some(rates), ..speeds(MOST) };
+        let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+        let listing = square.list("server", &provider.identity, server.clone());
+        for limit in [1, LONG, LONG, 1] {
+            assert_eq!(buy(&square, &listing, limit).await, Ok(limit));
+        }
+        server.stop_renewing();
+    }
 }

@@ -126,6 +126,10 @@ impl Obligations {
         )
     }
 
+    pub fn timed_load(&self) -> Work {
+        narrow(self.timed_us)
+    }
+
     pub fn view(&self, root_of: impl Fn(ModelNo) -> Root) -> Vec<Obligation> {
         let view = |&Entry { model, answers, games, last_window_closes_at }| Obligation {
             model: root_of(model),

@@ -33,6 +33,10 @@ impl State {
         self.create_credits(to, amount)?;
         if let Some(place) = issuer {
             self.charter.issuers[place].issued += amount;
+        } else if self.charter.is_closed {
+            // The operator is repeating a deposit that the restore has undone. Any issuer may have made that, and none
+            // must get the room under its cap back.
+            self.charter.issuers.iter_mut().for_each(|it| it.issued += amount.min(it.left()));
         }
         self.keep_payment(None, payment);
         Ok(())

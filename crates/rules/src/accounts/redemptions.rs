@@ -34,6 +34,7 @@ impl State {
     }
 
     /// Takes as much as it can of what is still to be burned. Locked credits stand behind answers and games, and stay.
+    /// So does a bonded party's least stake: a watcher without it could not overturn the lies that a restore has revived.
     pub fn reburn(
         &mut self,
         signer: PartyKey,
@@ -45,7 +46,10 @@ impl State {
         let known = place.map(|place| self.redemption(place)).transpose()?;
         let due = known.map_or(redemption.amount, |it| it.short);
         let funds = self.funds(self.ledger.find(key));
-        let burned = due.min(funds.balance + funds.stake);
+        let is_bonded = self.bonded(self.ledger.find(key)).is_ok();
+        let kept =
+            if is_bonded { self.head.terms.min_stake().min(funds.stake) } else { Credits::ZERO };
+        let burned = due.min(funds.balance + funds.stake - kept);
         if place.is_some() && burned == Credits::ZERO {
             return Err(Refusal::Repeated);
         }

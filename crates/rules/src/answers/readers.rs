@@ -46,9 +46,18 @@ impl State {
 
     /// Admits a key that the operator lets audit, unless it is admitted already.
     pub fn admit_auditor(&mut self, key: PartyKey) -> Result<(), Refusal> {
+        self.follow_permit(key, true)
+    }
+
+    /// Ends the reading that a permit gave.
+    pub fn remove_auditor(&mut self, key: PartyKey) -> Result<(), Refusal> {
+        self.follow_permit(key, false)
+    }
+
+    fn follow_permit(&mut self, key: PartyKey, is_admitted: bool) -> Result<(), Refusal> {
         let last = self.access(key).admission;
-        let version = last.version.saturating_add((!last.is_admitted).into());
-        self.set_admission(key, Admission { version, is_admitted: true })
+        let version = last.version.saturating_add((last.is_admitted != is_admitted).into());
+        self.set_admission(key, Admission { version, is_admitted })
     }
 
     fn set_admission(&mut self, key: PartyKey, admission: Admission) -> Result<(), Refusal> {

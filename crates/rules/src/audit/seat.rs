@@ -304,6 +304,8 @@ impl State {
         }
         if permit.is_granted {
             self.admit_auditor(to)?;
+        } else if last.is_some_and(|last| last.is_granted) {
+            self.remove_auditor(to)?;
         }
         let auditor = self.ledger[party].auditor.get_or_insert_default();
         auditor.permit = Some(permit);

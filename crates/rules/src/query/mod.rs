@@ -125,6 +125,8 @@ impl<S: Store> Rules<S> {
             least_move: account.least_move,
             speed_version: account.clock.speed_version,
             load: account.load(),
+            timed_load: account.obligations.timed_load(),
+            is_listed: self.state.is_listed(no),
             obligations: account.obligations.view(|model| self.state.manifest(model).root()),
             offer_version: account.offer_version,
             offer: account.offer.as_deref().cloned(),

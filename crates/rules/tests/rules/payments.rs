@@ -169,3 +169,15 @@ fn a_refused_payment_cannot_be_made_once_it_has_expired_and_one_that_was_made_st
     }
     room.must(USER, transfer(STRANGER, 5, "a"));
 }
+
+#[test]
+fn a_deposit_that_the_operator_repeats_after_a_restore_counts_against_its_issuers_cap() {
+    let mut room = Harness::new();
+    appoint(&mut room, ISSUER, 100);
+    room.rules.begin_history(2);
+    room.must(OPERATOR, deposit(RIVAL, 100, "a"));
+    room.decide(Decision::Reopen { epoch: 2 });
+    assert_eq!(room.refusal(ISSUER, &deposit(RIVAL, 100, "a")), Refusal::Repeated);
+    let refusal = room.refusal(ISSUER, &deposit(RIVAL, 1, "b"));
+    assert!(matches!(refusal, Refusal::Unfunded { fund: Fund::Cap, .. }), "{refusal}");
+}

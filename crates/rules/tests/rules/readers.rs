@@ -163,3 +163,17 @@ fn a_market_can_be_made_public_only_before_it_sells() {
     assert_eq!(room.refusal(OPERATOR, &Transaction::MakePublic), Refusal::Repeated);
     assert_eq!(room.read(None, Scope::From(answer)), Ok(vec![answer]));
 }
+
+#[test]
+fn to_deny_a_permit_ends_the_reading_that_it_gave_and_no_other() {
+    let mut room = Harness::private(&TOY.manifest, MemoryStore::default(), SETTINGS, 5);
+    let admission = tollgate_protocol::Admission { version: 1, is_admitted: true };
+    room.must(OPERATOR, Transaction::Admit { to: RIVAL.key(), admission });
+    room.must(OPERATOR, crate::auditing::permit(WATCHER, 1, true));
+    let reads = |room: &Harness| [WATCHER, RIVAL].map(|it| room.rules.reads_all(Some(it.key())));
+    assert_eq!(reads(&room), [true, true]);
+    [WATCHER, RIVAL]
+        .into_iter()
+        .for_each(|it| _ = room.must(OPERATOR, crate::auditing::permit(it, 2, false)));
+    assert_eq!(reads(&room), [false, true]);
+}

@@ -79,7 +79,9 @@ fn burning_again_takes_free_credits_as_they_come_and_never_more_than_was_paid() 
         room.must(OPERATOR, transaction.clone());
         assert_eq!(room.refusal(OPERATOR, transaction), Refusal::Repeated);
     }
-    assert_eq!(shortfalls(&room), [0, collateral.0, 9]);
+    let min_stake = room.overview().terms.min_stake;
+    assert_eq!(shortfalls(&room), [0, (collateral + min_stake).0, 9]);
+    assert!(room.account(SERVER).is_bonded);
 
     room.decide(Decision::Reopen { epoch: 2 });
     room.decide(Decision::Window { epoch: 2, is_open: true });
@@ -87,8 +89,24 @@ fn burning_again_takes_free_credits_as_they_come_and_never_more_than_was_paid() 
     assert_eq!(room.refusal(USER, &redeem(5, "a")), Refusal::Repeated);
     room.wait(SETTINGS.challenge_window_ms + SETTINGS.retention_ms + 2);
     room.must(OPERATOR, Transaction::Issue { to: STRANGER.key(), total: Credits(9) });
+    room.must(SERVER, Transaction::Unstake { total: min_stake });
     paid[1..].iter().for_each(|transaction| _ = room.must(OPERATOR, transaction.clone()));
     assert_eq!(shortfalls(&room), [0; 3]);
     assert_eq!(room.overview().redeemed, STAKE + Credits(14));
     room.assert_at_rest();
+}
+
+/// It has redeemed the reward for a lie, and the restore has undone that lie's fall.
+#[test]
+fn burning_again_leaves_a_watcher_the_stake_to_win_its_reward_again() {
+    let (mut room, lie) = (crate::least_stake::with_least_stake(WATCHER, 5), Run::lying(4, 4));
+    let answer = room.sell(&lie);
+    let paid = reburn(WATCHER, room.account(WATCHER).funds.balance.0 + 500, "reward");
+    room.rules.begin_history(2);
+    room.must(OPERATOR, paid.clone());
+    room.decide(Decision::Reopen { epoch: 2 });
+    room.challenge(WATCHER, answer);
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &Run::honest())]);
+    room.must(OPERATOR, paid);
+    assert_eq!(shortfalls(&room), [0]);
 }

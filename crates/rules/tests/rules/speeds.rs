@@ -235,3 +235,62 @@ fn a_speed_is_raised_at_any_time_and_lowered_only_with_nothing_open() {
     room.assert_at_rest();
     assert!(matches!(room.refusal(STRANGER, &declaration(1, 2)), Refusal::NotBonded { .. }));
 }
+
+fn claim_at(room: &mut Harness, speed: Option<Speed>) -> Transaction {
+    let mut transaction =
+        claim(room.order(crate::toy::task()), &crate::toy::OUTPUT, &Run::honest());
+    let Transaction::Claim(claim) = &mut transaction else { unreachable!() };
+    claim.speed = speed;
+    transaction
+}
+
+/// A server with a slow model sells until its cap is full, and every answer is challenged. Gives how many it has sold, the
+/// last one's collateral and deposit, and the latest deadline. It declares a speed for each step.
+fn siege_at(own: Option<u64>, declared: [u64; 2]) -> (u64, [tollgate_protocol::Credits; 2], u64) {
+    let floor =
+        tollgate_protocol::FloorSpeed { move_ns: 4_000_000_000, ..crate::toy::TOY.manifest.floor };
+    let manifest = tollgate_protocol::Manifest { floor, ..crate::toy::TOY.manifest.clone() };
+    let settings = GameParams { horizon_ms: 50_000, ..SETTINGS };
+    let mut room =
+        Harness::for_model(&manifest, tollgate_rules::MemoryStore::default(), settings, 5);
+    room.must(SERVER, Transaction::Declare { version: 1, speed: Speed::new(declared[0]) });
+    loop {
+        let claim = claim_at(&mut room, own.map(Speed::new));
+        match room.transact(SERVER, &claim) {
+            Ok(_) => {}
+            Err(Refusal::OverCap { .. }) => break,
+            Err(refusal) => panic!("{refusal}"),
+        }
+    }
+    room.restart();
+    let answers = Vec::from_iter((0..room.rules.next_answer().0).map(tollgate_protocol::AnswerNo));
+    let last = *answers.last().unwrap();
+    let view = room.answer(last);
+    for (place, &answer) in answers.iter().enumerate() {
+        if place == answers.len() / 2 {
+            room.must(SERVER, Transaction::Declare { version: 2, speed: Speed::new(declared[1]) });
+        }
+        room.challenge(WATCHER, answer);
+    }
+    let deadline = room.deadline(SERVER, last).0;
+    room.wait(10 * SETTINGS.challenge_window_ms);
+    room.assert_at_rest();
+    (answers.len() as u64, [view.collateral, view.challenge_locks], deadline)
+}
+
+#[test]
+fn a_claim_with_a_speed_of_its_own_has_the_cap_the_fees_and_the_deadlines_of_that_speed() {
+    for own in [1, 4, 16] {
+        let (sold, amounts, deadline) = siege_at(None, [own; 2]);
+        for declared in [[1, 1], [own, own], [1000, 1000], [own, 1_000_000]] {
+            let stated = siege_at(Some(own), declared);
+            assert_eq!((stated.0, stated.1), (sold, amounts), "{own} beside {declared:?}");
+            // The server has no less time. A cheater gains no more than the sending of its moves.
+            assert!(
+                (deadline - 1..deadline + deadline / 50).contains(&stated.2),
+                "{own} beside {declared:?}: {} for {deadline}",
+                stated.2
+            );
+        }
+    }
+}

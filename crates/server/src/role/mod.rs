@@ -1,9 +1,11 @@
 //! `tollgate server`: sell answers, and defend them.
 
+mod debtors;
 mod endpoint;
 mod hooks;
 mod prices;
 mod sales;
+mod standing;
 
 use std::future::pending;
 use std::net::SocketAddr;
@@ -13,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 use futures::future::try_join;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_model_import::ModelName;
@@ -37,6 +39,7 @@ pub use self::hooks::{Conduct, Hooks};
 use self::prices::PriceFile;
 pub use self::prices::Prices;
 use self::sales::{Meters, Sales, withdraw_offer};
+use self::standing::Standing;
 use crate::batcher::Batcher;
 use crate::claimant::Claimant;
 use crate::config::OpenError;
@@ -176,17 +179,16 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         let overview = client.overview().await;
         tokio::spawn(blame(party.clone(), overview.now, falls, soundness.clone()));
         let tariff = args.prices.tariff(overview.terms, &manifest);
-        // A bad file is reported by the sales, since it must not stop the defence.
-        let (ask, asked) = watch::channel(price_file.is_none().then_some(Ok(tariff)));
-        if let Some(file) = price_file {
-            tokio::spawn(file.follow(client.clone(), manifest.clone(), ask));
-        }
+        let standing = Standing::follow(&client, party.key(), &manifest, overview.terms);
+        let asked = args.prices.follow(price_file, &standing.terms, &manifest);
         let provider = args.provider(identity, tariff);
         let sales = (!args.retire).then(|| Sales {
-            meters: Meters::publish(probes, account.clone(), engine.clone()),
+            meters: Meters::publish(probes, account.clone(), standing.clone(), engine.clone()),
+            terms: standing.terms,
             player_runtime: player_runtime.clone(),
             listen: args.listen,
             outbox: args.outbox(),
+            debtors: debtors::Debtors(args.data.join("debtors.json")),
             memory_bytes: args.sales_mib.map_or(sales_bytes(&engine), |mib| (mib as usize) << 20),
             starting_trust: args.starting_trust,
             checks_endpoint: args.endpoint.is_some() && !args.skip_endpoint_check,

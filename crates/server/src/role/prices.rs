@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use futures::future::OptionFuture;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
-use tollgate_client::Client;
 use tollgate_protocol::{Credits, Economics, Manifest, Tariff};
 use tollgate_rules::default_tariff;
 
@@ -26,6 +26,19 @@ pub struct Prices {
 }
 
 impl Prices {
+    /// What the seller wants from now on. A bad `file` is reported by the sales, since it must not stop the defence.
+    pub fn follow(
+        self,
+        file: Option<PriceFile>,
+        terms: &watch::Receiver<Economics>,
+        manifest: &Manifest,
+    ) -> watch::Receiver<Asked> {
+        let (ask, asked) =
+            watch::channel(file.is_none().then(|| Ok(self.tariff(*terms.borrow(), manifest))));
+        tokio::spawn(keep_asking(self, file, terms.clone(), manifest.clone(), ask));
+        asked
+    }
+
     /// The tariff for the model of `manifest`, under the operator's `terms`.
     pub fn tariff(&self, terms: Economics, manifest: &Manifest) -> Tariff {
         let usual = default_tariff(terms, manifest);
@@ -51,34 +64,6 @@ impl PriceFile {
         Ok(Self { path, flags, hangups: signal(SignalKind::hangup())? })
     }
 
-    /// Reads the file now, and again at each SIGHUP. There is no tariff until it has once been read.
-    pub async fn follow(
-        mut self,
-        client: Client,
-        manifest: Manifest,
-        tariff: watch::Sender<Asked>,
-    ) {
-        loop {
-            let terms = client.overview().await.terms;
-            let read = self
-                .read()
-                .with_context(|| format!("cannot read --price-file {}", self.path.display()));
-            match read.map(|prices| prices.tariff(terms, &manifest)) {
-                Ok(new) => {
-                    tracing::info!(prompt = %new.prompt_token, output = %new.output_token, "read the prices");
-                    tariff.send_replace(Some(Ok(new)));
-                }
-                Err(error) if matches!(*tariff.borrow(), Some(Ok(_))) => {
-                    tracing::error!("the old prices stay: {error:#}");
-                }
-                Err(error) => _ = tariff.send_replace(Some(Err(format!("{error:#}")))),
-            }
-            if self.hangups.recv().await.is_none() {
-                return;
-            }
-        }
-    }
-
     fn read(&self) -> anyhow::Result<Prices> {
         let read: Prices = toml::from_str(&std::fs::read_to_string(&self.path)?)?;
         // A file that is being rewritten is empty for a moment.
@@ -89,6 +74,50 @@ impl PriceFile {
             output_price: read.output_price.or(self.flags.output_price),
             ..self.flags
         })
+    }
+}
+
+/// Keeps `tariff` at what the `flags` ask under the `terms`, since a default follows the price of a replay. A `file` is
+/// read now, and again at each SIGHUP. There is no tariff until it has once been read.
+async fn keep_asking(
+    flags: Prices,
+    mut file: Option<PriceFile>,
+    mut terms: watch::Receiver<Economics>,
+    manifest: Manifest,
+    tariff: watch::Sender<Asked>,
+) {
+    let (mut prices, mut must_read) = (file.is_none().then_some(flags), true);
+    loop {
+        if let Some(file) = file.as_ref().filter(|_| must_read) {
+            match file
+                .read()
+                .with_context(|| format!("cannot read --price-file {}", file.path.display()))
+            {
+                Ok(read) => prices = Some(read),
+                Err(error) if prices.is_some() => {
+                    tracing::error!("the old prices stay: {error:#}");
+                    must_read = false;
+                }
+                Err(error) => _ = tariff.send_replace(Some(Err(format!("{error:#}")))),
+            }
+        }
+        if let Some(prices) = prices {
+            let new = prices.tariff(*terms.borrow_and_update(), &manifest);
+            let (prompt, output) = (new.prompt_token, new.output_token);
+            if file.is_some() && must_read {
+                tracing::info!(%prompt, %output, "read the prices");
+                tariff.send_replace(Some(Ok(new)));
+            } else if *tariff.borrow() != Some(Ok(new)) {
+                tracing::info!(%prompt, %output, "the default prices follow the operator's new terms");
+                tariff.send_replace(Some(Ok(new)));
+            }
+        }
+        let hangup = OptionFuture::from(file.as_mut().map(|it| it.hangups.recv()));
+        must_read = tokio::select! {
+            Some(Some(())) = hangup => true,
+            Ok(()) = terms.changed() => false,
+            else => return,
+        };
     }
 }
 

@@ -24,13 +24,15 @@ use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
 use tollgate_party::startup::RETRY;
 use tollgate_player_runtime::{Defender, PlayerRuntime, Speeds, check_fitness};
-use tollgate_protocol::{Manifest, Refusal, Side, Speed};
+use tollgate_protocol::{Economics, Manifest, Refusal, Side, Speed};
 use tollgate_service::{Probes, Stop, in_bulkhead};
 use tollgate_wire::market;
 
+use super::debtors::Debtors;
 use super::endpoint::Reception;
 use super::hooks::Hooks;
 use super::prices::Asked;
+use super::standing::Standing;
 use crate::config::{Config, FilingReport, Limits, OpenError};
 use crate::listing::Confinement;
 use crate::outbox::FileOutbox;
@@ -47,6 +49,7 @@ pub struct Sales {
     pub provider: Provider,
     /// It goes before the provider's tariff.
     pub asked: watch::Receiver<Asked>,
+    pub terms: watch::Receiver<Economics>,
     pub engine: Engine,
     pub manifest: Manifest,
     pub runner: Arc<dyn Runner>,
@@ -57,6 +60,7 @@ pub struct Sales {
     pub confinement: Confinement,
     pub checks_endpoint: bool,
     pub outbox: PathBuf,
+    pub debtors: Debtors,
     pub memory_bytes: usize,
     pub starting_trust: Option<u64>,
     pub meters: Meters,
@@ -205,6 +209,7 @@ impl Sales {
             server = self.open(&reception, provider, speeds) => server?,
             () = &mut serving => bail!("the port for orders has closed"),
         };
+        self.debtors.recall(&server).await;
         reception.open(server.clone());
         self.account.refresh();
         self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
@@ -215,6 +220,8 @@ impl Sales {
             tokio::select! {
                 () = stop => {}
                 () = follow_prices(&server, asked) => {}
+                () = follow_terms(&server, self.terms.clone()) => {}
+                () = self.debtors.keep(&server) => {}
                 () = self.soundness.condemned() => {}
                 () = server.clone().remeasure_when_full(move || measurer.remeasure(speeds)) => {}
             }
@@ -222,6 +229,7 @@ impl Sales {
             // The port stays open meanwhile, or no buyer could end its run early.
             server.start_draining();
             server.drained().await;
+            self.debtors.save(&server).await;
             drop(close);
         };
         tokio::join!(serving, closing);
@@ -271,6 +279,15 @@ async fn follow_prices(server: &Server, mut asked: watch::Receiver<Asked>) {
     pending().await
 }
 
+/// It never returns.
+async fn follow_terms(server: &Server, mut terms: watch::Receiver<Economics>) {
+    terms.mark_unchanged();
+    while terms.changed().await.is_ok() {
+        server.handle_terms(*terms.borrow_and_update());
+    }
+    pending().await
+}
+
 pub async fn withdraw_offer(party: &Party) {
     if let Err(refusal) = party.offer(None).await {
         tracing::warn!("cannot withdraw the offer: {refusal}");
@@ -278,8 +295,8 @@ pub async fn withdraw_offer(party: &Party) {
 }
 
 impl Meters {
-    /// Publishes them, and makes readiness depend on the sales, on `account` and on any device.
-    pub fn publish(probes: &Probes, account: Account, engine: Engine) -> Self {
+    /// Publishes them, and makes readiness depend on the sales, on `account`, on `standing` and on any device.
+    pub fn publish(probes: &Probes, account: Account, standing: Standing, engine: Engine) -> Self {
         let meters = Self {
             server: watch::Sender::new(Err("starting".to_owned())),
             receipt_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
@@ -315,7 +332,10 @@ impl Meters {
                         .to_owned(),
                 );
             }
-            account.readiness()
+            account.readiness()?;
+            standing
+                .obstacle()
+                .map_or(Ok(()), |why| Err(format!("defending, but not selling: {why}")))
         });
         meters
     }

@@ -135,12 +135,24 @@ fn id_or_number(text: &str) -> Result<AnswerRef, &'static str> {
         .or(Err("give 64 hexadecimal digits, or a number"))
 }
 
-fn tokenizer_of(manifest: &Manifest, name: &ModelName) -> anyhow::Result<Tokenizer> {
+/// An answer does not say under which of its model's `editions` it was bought, so the files of any will do.
+fn tokenizer_of(
+    manifest: &Manifest,
+    editions: &[Manifest],
+    name: &ModelName,
+) -> anyhow::Result<Tokenizer> {
     let tokenizer = Catalog::from_env().tokenizer(name)?;
-    let is_right =
-        Some(tokenizer.digest()) == manifest.tokenizer || manifest.former_name().is_some();
+    let is_its =
+        |it: &Manifest| it.root() == manifest.root() && it.tokenizer == Some(tokenizer.digest());
+    let is_right = editions.iter().any(is_its) || manifest.former_name().is_some();
     anyhow::ensure!(is_right, "{name} has another tokenizer than this answer's model");
     Ok(tokenizer)
+}
+
+/// A prompt's control tokens say whose words are whose, so they are shown.
+fn as_written(tokenizer: &Tokenizer, prompt: &[Token]) -> Option<String> {
+    let start = tokenizer.start_token();
+    tokenizer.spell_out(prompt.strip_prefix(start.as_slice()).unwrap_or(prompt)).ok()
 }
 
 impl Report {
@@ -160,10 +172,10 @@ impl Report {
             Some(model) => model,
             None => place.model(client, &manifest).await?,
         };
-        let tokenizer = tokenizer_of(&manifest, &model);
+        let tokenizer =
+            tokenizer_of(&manifest, &patiently(client, client.editions()).await?, &model);
         let undecoded = transcript.and(tokenizer.as_ref().err()).map(|error| format!("{error:#}"));
-        let tokenizer = tokenizer.ok();
-        let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();
+        let readable = transcript.zip(tokenizer.as_ref().ok());
         let offer =
             patiently(client, client.account(view.server)).await?.and_then(|account| account.offer);
 
@@ -199,10 +211,11 @@ impl Report {
             log_time_ms: view.now,
             public: view.is_public,
             withheld: page.is_err(),
-            prompt: transcript
-                .and_then(|transcript| text(transcript.task.prompt_in(&transcript.prompt))),
-            output: transcript
-                .and_then(|transcript| text(tokenizer.as_ref()?.without_end(&transcript.output))),
+            prompt: readable
+                .and_then(|(it, tokenizer)| as_written(tokenizer, it.task.prompt_in(&it.prompt))),
+            output: readable.and_then(|(it, tokenizer)| {
+                tokenizer.decode(tokenizer.without_end(&it.output)).ok()
+            }),
             undecoded,
             games,
             pruned: view.is_pruned,
@@ -222,6 +235,9 @@ impl Report {
         let verdict =
             settlement(self.standing, self.price, self.collateral).unwrap_or_else(pending);
         match self.refunded_by {
+            Some(by) if by == self.server && self.standing == Status::Final => {
+                format!("{verdict} The user has since had the price back from the server.")
+            }
             Some(by) => format!("{verdict} The user had the price back from challenger {by:.12}."),
             None => verdict,
         }

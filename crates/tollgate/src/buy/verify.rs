@@ -11,7 +11,7 @@ use serde::Serialize;
 use tollgate_client::Client;
 use tollgate_model::{Engine, Replay};
 use tollgate_model_import::{Catalog, ModelName};
-use tollgate_protocol::{AnswerId, AnswerRef, Status, Transcript};
+use tollgate_protocol::{AnswerId, AnswerRef, By, Status, Transcript};
 use tollgate_wire::Founding;
 
 use super::challenge::challenge;
@@ -35,7 +35,7 @@ pub struct Args {
     // default, since a challenge puts up a bond. Turn it on in a script, or to take up a game that
     // was left. No journal entry covers the default; journal/bugs/bugs.md has the game that was left.
     /// If it is wrong, challenge it without asking, and play the game to its end. It also takes up
-    /// a game that was left
+    /// a game that was left. The command then succeeds if the answer is right or has been overturned
     #[arg(long)]
     challenge: bool,
     /// The key file of its buyer or of an admitted reader, who must put up a bond to challenge [default: the local user's]
@@ -76,7 +76,13 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     };
     loop {
         match args.place.visit_as(challenger.clone(), command)? {
-            Some(report) => return output.print(&report),
+            Some(report) => {
+                output.print(&report)?;
+                // To overturn a wrong answer is what --challenge asks for.
+                let is_overturned = report.status == Status::Overturned(By::Step).to_string();
+                ensure!(report.right || args.challenge && is_overturned, "the answer is wrong");
+                return Ok(());
+            }
             None => tollgate_service::say(
                 "The judge has begun a new epoch. Looking the answer up again.",
             ),

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use tollgate_client::{Client, Party, Unconfirmed};
-use tollgate_protocol::{Credits, PartyKey, Payment, Reference, Refusal, Total, Transaction};
+use tollgate_protocol::{
+    Credits, Expiry, LogTime, PartyKey, Payment, Reference, Refusal, Total, Transaction,
+};
 use tollgate_wire::read_key;
 
 use super::{Office, deposits};
@@ -77,7 +79,9 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     if let Some(path) = csv {
         let rows = std::fs::read(&path).map_err(anyhow::Error::from);
         let rows = rows.and_then(|bytes| deposits::parse(&bytes, reference.as_deref()));
-        let rows = rows.with_context(|| format!("nothing is issued from {}", path.display()))?;
+        let nothing_issued = || format!("nothing is issued from {}", path.display());
+        let mut rows = rows.with_context(nothing_issued)?;
+        recognise(&signer, &mut rows).await.with_context(nothing_issued)?;
         return output.print(&deposit_all(&signer, &rows).await?).context(REPEATABLE);
     }
     let to = to.expect("a key is required with no file");
@@ -108,6 +112,37 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let funds = account.map(|account| account.funds).unwrap_or_default();
     let report = Report { to, total_issued: funds.total_issued, balance: funds.balance, repeated };
     output.print(&report).context(ISSUED)
+}
+
+/// Finds the rows that an earlier release has issued, though this one reads them otherwise, and gives each the reference
+/// that it had then. Fails if any other row is doubtful.
+async fn recognise(signer: &Party, rows: &mut [deposits::Row]) -> anyhow::Result<()> {
+    let unsure = rows.iter_mut().filter(|row| row.doubt.is_some() || row.earlier.is_some());
+    let mut flaws = vec![];
+    for rows in Vec::from_iter(unsure).chunks_mut(ROWS_AT_ONCE) {
+        // The judge says whether it has a payment before it finds that one is late, so this issues nothing.
+        let expired = |row: &deposits::Row| Payment {
+            reference: row.earlier.unwrap_or(row.payment.reference),
+            expiry: Expiry { at: LogTime(0), epoch: 0 },
+            ..row.payment
+        };
+        let probes = rows.iter().map(|row| Transaction::Deposit(expired(row))).collect();
+        let outcomes = patiently(signer.client(), signer.transact_all(probes)).await?;
+        for (row, outcome) in rows.iter_mut().zip(outcomes) {
+            match outcome {
+                // It may as well be that key's next payment.
+                Err(Refusal::Repeated) if row.may_be_misnamed => flaws.extend(row.flaw().map(|flaw| {
+                    format!("{flaw} (this key has had this amount from a file with no references, which `note` recognises)")
+                })),
+                Err(Refusal::Repeated) => row.payment.reference = expired(row).reference,
+                Err(Refusal::ReferenceUsed) if row.doubt.is_none() => row.payment.reference = expired(row).reference,
+                Ok(_) | Err(Refusal::Late | Refusal::ReferenceUsed) => flaws.extend(row.flaw()),
+                Err(why) => bail!(why),
+            }
+        }
+    }
+    ensure!(flaws.is_empty(), "{}", deposits::summarise(&flaws));
+    Ok(())
 }
 
 /// A row that is refused holds up no other.

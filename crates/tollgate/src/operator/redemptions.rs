@@ -1,23 +1,22 @@
-//! The operator's register of redemptions: a file beside its key, which numbers all that it is to pay.
+//! Lists the redemptions that the operator is to pay, and opens or closes them.
 //!
-//! A redemption is shown only once it is in that file, so the file has all that may have been paid. Its numbers go
-//! on through any restore.
+//! A *shortfall* is of credits that have been paid out and are still in the market, where they could be redeemed
+//! again. Nothing new is listed while there is one that the operator has not accepted.
 
-use std::path::Path;
-use std::{fmt, fs, io};
+use std::fmt;
+use std::fs::File;
 
-use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
-use tollgate_client::{Party, Reckoning};
-use tollgate_protocol::{Credits, Decision, PartyKey, Redeemed, Redemption, Reference, Window};
+use anyhow::ensure;
+use serde::Serialize;
+use tollgate_client::{Bookmark, Party, Reckoning};
+use tollgate_protocol::{Credits, Decision, Redeemed, Window};
+use tollgate_wire::Founding;
 
 use super::Office;
 use super::audits::confirm;
-use super::record::{RecordFile, save_json};
+use super::redemption_files::{Entry, REGISTER, Tally, entries, read_register, save_register};
 use crate::output::Output;
 use crate::patience::patiently;
-
-const FILE: &str = "redemptions.json";
 
 /// List the redemptions that you are to pay, by number; with a flag, open or close them first
 #[derive(clap::Args)]
@@ -39,72 +38,161 @@ pub struct Args {
     close: bool,
 }
 
-/// One redemption, in the file and in the list.
-#[derive(Serialize, Deserialize)]
-struct Entry {
-    number: usize,
-    id: String,
-    key: PartyKey,
-    credits: Credits,
-    memo: String,
-    reference: String,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Register {
-    redemptions: Vec<Entry>,
-}
-
 #[derive(Serialize)]
 struct Report {
     open: bool,
     shortfall: Credits,
+    /// How many are burned, and not listed because of that shortfall.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    withheld: Option<usize>,
     redemptions: Vec<Entry>,
+}
+
+/// The operator's files, while they are held against the judge.
+struct Listing<'a> {
+    office: &'a Office,
+    operator: Party,
+    register: Vec<Redeemed>,
+    tally: Option<Tally>,
+}
+
+/// What a reckoning comes to, with the tally.
+struct Standing {
+    reckoning: Reckoning,
+    /// As in the tally.
+    forgotten: Credits,
+    /// Whether there is no shortfall but one that the operator has accepted.
+    is_sound: bool,
+}
+
+impl Standing {
+    fn shortfall(&self) -> Credits {
+        self.reckoning.shortfall + self.forgotten
+    }
 }
 
 pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     let operator = office.party()?;
-    let _lock = RecordFile::lock(&office.dir)?;
-    let mut register = read(office, &operator).await?;
+    // Listings take turns by a lock on the key's file. One on the directory would hold up a salvage, for as long as
+    // they wait for the judge that needs it. Some network file systems have no locks.
+    let turn = File::open(Founding::operator_path(&office.dir))?;
+    _ = turn.lock();
+    let register = read(office, &operator).await?;
     ensure!(
         args.after <= register.len(),
-        "{FILE} ends at number {}, so it is older than your payouts; put back the latest copy",
+        "{REGISTER} ends at number {}, so it is older than your payouts; put back the latest copy",
         register.len()
     );
-    let mut reckoning = reckon(&operator, &register).await?;
+    let mut listing = Listing { office, operator, register, tally: Tally::read(&office.dir)? };
+    let mut standing = listing.reckon().await?;
+    if args.open && !standing.is_sound {
+        let shortfall = standing.shortfall();
+        ensure!(shortfall.0 <= args.accept_loss.unwrap_or(0), refusal_to_open(&standing));
+        standing.is_sound = true;
+    }
+    listing.add_if_sound(&standing)?;
     if args.open || args.close {
-        let Reckoning { epoch, shortfall, is_open, .. } = reckoning;
-        ensure!(
-            args.close || is_open || shortfall.0 <= args.accept_loss.unwrap_or(0),
-            "{shortfall} credits that you have paid for are still in the market. Repeat the deposits \
-             since the backup, or wait for open answers to settle, and try again. To risk paying for \
-             them twice, add --accept-loss {shortfall}"
-        );
-        save(&office.dir, &register)?;
-        let decision = Decision::Window { epoch, is_open: args.open };
-        confirm(patiently(operator.client(), operator.decide(decision)).await?)?;
-        reckoning = reckon(&operator, &register).await?;
+        save_register(&office.dir, &listing.register)?;
+        listing.set_window(standing.reckoning.epoch, args.open).await?;
+        standing = listing.reckon().await?;
+        listing.add_if_sound(&standing)?;
     }
-    if !reckoning.payable().is_empty() {
-        register.extend_from_slice(reckoning.payable());
-        save(&office.dir, &register)?;
+    output.print(&Report {
+        open: standing.reckoning.is_open,
+        shortfall: standing.shortfall(),
+        withheld: Some(standing.reckoning.fresh.len()).filter(|&it| it > 0 && !standing.is_sound),
+        redemptions: entries(&listing.register, args.after),
+    })?;
+    ensure!(
+        standing.reckoning.is_open || !args.open,
+        "the judge has gone back meanwhile, so redemptions are closed; run this again"
+    );
+    Ok(())
+}
+
+fn refusal_to_open(standing: &Standing) -> String {
+    let shortfall = standing.shortfall();
+    let remedy = match standing.forgotten {
+        Credits::ZERO => "Repeat the deposits since the backup, or wait for open answers to settle",
+        _ => {
+            "The judge has lost redemptions that redemptions.json lacks too, so put back its latest copy"
+        }
+    };
+    format!(
+        "{shortfall} credits that you have paid for are still in the market. {remedy}, and try \
+         again. To risk paying for them twice, add --accept-loss {shortfall}"
+    )
+}
+
+fn sum(redemptions: &[Redeemed]) -> Credits {
+    redemptions.iter().map(|it| it.redemption.amount).sum()
+}
+
+impl Listing<'_> {
+    /// Closes redemptions if it finds a shortfall that is new.
+    async fn reckon(&self) -> anyhow::Result<Standing> {
+        let registered = sum(&self.register);
+        let bookmark = self.tally.filter(|it| it.listed == registered);
+        let bookmark = bookmark.map(|it| Bookmark { epoch: it.epoch, shortfall: it.short });
+        let mut reckoning = reckon(&self.operator, &self.register, bookmark).await?;
+        let tally = self.tally.unwrap_or_default();
+        // What an old copy of the register lacks, the judge lists again unless it has lost that too.
+        let known = tally.listed.min(registered + sum(&reckoning.fresh)).max(registered);
+        let forgotten = Credits((tally.forgotten + tally.listed).0.saturating_sub(known.0));
+        if reckoning.is_open && forgotten > tally.forgotten {
+            self.set_window(reckoning.epoch, false).await?;
+            reckoning.is_open = false;
+        }
+        let is_as_accepted = (reckoning.epoch, reckoning.reburned) == (tally.epoch, 0)
+            && reckoning.shortfall <= tally.short
+            && forgotten <= tally.forgotten;
+        if reckoning.reburned > 0 && tally.short > Credits::ZERO {
+            // The loss that was accepted may not be the one that there is now.
+            Tally { short: Credits::ZERO, ..tally }.save(&self.office.dir)?;
+        }
+        let is_whole = reckoning.shortfall + forgotten == Credits::ZERO;
+        let is_sound = reckoning.is_open || is_as_accepted || is_whole;
+        Ok(Standing { reckoning, forgotten, is_sound })
     }
-    let redemptions = entries(&register).skip(args.after).collect();
-    output.print(&Report { open: reckoning.is_open, shortfall: reckoning.shortfall, redemptions })
+
+    /// The tally is written first, so no crash can leave it below what has been listed.
+    fn add_if_sound(&mut self, standing: &Standing) -> anyhow::Result<()> {
+        let Standing { reckoning: Reckoning { epoch, fresh, shortfall, .. }, forgotten, .. } =
+            standing;
+        if !standing.is_sound {
+            return Ok(());
+        }
+        self.register.extend_from_slice(fresh);
+        let listed = sum(&self.register);
+        let tally = Tally { epoch: *epoch, listed, short: *shortfall, forgotten: *forgotten };
+        if self.tally.replace(tally).unwrap_or_default() != tally {
+            tally.save(&self.office.dir)?;
+        }
+        if fresh.is_empty() { Ok(()) } else { save_register(&self.office.dir, &self.register) }
+    }
+
+    async fn set_window(&self, epoch: u64, is_open: bool) -> anyhow::Result<()> {
+        let decision = self.operator.decide(Decision::Window { epoch, is_open });
+        confirm(patiently(self.operator.client(), decision).await?)
+    }
 }
 
 /// Burns again those of the register that a new history lacks.
 pub async fn burn_again(office: &Office, operator: &Party) -> anyhow::Result<()> {
     let register = read(office, operator).await?;
-    if office.dir.join(FILE).exists() {
-        reckon(operator, &register).await?;
+    if office.dir.join(REGISTER).exists() {
+        reckon(operator, &register, None).await?;
         eprintln!("Redemptions are closed until you run `tollgate operator redemptions --open`.");
     }
     Ok(())
 }
 
-async fn reckon(operator: &Party, register: &[Redeemed]) -> anyhow::Result<Reckoning> {
-    let reckoning = patiently(operator.client(), operator.reckon(register)).await??;
+async fn reckon(
+    operator: &Party,
+    register: &[Redeemed],
+    bookmark: Option<Bookmark>,
+) -> anyhow::Result<Reckoning> {
+    let reckoning = patiently(operator.client(), operator.reckon(register, bookmark)).await??;
     if reckoning.reburned > 0 {
         eprintln!(
             "{} redemptions had been undone, and are burned again, but for {} credits.",
@@ -115,53 +203,17 @@ async fn reckon(operator: &Party, register: &[Redeemed]) -> anyhow::Result<Recko
 }
 
 async fn read(office: &Office, operator: &Party) -> anyhow::Result<Vec<Redeemed>> {
-    let path = office.dir.join(FILE);
-    let text = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            let charter = patiently(operator.client(), operator.client().charter()).await?;
-            ensure!(
-                charter.window == Window::Unopened,
-                "this market has taken redemptions, and {} is missing; put back its latest copy. If it is \
-                 lost for good, see \"Redeem\" in docs/credits.md",
-                path.display()
-            );
-            return Ok(vec![]);
-        }
-        text => text,
-    };
-    let parse = || {
-        let Register { redemptions } = serde_json::from_slice(&text?)?;
-        (1..).zip(redemptions).map(|(number, entry)| entry.checked(number)).collect()
-    };
-    let parsed: anyhow::Result<_> = parse();
-    parsed.with_context(|| format!("cannot read {}; put back a copy", path.display()))
-}
-
-fn save(dir: &Path, register: &[Redeemed]) -> anyhow::Result<()> {
-    let register = Register { redemptions: entries(register).collect() };
-    save_json(dir, FILE, &register).with_context(|| format!("cannot write {FILE}"))
-}
-
-fn entries(register: &[Redeemed]) -> impl Iterator<Item = Entry> {
-    (1..).zip(register).map(|(number, it)| Entry {
-        number,
-        id: it.id().to_string(),
-        key: it.party,
-        credits: it.redemption.amount,
-        memo: it.redemption.memo.clone(),
-        reference: hex::encode(it.redemption.reference.0),
-    })
-}
-
-impl Entry {
-    fn checked(self, number: usize) -> anyhow::Result<Redeemed> {
-        let reference = Reference(hex::FromHex::from_hex(&self.reference)?);
-        let redemption = Redemption { amount: self.credits, reference, memo: self.memo };
-        let redeemed = Redeemed { party: self.key, redemption, short: Credits::ZERO };
-        let is_whole = self.number == number && self.id == redeemed.id().to_string();
-        ensure!(is_whole, "number {number} is damaged");
-        Ok(redeemed)
+    if let Some(register) = read_register(&office.dir)? {
+        return Ok(register);
     }
+    let charter = patiently(operator.client(), operator.client().charter()).await?;
+    ensure!(
+        charter.window == Window::Unopened,
+        "this market has taken redemptions, and {} is missing; put back its latest copy. If it is \
+         lost for good, see \"Redeem\" in docs/credits.md",
+        office.dir.join(REGISTER).display()
+    );
+    Ok(vec![])
 }
 
 impl fmt::Display for Report {
@@ -176,6 +228,9 @@ impl fmt::Display for Report {
                 " {} credits that you have paid for are still in the market.",
                 self.shortfall
             )?;
+        }
+        if let Some(count) = self.withheld {
+            write!(f, " So {count} redemptions are withheld, until `--open` succeeds.")?;
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ fn only_a_models_own_tokenizer_makes_its_text_and_no_second_model_takes_its_name
     assert!(refusal(&local, &first, &["--name", "second"]).is_some());
 
     let id = local.json("ask hi --max-tokens 4")["id"].as_str().unwrap().to_owned();
-    assert_eq!(local.json(&format!("answer {id}"))["prompt"], " hi");
+    assert_eq!(local.json(&format!("answer {id}"))["prompt"], "hi");
     fs::copy(second.path(), first.path()).unwrap();
     assert!(local.json(&format!("answer {id}"))["prompt"].is_null());
 }
@@ -97,6 +97,9 @@ fn a_mended_chat_template_is_registered_beside_the_old_one_or_in_its_place() {
     assert_eq!(local.json("market")["models"][1]["source"], "https://example.org/mended.gguf");
     assert_eq!(refusal(&local, &mended, &["--name", "mended"]), None);
     assert_eq!(refusal(&local, &old, &[]), None);
+    let id = local.json("ask hi --max-tokens 4")["id"].as_str().unwrap().to_owned();
+    let shown = local.json(&format!("answer {id} --model {}", mended.path().display()));
+    assert!(shown["prompt"].is_string(), "{shown}");
     assert_eq!(register("--replace"), None);
     assert_eq!(refusal(&local, &mended, &[]), None);
     assert!(refusal(&local, &old, &[]).is_some());

@@ -112,3 +112,20 @@ fn the_example_payment_hook_issues_once_for_a_webhook_that_is_repeated() {
     assert_eq!(statuses, [401, 204, 204, 503]);
     assert_eq!(local.json(&format!("balance {buyer}"))["balance"], 600);
 }
+
+#[test]
+fn a_doubtful_row_is_refused_unless_the_judge_has_it_already() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--servers 1 --watchers 0");
+    let (_, ann) = new_key(&local, "ann.key");
+    let file = dir.path().join("users.csv");
+    let rows = format!("key,credits,reference\n{ann},100,Mar-2027\n{ann},7,invoice-1\n");
+    std::fs::write(&file, rows).unwrap();
+    let issue = format!("operator issue --csv {}", file.display());
+    assert!(failure(&local, &issue).contains("line 2: its reference `Mar-2027`"));
+
+    // An earlier release took that reference from a file.
+    let issued = local.json(&format!("operator issue {ann} --add 100 --reference Mar-2027"));
+    assert_eq!(issued["total_issued"], 100, "the refused file has issued something");
+    assert_eq!(local.json(&issue), serde_json::json!({"rows": 2, "repeated": 1, "credits": 7}));
+}

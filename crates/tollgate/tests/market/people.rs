@@ -24,7 +24,9 @@ fn a_user_with_no_watcher_finds_a_cheat_and_overturns_it() {
 
     let wrong = local.json("ask hello --max-tokens 8 --server cheater-0");
     let id = wrong["id"].as_str().unwrap();
-    let verified = local.json(&format!("verify {id}"));
+    let verified = local.run(&format!("verify {id} --json"));
+    assert_eq!(verified.status.code(), Some(1), "a script would take a lie for right");
+    let verified: serde_json::Value = serde_json::from_slice(&verified.stdout).unwrap();
     assert_eq!([&verified["right"], &verified["challenged"]], [false, false]);
     assert_eq!(local.json(&format!("verify {id} --challenge"))["status"], "overturned");
     assert!(credits("balance") > start);

@@ -88,11 +88,45 @@ fn what_was_paid_is_burned_again_after_a_restore_and_a_shortfall_keeps_redemptio
     let register = dir.path().join("redemptions.json");
     fs::write(&register, r#"{"redemptions": []}"#).unwrap();
     restore(&mut local, &backup);
-    local.json("operator redemptions --open");
+    assert!(failure(&local, "operator redemptions --open").contains("--accept-loss 101"));
+    local.json("operator redemptions --open --accept-loss 101");
     (0..4).for_each(|_| drop(local.json(&format!("redeem 9 --key {ann_file} --memo twice"))));
     local.json("operator redemptions");
     assert!(!run_payout_job(&local));
 
     fs::remove_file(register).unwrap();
     assert!(failure(&local, "operator redemptions").contains("put back its latest copy"));
+}
+
+#[test]
+fn neither_a_lost_register_nor_closing_hides_a_shortfall_or_a_redemption() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--servers 1 --watchers 0");
+    let [(ann_file, ann), (bob_file, bob)] = ["ann.key", "bob.key"].map(|it| new_key(&local, it));
+    for key in [&ann, &bob] {
+        local.json(&format!("operator issue {key} --total 100"));
+    }
+    local.json("operator redemptions --open");
+    let backup = back_up(&local);
+    local.json(&format!("transfer 60 --key {bob_file} --to {ann}"));
+    local.json(&format!("redeem 160 --key {ann_file} --memo ann"));
+    local.json("operator redemptions");
+    restore(&mut local, &backup);
+
+    // With both files lost, the judge still knows what it could not burn again.
+    fs::write(dir.path().join("redemptions.json"), r#"{"redemptions": []}"#).unwrap();
+    fs::remove_file(dir.path().join("redemptions-tally.json")).unwrap();
+    let closed = json!({"open": false, "shortfall": 60, "withheld": 1, "redemptions": []});
+    assert_eq!(local.json("operator redemptions"), closed);
+    assert!(failure(&local, "operator redemptions --open").contains("--accept-loss 60"));
+
+    local.json("operator redemptions --open --accept-loss 60");
+    local.json(&format!("redeem 5 --key {bob_file} --memo bob"));
+    for command in ["--close --after 1", "--after 1"] {
+        let listed = local.json(&format!("operator redemptions {command}"));
+        assert_eq!(
+            (&listed["open"], &listed["redemptions"][0]["memo"]),
+            (&json!(false), &json!("bob"))
+        );
+    }
 }

@@ -54,7 +54,7 @@ messages! {
         key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
         obligations, offer_version, offer,
         offer_expires_at, recent, standby, standby_version, seats, permit, held_for_refunds,
-        processes, least_move, net_transfers, liability, owns_name
+        processes, least_move, net_transfers, liability, owns_name, timed_load, is_listed
     }
     LeastMove => LeastMove { time, from, earlier }
     Processes => Processes { started, stopped }

@@ -31,6 +31,8 @@ impl Actor {
         self.open_market(&parties[0]).await;
         let has_payments = !self.world.scenario.transfers.is_empty();
         let cashier = has_payments.then(|| tokio::spawn(self.clone().pay_out(parties[0].clone())));
+        let amender = self.world.scenario.has_amendments;
+        let amender = amender.then(|| tokio::spawn(self.clone().amend_terms(parties[0].clone())));
         tokio::spawn(self.clone().probe());
         tokio::spawn(self.clone().probe_privacy());
         if self.world.scenario.kind == Kind::Tokens {
@@ -55,8 +57,8 @@ impl Actor {
             self.world.scenario.attack.is_none() || self.milestones.lock().has_attack_ended
         })
         .await;
-        if let Some(cashier) = cashier {
-            cashier.await.expect("it does not panic");
+        for task in cashier.into_iter().chain(amender) {
+            task.await.expect("it does not panic");
         }
         self.clone().transfer_all(client.clone(), 0).await;
         self.wait_for("every answer to settle", || self.close_books(&client)).await;

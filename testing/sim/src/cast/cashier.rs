@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use tollgate_client::{Client, Party};
+use tollgate_client::{Bookmark, Client, Party};
 use tollgate_protocol::{Credits, Decision, Redemption, Reference, Refusal, Transaction};
 
 use super::{Actor, sleep_ms};
@@ -54,10 +54,14 @@ impl Actor {
 
     /// Pays what is redeemed until trade is over, and then closes redemptions and pays the rest.
     pub(super) async fn pay_out(self, operator: Party) {
+        let mut bookmark = None;
         loop {
             sleep_ms(ROUND_MS).await;
             let is_wanted = !self.is_trade_over();
-            let round = timeout(Duration::from_secs(10), self.pay_once(&operator, is_wanted));
+            let round = timeout(
+                Duration::from_secs(10),
+                self.pay_once(&operator, is_wanted, &mut bookmark),
+            );
             if round.await == Ok(Some(false)) && !is_wanted {
                 return;
             }
@@ -65,17 +69,23 @@ impl Actor {
     }
 
     /// Says whether redemptions were open, and then sees that they are if that `is_wanted`.
-    async fn pay_once(&self, operator: &Party, is_wanted: bool) -> Option<bool> {
+    async fn pay_once(
+        &self,
+        operator: &Party,
+        is_wanted: bool,
+        bookmark: &mut Option<Bookmark>,
+    ) -> Option<bool> {
         let register = self.world.history.lock().paid_out.clone();
-        let reckoning = operator.reckon(&register).await.ok()?;
+        let reckoning = operator.reckon(&register, *bookmark).await.ok()?;
         {
             let history = &mut *self.world.history.lock();
             let is_whole = reckoning.shortfall == Credits::ZERO;
             require!(history.story, Conservation, is_whole, "rich users have a shortfall");
-            history.paid_out.extend_from_slice(reckoning.payable());
-            history.story.count_many("redemptions paid", reckoning.payable().len() as u64);
+            history.paid_out.extend_from_slice(&reckoning.fresh);
+            history.story.count_many("redemptions paid", reckoning.fresh.len() as u64);
             history.story.count_many("redemptions burned again", reckoning.reburned as u64);
         }
+        *bookmark = Some(Bookmark { epoch: reckoning.epoch, shortfall: reckoning.shortfall });
         if reckoning.is_open {
             self.send_copies(operator.client(), reckoning.epoch).await;
         }

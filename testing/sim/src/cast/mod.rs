@@ -1,6 +1,7 @@
 //! What runs on each node: the real roles, put together as their commands do it.
 
 mod accomplices;
+mod amender;
 mod auditor;
 mod cashier;
 mod challengers;

@@ -76,7 +76,7 @@ impl Actor {
                     );
                 }
                 let register = self.world.history.lock().paid_out.clone();
-                let reburned = operator.reckon(&register).await.ok()?.reburned;
+                let reburned = operator.reckon(&register, None).await.ok()?.reburned;
                 self.world
                     .history
                     .lock()

@@ -139,7 +139,7 @@ impl History {
                 return;
             }
             let Some(audit) = answer.audit.filter(|it| it.auditor == Some(key)) else { continue };
-            let burned = answer.collateral.percent(scenario.genesis.terms.burn_percent);
+            let burned = answer.collateral.percent(self.terms_of(scenario, answer).burn_percent);
             let fees: Credits = answer.games.items.iter().map(|game| game.fees).sum();
             let (earned, shared) = match audit.status {
                 AuditStatus::Passed => (audit.price, Credits::ZERO),

@@ -31,6 +31,8 @@ pub struct History {
     pub refunds_told: BTreeMap<usize, String>,
     /// The operator's register of the redemptions that it has paid. No restore touches it.
     pub paid_out: Vec<Redeemed>,
+    /// In order.
+    pub amendments: Vec<super::Amendment>,
     /// The epoch of the last history that the operator has reopened.
     pub reopened_epoch: u64,
     /// What a dishonest replica could have kept of the redemptions that were sent, each with its signer.
@@ -112,6 +114,7 @@ impl History {
             cut_offs: Default::default(),
             refunds_told: BTreeMap::new(),
             paid_out: vec![],
+            amendments: vec![],
             reopened_epoch: 0,
             signed_redemptions: vec![],
             last_lie: None,

@@ -15,6 +15,7 @@ mod record;
 mod settlement;
 mod survey;
 mod tap;
+mod terms;
 mod tokens;
 mod waits;
 mod watch;
@@ -29,6 +30,7 @@ pub use self::record::{RunRecord, Tally};
 pub use self::settlement::check_books;
 pub use self::survey::{Survey, check_meters};
 pub use self::tap::Tap;
+pub use self::terms::Amendment;
 
 /// Something that the system is held to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -6,7 +6,7 @@ use tollgate_protocol::{
 };
 use tollgate_rules::Quote;
 
-use super::{RunRecord, require};
+use super::{History, RunRecord, require};
 use crate::scenario::Scenario;
 use crate::world::{Node, World};
 
@@ -32,8 +32,10 @@ pub fn check_books(
             (it.server, it.status) == (account.key, Status::Final)
                 && it.refunded_by != Some(it.server)
         };
-        let burn_percent = world.scenario.genesis.terms.burn_percent;
-        let held_for = |it: &AnswerView| it.receipt.price + it.collateral.percent(burn_percent);
+        let held_for = |it: &AnswerView| {
+            it.receipt.price
+                + it.collateral.percent(history.terms_of(&world.scenario, it).burn_percent)
+        };
         let refundable = answers.iter().filter(is_refundable).map(held_for).sum();
         let held = if world.scenario.outlasts_retention() { Credits::ZERO } else { refundable };
         let is_held = account.held_for_refunds == held;
@@ -65,7 +67,7 @@ pub fn check_books(
         require!(
             history.story,
             Vigilance,
-            !is_unbeaten || loss <= unrepaid_fees(world, account.key, answers, accounts),
+            !is_unbeaten || loss <= unrepaid_fees(world, history, account.key, answers, accounts),
             "{node} has only won, and is {loss} poorer"
         );
     }
@@ -77,6 +79,7 @@ pub fn check_books(
         let is_due = paid.len() <= usize::from(told.is_none());
         require!(history.story, Conservation, is_due, "one purchase paid for {paid:?}: {told:?}");
     }
+    history.check_terms(&world.scenario, answers);
     history.check_seats(&world.scenario, answers, accounts);
     for answer in answers {
         let is_honest = history.hosts[&answer.server] == Node::SERVER;
@@ -111,6 +114,7 @@ pub fn check_books(
 /// of a reward. If they come to more, every winner gets the same fraction, rounded down.
 fn unrepaid_fees(
     world: &World,
+    history: &History,
     challenger: PartyKey,
     answers: &[AnswerView],
     accounts: &[AccountView],
@@ -125,8 +129,9 @@ fn unrepaid_fees(
         let own = won().find(|game| game.party == challenger)?.fees.0;
         let all: u64 = won().map(|game| game.fees.0).sum();
         let speed = accounts.iter().find(|account| account.key == answer.server)?.speed;
-        let quote = Quote::new(&genesis.settings, genesis.terms, manifest, answer.lengths, speed);
-        let reward = answer.collateral.0 - answer.collateral.percent(genesis.terms.burn_percent).0;
+        let terms = history.terms_of(&world.scenario, answer);
+        let quote = Quote::new(&genesis.settings, terms, manifest, answer.lengths, speed);
+        let reward = answer.collateral.0 - answer.collateral.percent(terms.burn_percent).0;
         let for_fees = reward - reward.saturating_sub(4 * quote.reserve.0) / 2;
         Some(own - (own * for_fees.min(all)).checked_div(all)?)
     };

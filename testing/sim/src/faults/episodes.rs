@@ -189,6 +189,7 @@ impl Nemesis {
             Kind::Vouches => (&FOR_VOUCHES[..], [3000, 6000, 12_000]),
             Kind::Faults
             | Kind::Transfers
+            | Kind::Amendments
             | Kind::Rematches
             | Kind::Audits
             | Kind::Steered

@@ -42,6 +42,15 @@ impl Scenario {
         self.identities(Node::MOB).last().map(Identity::key)
     }
 
+    /// A run of this `kind`, which is one with audits.
+    pub(super) fn with_audits(seed: u64, kind: Kind) -> Self {
+        let has_amendments = kind == Kind::Amendments;
+        let base = if has_amendments { Kind::Faults } else { Auditing::base(seed) };
+        let mut scenario = Self { has_amendments, ..Self::draw(seed, base) };
+        scenario.add_audits();
+        scenario
+    }
+
     pub(super) fn add_audits(&mut self) {
         let rng = SharedRng::new(self.seed, "audits");
         let terms = &mut self.genesis.terms;

@@ -101,6 +101,8 @@ pub enum Kind {
     Backlogs,
     /// Users redeem, and transfer credits to one another again and again, under faults or through a restore. Only when asked for.
     Transfers,
+    /// The operator changes the terms at random, in an audited market under faults. Only when asked for.
+    Amendments,
 }
 
 /// What the servers' standby is like.
@@ -133,7 +135,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 28] = [
+    const ALL: [Self; 29] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -162,6 +164,7 @@ impl Kind {
         Self::Calls,
         Self::Backlogs,
         Self::Transfers,
+        Self::Amendments,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -198,7 +201,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
              reads, retries, steered, shortened, batches, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, tokens, consents, rematches, calls, backlogs, transfers, orphans and finality",
+             vouches, salvages, tokens, consents, rematches, calls, backlogs, transfers, amendments, orphans and finality",
         )
     }
 }

@@ -98,6 +98,8 @@ pub struct Scenario {
     pub is_two_faced: bool,
     /// Each with the user who makes it.
     pub transfers: Vec<(Identity, Payment)>,
+    /// Whether the operator keeps changing the terms.
+    pub has_amendments: bool,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
 }
@@ -119,10 +121,8 @@ pub struct Errand {
 
 impl Scenario {
     pub fn draw(seed: u64, kind: Kind) -> Self {
-        if kind == Kind::Audits {
-            let mut scenario = Self::draw(seed, Auditing::base(seed));
-            scenario.add_audits();
-            return scenario;
+        if matches!(kind, Kind::Audits | Kind::Amendments) {
+            return Self::with_audits(seed, kind);
         }
         if kind == Kind::Steered {
             let mut scenario = Self::draw(seed, Auditing::base(seed));
@@ -193,12 +193,14 @@ impl Scenario {
             has_thief: false,
             is_two_faced: false,
             transfers: vec![],
+            has_amendments: false,
             identities,
         };
         scenario.errands = (0..rng.within(6..=20)).map(|_| scenario.errand(&rng)).collect();
         match kind {
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened | Kind::Forgeries => {}
             Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries | Kind::Transfers => {}
+            Kind::Amendments => {}
             Kind::Batches => scenario.send_batches(&rng),
             Kind::Clock => scenario.watch_the_clock(),
             Kind::Leaders => scenario.try_the_leader(),
