@@ -20,6 +20,8 @@ pub const MAGIC: &[u8; 18] = b"tollgate backup 2\n";
 const FIRST_MAGIC: &[u8; 18] = b"tollgate backup 1\n";
 /// How a backup of any release begins.
 pub const ANY_MAGIC: &[u8] = b"tollgate backup ";
+/// The header is the magic and the cluster's id.
+pub const HEADER_BYTES: usize = MAGIC.len() + size_of::<ClusterId>();
 
 /// An answer's number, with its payload's id and content.
 pub type AnswerPayload = (u64, Id, Packed);

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use tollgate_protocol::ClusterId;
 use tollgate_rules::Table;
 
-use super::file::{ANY_MAGIC, BackupReader, damaged, end};
+use super::file::{ANY_MAGIC, BackupReader, HEADER_BYTES, damaged, end};
 use crate::Position;
 use crate::consensus::peer::snapshot;
 use crate::state::{Lineage, Milestones};
@@ -33,7 +33,7 @@ pub fn keep_backup(draft: &Path, file: &Path) -> io::Result<()> {
 
 /// Fails if `file` is a backup with the tokens of any of the answers that the judge has `lost`.
 pub fn protect_only_copy(file: &Path, lost: &BTreeSet<u64>) -> io::Result<()> {
-    if lost.is_empty() || earlier_backup(file)?.is_none() {
+    if lost.is_empty() || cluster_of(file)?.is_none() {
         return Ok(());
     }
     match has_any_payload(file, lost) {
@@ -85,10 +85,7 @@ impl Successor {
                 }
             }
         }
-        let why = match earlier_backup(file)? {
-            Some(found) if found.cluster != new.cluster => {
-                "it holds a backup of another cluster".to_owned()
-            }
+        let why = match earlier_backup(file, new.cluster)? {
             Some(found) if found.position > new.position => format!(
                 "it holds a backup of {}, and this one is only of {}",
                 found.position, new.position
@@ -132,37 +129,53 @@ pub(super) struct BackupHeader {
     lineage: Lineage,
 }
 
-/// The backup at `file`, if there is one that this release can read. Fails if anything else than a
-/// backup or an empty file is there: it may be a key.
-fn earlier_backup(file: &Path) -> io::Result<Option<BackupHeader>> {
+/// The backup of `cluster` at `file`. None if the file holds nothing, or a backup of `cluster` that is too
+/// damaged to be restored. Fails if it holds anything else.
+fn earlier_backup(file: &Path, cluster: ClusterId) -> io::Result<Option<BackupHeader>> {
+    let Some(found) = cluster_of(file)? else { return Ok(None) };
+    if found != cluster {
+        return Err(io::Error::other("it holds a backup of another cluster; use another name"));
+    }
+    match read_header(file) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        header => header.map(Some),
+    }
+}
+
+/// Whose backup is at `file`. None if there is no file, or it ends before it has any rows. Fails if it is no
+/// backup, since it may be a key, or if it is in a format that a later release may be able to restore.
+fn cluster_of(file: &Path) -> io::Result<Option<ClusterId>> {
     let metadata = match fs::metadata(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         metadata => metadata?,
     };
-    let mut first = vec![];
+    let mut header = vec![];
     if metadata.is_file() {
-        File::open(file)?.take(ANY_MAGIC.len() as u64).read_to_end(&mut first)?;
+        File::open(file)?.take(HEADER_BYTES as u64).read_to_end(&mut header)?;
     }
-    if !metadata.is_file() || !first.is_empty() && first != ANY_MAGIC {
+    if !metadata.is_file() || !header.is_empty() && !header.starts_with(ANY_MAGIC) {
         return Err(io::Error::other("what is there is not a backup; use another name"));
     }
-    match read_header(file) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
-        start => start.map(Some),
+    if header.len() < HEADER_BYTES {
+        return Ok(None);
     }
+    let unknown = |_| io::Error::other("it holds a backup of a later release; use another name");
+    Ok(Some(BackupReader::new(&header[..]).map_err(unknown)?.cluster))
 }
 
 pub(super) fn read_header(file: &Path) -> io::Result<BackupHeader> {
     let mut file = BackupReader::new(File::open(file)?)?;
-    let mut part = file.read_part()?;
-    let at = part.position.or(part.end.and_then(|end| end.position)).ok_or_else(damaged)?;
-    let position = Position { term: at.term, index: at.index };
+    let mut position = None;
     let mut milestones = None;
     let mut lineage = None;
     loop {
+        let part = file.read_part()?;
+        // The first releases put the position only in the last part.
+        let stated = part.position.map(|at| Position { term: at.term, index: at.index });
+        position = position.or(stated).or(end(&part));
         // Tables come in order.
-        let is_last =
-            part.end.is_some() || part.rows.iter().any(|it| it.table > Table::Singles as u32);
+        let is_past_singles = part.rows.iter().any(|it| it.table > Table::Singles as u32);
+        let is_last = part.end.is_some() || is_past_singles && position.is_some();
         for row in part.rows.into_iter().filter_map(snapshot::row) {
             milestones = milestones.or_else(|| Milestones::in_row(&row));
             lineage = lineage.or_else(|| Lineage::in_row(&row));
@@ -170,11 +183,10 @@ pub(super) fn read_header(file: &Path) -> io::Result<BackupHeader> {
         if is_last {
             return Ok(BackupHeader {
                 cluster: file.cluster,
-                position,
+                position: position.ok_or_else(damaged)?,
                 milestones: milestones.unwrap_or_default(),
                 lineage: lineage.unwrap_or_default(),
             });
         }
-        part = file.read_part()?;
     }
 }

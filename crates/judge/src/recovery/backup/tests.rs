@@ -173,6 +173,8 @@ fn a_backup_replaces_no_file_but_a_backup_or_an_empty_one() {
         ("", true),
         ("tollgate backup 1\ncut short", true),
         ("tollgate backup 0\n", true),
+        ("tollgate backup 2\nthe id of another cluster, and then rows that are cut short", false),
+        ("tollgate backup 3\nwhatever a later release may write after its magic", false),
     ] {
         fs::write(&file, there).unwrap();
         save(&draft, FORMAT, &genesis());
