@@ -3,17 +3,28 @@
 //! Earlier releases saved a receipt under one or two signatures, which stolen keys can make. So such a
 //! receipt counts only if it is on this list. An upgrade writes the list beside the cluster file, and it is
 //! trusted as that file is. After a header it has one digest for each answer, in order of their numbers.
+//!
+//! A restore gives numbers out again, so a market may have a list for each of several histories. The judge has
+//! given every receipt that is on any of them.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
 
 use tollgate_protocol::{ClusterId, Receipt, encode};
 
-/// The name of the list's file.
+/// The name of the first list's file.
 pub const FILE: &str = "earlier-receipts";
 
 const MAGIC: &[u8] = b"tollgate receipts 1\n";
 /// A forger has to match the digest at one given place, which takes a second preimage.
 const DIGEST_BYTES: usize = 16;
+
+/// The files that the lists in `folder` have, or will have, in order.
+pub fn paths(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    let first = folder.join(FILE);
+    std::iter::once(first.clone())
+        .chain((2u64..).map(move |it| first.with_extension(it.to_string())))
+}
 
 /// Writes the list of all the `receipts` of `cluster`, which come in order from the first.
 pub fn write(

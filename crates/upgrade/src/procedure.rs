@@ -237,7 +237,7 @@ impl Upgrade {
         let chain = conversion.head().log.to_string();
         due.iter().try_for_each(|data| about(data, data.seal(&chain[..16])))?;
         self.upgrade_cluster_file()?;
-        receipts::list(&conversion, self.cluster.genesis.cluster, &self.home)?;
+        let receipts = receipts::list(&conversion, self.cluster.genesis.cluster, &self.home)?;
         due.iter().try_for_each(|data| about(data, self.convert(data, Some(&conversion))))?;
         let converted = Converted {
             file: backup,
@@ -245,7 +245,7 @@ impl Upgrade {
             old_rules: conversion.old_rules,
             chain,
             grace_ms: conversion.grace_ms(),
-            receipts: self.home.join(earlier_receipts::FILE),
+            receipts,
         };
         let old_files = due.iter().map(|data| data.old_files()).collect();
         Ok(Some(Report { backup: Some(converted), old_files }))

@@ -3,7 +3,6 @@
 use std::io;
 use std::path::Path;
 
-use tollgate_evidence::earlier_receipts;
 use tollgate_protocol::Genesis;
 use tollgate_wire::Position;
 
@@ -24,9 +23,7 @@ pub fn restore(genesis: &Genesis, file: &Path, data: &Path, home: &Path) -> io::
         ));
     }
     let conversion = Conversion::open(file, genesis)?;
-    // The list that an upgrade has left is of the old judge's last state.
-    let is_listed = home.join(earlier_receipts::FILE).exists()
-        || receipts::list(&conversion, genesis.cluster, home).is_ok();
+    let is_listed = receipts::list(&conversion, genesis.cluster, home).is_ok();
     let position = tollgate_judge::restore_converted(conversion.for_replica()?, data)?;
     if !is_listed {
         receipts::list(&conversion, genesis.cluster, data)?;

@@ -7,7 +7,7 @@ use std::io::{BufReader, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use tollgate_evidence::{
@@ -199,17 +199,24 @@ fn confirm(
     cluster: &Cluster,
     place: &Place,
 ) -> anyhow::Result<()> {
-    let path = place.dir.join(earlier_receipts::FILE);
-    if path.try_exists()? {
+    let mut refusal = None;
+    for path in earlier_receipts::paths(&place.dir) {
+        if !path.try_exists()? {
+            break;
+        }
         let is_listed = File::open(&path)
-            .and_then(|list| earlier_receipts::contains(list, cluster.genesis.cluster, receipt))
-            .with_context(|| format!("cannot use {}", path.display()))?;
-        ensure!(
-            is_listed,
-            "fewer than three replicas have signed it, and by {} the market had no such purchase at its upgrade",
-            path.display()
-        );
-        return Ok(());
+            .and_then(|list| earlier_receipts::contains(list, cluster.genesis.cluster, receipt));
+        refusal = Some(match is_listed {
+            Ok(true) => return Ok(()),
+            Ok(false) => anyhow!(
+                "fewer than three replicas have signed it, and by {} the market had no such purchase at its upgrade",
+                path.display()
+            ),
+            Err(error) => anyhow!(error).context(format!("cannot use {}", path.display())),
+        });
+    }
+    if let Some(refusal) = refusal {
+        return Err(refusal);
     }
     let certified = place.visit(async |client| {
         let (view, manifest) = look_up(client, AnswerRef::Id(receipt.id)).await?;
@@ -223,7 +230,7 @@ fn confirm(
         format!(
             "fewer than three replicas have signed it, so it needs the upgraded judge, or the \
              operator's file {}",
-            path.display()
+            place.dir.join(earlier_receipts::FILE).display()
         )
     })
 }

@@ -419,3 +419,55 @@ fn the_old_judge_does_not_inherit_the_variable_that_would_open_it_to_parties() {
     assert!(!upgrade.output().unwrap().status.success());
     assert_eq!(fs::read_to_string(seen).unwrap().lines().next(), Some("bind="));
 }
+
+/// Those releases put a backup's position only in its last part.
+#[test]
+fn a_backup_of_the_first_format_is_replaced_only_by_a_later_one_of_its_own_cluster() {
+    let fixture = Fixture::unpack("b373414");
+    let [other, own, file] = ["other", "market", "earlier.backup"].map(|name| fixture.path(name));
+    let before = fs::read(&file).unwrap();
+    let back_up = format!("operator backup {}", file.display());
+    let local = Local::up(&other, "--servers 0 --watchers 0");
+    eventually("it is refused", || {
+        let said = String::from_utf8(local.run(&back_up).stderr).unwrap();
+        assert!(fs::read(&file).unwrap() == before, "the backup has been replaced");
+        said.contains("another cluster").then_some(())
+    });
+    drop(local);
+
+    assert!(upgrade(&fixture).status().unwrap().success());
+    let local = Local::up(&own, "");
+    eventually("it is replaced", || local.run(&back_up).status.success().then_some(()));
+}
+
+#[test]
+fn the_list_of_earlier_receipts_is_that_of_the_latest_backup_in_whichever_order_two_are_restored() {
+    let list_after = |backups: &[&str]| {
+        let fixture = Fixture::unpack("4071d756");
+        let home = fixture.path("market");
+        let genesis = Cluster::read(&Founding::cluster_path(&home)).unwrap().genesis;
+        for backup in backups {
+            let [file, data] = ["backup", "data"].map(|it| fixture.path(&format!("{backup}.{it}")));
+            tollgate_upgrade::restore(&genesis, &file, &data, &home).unwrap();
+        }
+        fs::read(home.join("earlier-receipts")).unwrap()
+    };
+    let last = list_after(&["last"]);
+    assert!(list_after(&["earlier"]).len() < last.len());
+    assert_eq!(list_after(&["earlier", "last"]), last);
+    assert_eq!(list_after(&["last", "earlier"]), last);
+}
+
+#[test]
+fn the_list_of_another_history_is_kept_and_hides_no_receipt_of_this_one() {
+    let [first, second] = ["4071d756"; 2].map(Fixture::unpack);
+    assert!(upgrade(&first).status().unwrap().success());
+    let mut other = fs::read(first.path("market/earlier-receipts")).unwrap();
+    let header = "tollgate receipts 1\n".len() + 32;
+    other[header..].iter_mut().for_each(|byte| *byte ^= 1);
+    let list = second.path("market/earlier-receipts");
+    fs::write(&list, &other).unwrap();
+    assert!(upgrade(&second).status().unwrap().success());
+    assert_eq!(fs::read(list).unwrap(), other);
+    assert_only_its_own_receipt_verifies(&second, NOT_LISTED);
+}
