@@ -34,7 +34,7 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
     let started = Instant::now();
     // Under load the five are never level, so each must pass where the foremost was a moment ago.
     let mut mark = None;
-    let mut removed = Err(anyhow!("the judge has no leader"));
+    let mut outcome = Err(anyhow!("the judge has no leader"));
     loop {
         let survey = status::survey(&office.cluster);
         // The market can trade long before all five have refilled.
@@ -45,9 +45,14 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
                 eprintln!("{rights}");
                 bail!("a new history has begun, and the market is closed");
             }
-            removed = rights.map(drop);
-        } else if survey.leader.is_some() && removed.is_err() {
-            removed = removals::repeat_undone(office).await;
+            outcome = rights.map(drop);
+        } else if survey.is_closed() {
+            outcome = Err(anyhow!(
+                "a new history has begun, and the market is closed; run `tollgate operator reopen` \
+                 beside the operator's key"
+            ));
+        } else if survey.leader.is_some() && outcome.is_err() {
+            outcome = removals::repeat_undone(office).await;
         }
         let whole = survey.serving().filter(|(_, status)| !status.refilling);
         let applied: Vec<_> = whole.map(|(_, status)| status.applied).collect();
@@ -64,7 +69,7 @@ pub async fn execute(args: &Args, office: &Office, output: Output) -> anyhow::Re
                     status.history_id(),
                 );
             }
-            removed?;
+            outcome?;
             return admit::make_public_if_asked(office).await;
         }
         if survey.leader.is_none() && survey.running().count() == REPLICAS {

@@ -316,6 +316,21 @@ async fn a_restored_market_stays_closed_until_the_operator_has_seen_who_would_re
     assert_has_no_rights(&judges, key).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wait_fails_on_a_closed_market_without_the_operators_key_too() {
+    let mut judges = Judges::start().await;
+    let (_, file) = remove_elsewhere(&judges).await;
+    restore(&mut judges, &file).unwrap_err();
+    let host = tempfile::tempdir().unwrap();
+    let [ours, theirs] = [judges.layout.dir(), host.path()].map(|it| it.join("cluster.toml"));
+    fs::copy(ours, theirs).unwrap();
+    let wait = || crate::judges::operate(host.path(), &["wait"]);
+    let said = wait().unwrap_err();
+    assert!(said.contains("the market is closed"), "{said}");
+    judges.operate(&["reopen", "--confirm"]).unwrap();
+    wait().unwrap();
+}
+
 /// Gives the outcome of the `wait` that ends it.
 fn restore(judges: &mut Judges, file: &str) -> Result<serde_json::Value, String> {
     judges.kill(&ALL);
