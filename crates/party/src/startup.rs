@@ -27,15 +27,35 @@ pub fn manifest(model: &ModelName, name: &str) -> anyhow::Result<Manifest> {
     Ok(Manifest { tokenizer: Some(catalog.tokenizer(model)?.digest()), ..manifest })
 }
 
-/// The model that `name` means for `key`, and the judge's manifest of it.
+/// The model that `name` means for `key`, and the judge's manifest of it. It waits for a registration that a restore
+/// may have undone.
 pub async fn load(
     client: &Client,
     name: ModelName,
     key: PartyKey,
 ) -> anyhow::Result<(Arc<Model>, Manifest)> {
-    let model = weights(client, name, key).await?;
-    let manifest = registered(client, &model).await?;
-    Ok((model, manifest))
+    let mut tried = None;
+    loop {
+        let mismatch = match weights(client, name.clone(), key).await {
+            Ok(model) => match registered(client, &model).await {
+                Ok(manifest) => return Ok((model, manifest)),
+                Err(unknown) => unknown,
+            },
+            // Only the operator's record says which files a mere title means.
+            Err(error) if name.is_only_a_title() => error,
+            Err(error) => return Err(error),
+        };
+        excuse_after_restore(client, mismatch).await?;
+        // An import can take minutes, so it is made again only once the name may mean something else.
+        loop {
+            let now = Some((client.models().await.len(), client.charter().await.editions));
+            if now != tried {
+                tried = now;
+                break;
+            }
+            sleep(RETRY).await;
+        }
+    }
 }
 
 /// The files that the operator has recorded for `name`, if that is no more than a title. Otherwise it is `name`.
@@ -113,6 +133,17 @@ pub async fn registered(client: &Client, model: &Model) -> anyhow::Result<Manife
     manifest.with_context(|| {
         format!("model {root} is unknown to the judge; ask the operator to register it")
     })
+}
+
+/// Takes a `mismatch` between a role's flags and what the operator has registered. In a market that has never gone
+/// back the flags are wrong, so this fails. In any other the operator may have yet to repeat a decision, and no
+/// supervisor need be there to start the role again, so this only logs it.
+pub async fn excuse_after_restore(client: &Client, mismatch: anyhow::Error) -> anyhow::Result<()> {
+    if client.charter().await.epoch == 0 {
+        return Err(mismatch);
+    }
+    tracing::warn!("waiting, since a restore may have undone a registration: {mismatch:#}");
+    Ok(())
 }
 
 /// Waits until this machine is fit to play, and says how many times the floor speed it has.

@@ -44,10 +44,13 @@ impl Histograms {
             prompt_tokens: tokens(),
             completion_tokens: tokens(),
         };
-        for model in models {
-            all.each().iter().for_each(|it| drop(it.get_or_create(&[("model", model.to_owned())])));
-        }
+        models.for_each(|model| all.add_model(model));
         all
+    }
+
+    /// Has the series of `model` exist before its first request.
+    pub fn add_model(&self, model: &str) {
+        self.each().iter().for_each(|it| drop(it.get_or_create(&[("model", model.to_owned())])));
     }
 
     fn each(&self) -> [&ByModel; 4] {

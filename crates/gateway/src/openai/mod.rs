@@ -164,6 +164,12 @@ impl Gateway {
         gateway
     }
 
+    /// From now on, offers one more model. `seed` must be secret.
+    pub async fn offer(&self, model: ModelConfig, seed: [u8; 32]) {
+        self.histograms.add_model(&model.manifest.name);
+        self.models.append(Models::open(&self.client, &self.buyer, vec![model], seed).await);
+    }
+
     /// Takes up what earlier releases have left in these `folders`. It must be called before anything is bought.
     pub async fn take_over(&self, folders: &Folders) {
         let orders = format!("orders.{:.16}", self.client.cluster().to_string());
@@ -263,9 +269,9 @@ impl Gateway {
         self.models.iter().map(|model| model.directory.answering()).sum()
     }
 
-    /// How many of its models have no such server.
-    pub fn unserved_models(&self) -> usize {
-        self.models.iter().filter(|model| model.directory.answering() == 0).count()
+    /// How many of its models have such a server.
+    pub fn served_models(&self) -> usize {
+        self.models.iter().filter(|model| model.directory.answering() > 0).count()
     }
 
     /// How many seats its models' audits have.

@@ -1,6 +1,6 @@
 //! The models that a gateway offers, and how `/v1/models` describes them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::http::StatusCode;
 use futures::future::join_all;
@@ -40,7 +40,11 @@ pub struct Model {
 }
 
 /// A gateway's models, in the order in which they were given.
-pub struct Models(Vec<Arc<Model>>);
+pub struct Models {
+    opened: Vec<Arc<Model>>,
+    /// Models are only ever added, so requests read them with no lock.
+    later: OnceLock<Box<Self>>,
+}
 
 impl Models {
     /// `buyer` may be any model's. `seed` must be secret.
@@ -59,16 +63,23 @@ impl Models {
             let stop_rules = StopRules::new(tokenizer.clone());
             Arc::new(Model { buyer, tokenizer, stop_rules, revision, directory })
         };
-        Self(join_all(configs.into_iter().map(open)).await)
+        Self { opened: join_all(configs.into_iter().map(open)).await, later: OnceLock::new() }
+    }
+
+    pub fn append(&self, more: Self) {
+        if let Err(more) = self.later.set(Box::new(more)) {
+            self.later.wait().append(*more);
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Model>> {
-        self.0.iter()
+        let all = std::iter::successors(Some(self), |it| it.later.get().map(Box::as_ref));
+        all.flat_map(|it| &it.opened)
     }
 
     /// The model of a request that need not name one.
     pub fn first(&self) -> &Arc<Model> {
-        &self.0[0]
+        &self.opened[0]
     }
 
     pub fn named(&self, name: &str) -> Result<&Arc<Model>, ApiError> {

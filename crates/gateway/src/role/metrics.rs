@@ -18,13 +18,23 @@ use crate::openai::{Gateway, Observer};
 const NO_SERVER: &str =
     "no server offers the model and answers; one at a private address needs --allow-network";
 
-pub fn publish(probes: &Probes, gateway: &Arc<Gateway>, api_keys: ApiKeys, client: Client) {
+/// The flags name so many `models`, of which `gateway` may not offer all yet.
+pub fn publish(
+    probes: &Probes,
+    gateway: &Arc<Gateway>,
+    models: usize,
+    api_keys: ApiKeys,
+    client: Client,
+) {
     let gauge = |name, help, read: fn(&Gateway) -> f64| {
         let gateway = gateway.clone();
         probes.gauge(name, help, move || read(&gateway));
     };
     gauge("servers", "Servers that offer one of the models and answer", |it| it.servers() as f64);
-    gauge("unserved_models", "Models of which no server answers", |it| it.unserved_models() as f64);
+    let offering = gateway.clone();
+    probes.gauge("unserved_models", "Models of which no server answers", move || {
+        (models - offering.served_models()) as f64
+    });
     gauge("auditors", "Seats for the models' audits", |it| it.auditors().into());
     gauge("requests", "Requests under way", |it| it.requests() as f64);
     probes.gauge(

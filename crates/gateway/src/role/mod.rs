@@ -2,6 +2,7 @@
 
 mod data;
 mod metrics;
+mod models;
 mod tls;
 
 use std::io;
@@ -12,23 +13,24 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::http::Uri;
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_client::Client;
 use tollgate_listener::{CONNECTION_BYTES, MemoryBudget, http};
-use tollgate_model_import::{Catalog, ModelName, Tokenizer};
+use tollgate_model_import::{Catalog, ModelName};
 use tollgate_party::link;
-use tollgate_party::startup::name_in_market;
-use tollgate_protocol::{Credits, Economics, Manifest, Speed, Tariff};
+use tollgate_party::startup::excuse_after_restore;
 use tollgate_service::PUBLIC_ROOM_BYTES;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
 
 use self::data::{default_folders, last_default_folders, named_folders};
+use self::models::WantedModel;
 use self::tls::{Certificate, Files};
 use crate::api_keys::ApiKeys;
 use crate::books::{Books, DatabaseUrl, Webhook};
-use crate::openai::{Config, Gateway, ModelConfig, port_capacity};
+use crate::openai::{Config, Gateway, port_capacity};
 
 /// A gateway's settings.
 #[derive(clap::Args)]
@@ -152,18 +154,33 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
         let mut tokenizers = Vec::new();
-        for (model, wanted) in args.model.iter().zip(&wanted) {
-            let model = name_in_market(&client, model, &wanted.title).await;
-            let read = move || Catalog::from_env().tokenizer(&model);
-            tokenizers.push(tokio::task::spawn_blocking(read).await??);
+        for wanted in &wanted {
+            tokenizers.push(match wanted.tokenizer(&client).await {
+                // Only the operator's record says which files a mere title means, and that may have been undone.
+                Err(error) if !wanted.name.is_only_a_title() => return Err(error),
+                tokenizer => tokenizer,
+            });
         }
         let api = tollgate_service::listen_within(args.listen, api_budget())?;
         let registered = client.editions().await;
         let terms = client.overview().await.terms;
-        let titles = Vec::from_iter(wanted.iter().map(|it| &*it.title)).join(", ");
-        let models = wanted.iter().zip(tokenizers);
-        let models = models.map(|(wanted, tokenizer)| wanted.find(&registered, terms, tokenizer));
-        let models = models.collect::<anyhow::Result<_>>()?;
+        let mut models = Vec::new();
+        let mut awaited = FuturesUnordered::new();
+        for (wanted, tokenizer) in wanted.into_iter().zip(tokenizers) {
+            match wanted.find(&registered, terms, tokenizer) {
+                Ok(model) => models.push(model),
+                Err(mismatch) => {
+                    excuse_after_restore(&client, mismatch).await?;
+                    let client = client.clone();
+                    awaited.push(async move { wanted.once_registered(&client).await });
+                }
+            }
+        }
+        if models.is_empty() {
+            probes.ready_when(|| Err("ask the operator to register its models again".to_owned()));
+            models.extend(awaited.next().await);
+        }
+        let titles = Vec::from_iter(models.iter().map(|it| &*it.manifest.name)).join(", ");
         let books = match database {
             Some(url) => {
                 tracing::info!("opening the books in {url}");
@@ -189,8 +206,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         gateway.read_balances_ahead();
         gateway.take_over(&folders).await;
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));
-        metrics::publish(probes, &gateway, api_keys, client);
+        metrics::publish(probes, &gateway, args.model.len(), api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
+        let offering = gateway.clone();
+        tokio::spawn(async move {
+            while let Some(model) = awaited.next().await {
+                tracing::info!(model = model.manifest.name, "offering one more model");
+                offering.offer(model, tollgate_wire::random()).await;
+            }
+        });
         let router = gateway.clone().router();
         let settled = gateway.clone().until_settled();
         let stop = stop.map(move |()| gateway.wind_down());
@@ -231,71 +255,6 @@ fn reload_at_sighup(api_keys: ApiKeys, certificate: Option<Arc<Certificate>>) ->
         }
     });
     Ok(())
-}
-
-/// What the flags say of one model.
-struct WantedModel {
-    title: String,
-    max_price: Option<u64>,
-}
-
-impl WantedModel {
-    fn all(Args { model, name, max_price, .. }: &Args) -> anyhow::Result<Vec<Self>> {
-        ensure!(
-            [0, model.len()].contains(&name.len()),
-            "give one --name for each --model, or none"
-        );
-        ensure!(
-            [0, 1, model.len()].contains(&max_price.len()),
-            "give one --max-price for all the models, or one for each --model"
-        );
-        let mut all: Vec<Self> = Vec::new();
-        for (index, model) in model.iter().enumerate() {
-            let title = name.get(index).cloned().unwrap_or_else(|| model.title());
-            let is_new = all.iter().all(|other| other.title != title);
-            ensure!(is_new, "two models are called {title}; give each --model its --name");
-            all.push(Self {
-                title,
-                max_price: max_price.get(index).or(max_price.first()).copied(),
-            });
-        }
-        Ok(all)
-    }
-
-    /// A gateway has no weights and so no root. The name says which model to buy, and that model's
-    /// manifest says which tokenizer is its own.
-    fn find(
-        &self,
-        registered: &[Manifest],
-        terms: Economics,
-        tokenizer: Tokenizer,
-    ) -> anyhow::Result<ModelConfig> {
-        let title = &self.title;
-        let manifest = registered.iter().find(|manifest| manifest.name == *title).cloned();
-        let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
-        ensure!(
-            manifest.tokenizer == Some(tokenizer.digest()),
-            "the judge's {title} has another tokenizer or chat template; \
-             use the file that the operator registered"
-        );
-        Ok(ModelConfig { ceiling: ceiling(self.max_price, terms, &manifest)?, manifest, tokenizer })
-    }
-}
-
-/// The most that the gateway pays, if `--max-price` says.
-fn ceiling(
-    max_price: Option<u64>,
-    terms: Economics,
-    manifest: &Manifest,
-) -> anyhow::Result<Option<Tariff>> {
-    let least = tollgate_rules::least_tariff(terms, manifest, Speed::new(u64::MAX));
-    let needed = least.prompt_token.max(least.output_token);
-    ensure!(
-        max_price.is_none_or(|price| Credits(price) >= needed),
-        "no server of {} can meet --max-price: the judge lists none that asks under {needed} for a token",
-        manifest.name
-    );
-    Ok(max_price.map(Credits).map(|most| Tariff { prompt_token: most, output_token: most }))
 }
 
 /// Where the gateways that share a cache tell one another of their calls.

@@ -3,8 +3,9 @@
 use serde_json::{Value, json};
 use tollgate_devnet::{Node, Ports};
 
-use crate::local::{Local, eventually};
+use crate::local::{Local, eventually, get};
 use crate::monitoring::level;
+use crate::restores::{back_up, restore};
 
 /// Starts a server of `micro` beside the market's server of `tiny`, with a key of its own.
 fn serve_micro(local: &mut Local) {
@@ -77,4 +78,37 @@ fn one_gateway_sells_two_models_each_at_its_listed_price() {
     assert_eq!(ask(&json!("micro"), 10_000)["usage"]["prompt_tokens"], 10_000);
     let unknown = ask(&json!("gpt-4"), 5);
     assert_eq!(unknown["error"]["message"], "this gateway offers only `tiny`, `micro`");
+}
+
+#[test]
+fn parties_outlast_a_restore_that_undoes_a_registration_and_take_the_model_up_once_it_is_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--watchers 0");
+    let backup = back_up(&local);
+    serve_micro(&mut local);
+    local.kill("gateway");
+    local.restart("gateway", &["--model", "micro"]);
+
+    restore(&mut local, &backup);
+    for party in ["gateway", "second"] {
+        eventually("it misses the model", || {
+            let log = std::fs::read_to_string(local.restarted.log(party)).ok()?;
+            log.contains("ask the operator to register").then_some(())
+        });
+    }
+    let wait_until_sold = |local: &mut Local, model: &str| {
+        eventually("it is sold", || {
+            assert_eq!(local.restarted.reap(), []);
+            get(&format!("{}/readyz", local.node("gateway").http)).filter(|it| it.0 == 200)?;
+            let body = json!({"model": model, "prompt": "a", "max_tokens": 1});
+            (local.api("completions", Some(body))["model"] == model).then_some(())
+        })
+    };
+    wait_until_sold(&mut local, "tiny");
+    assert_eq!(level(&local, "gateway", "unserved_models"), 1.0);
+
+    local.json("operator register --model micro");
+    let seller = tollgate_wire::read_key(&local.dir.join("second.key")).unwrap().key();
+    local.json(&format!("operator issue {seller} --total 1000000000"));
+    wait_until_sold(&mut local, "micro");
 }

@@ -27,7 +27,7 @@ use tollgate_party::account::{Account, Part};
 use tollgate_party::device::Hardware;
 use tollgate_party::obligations::Obligations;
 use tollgate_party::soundness::Soundness;
-use tollgate_party::startup::{RETRY, admitted, fitness, registered, stake, weights};
+use tollgate_party::startup::{RETRY, admitted, fitness, load, registered, stake, weights};
 use tollgate_party::{NoHooks, link};
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{
@@ -214,15 +214,23 @@ async fn start(
     let part = Part::Watcher { needs_access: lot.is_some() };
     let account = Account::publish(probes, &client, party.key(), part);
     let has_file = !matches!(args.model, ModelName::Tiny);
-    let model = weights(&client, args.model, key).await?;
-    // Games wait for these, and each round trip comes out of the allowance.
-    let (manifest, overview, view, access) = tokio::join!(
-        registered(&client, &model),
-        client.overview(),
-        client.account(key),
-        client.access(key)
-    );
-    let manifest = manifest?;
+    let mut found = weights(&client, args.model.clone(), key).await.ok();
+    let (model, manifest, overview, view, access) = loop {
+        if let Some(model) = found {
+            // Games wait for these, and each round trip comes out of the allowance.
+            let (manifest, overview, view, access) = tokio::join!(
+                registered(&client, &model),
+                client.overview(),
+                client.account(key),
+                client.access(key)
+            );
+            if let Ok(manifest) = manifest {
+                break (model, manifest, overview, view, access);
+            }
+        }
+        // This says what is wrong, or waits until it is put right. The other reads are stale by then.
+        found = Some(load(&client, args.model.clone(), key).await?.0);
+    };
     let bookmark = open_bookmark(&party, &manifest, has_file, args.data.as_deref(), args.share);
     let obligations = Obligations { client: client.clone(), key, side: Side::Challenger };
     let is_bonded = view.as_ref().is_some_and(|it| it.is_bonded);
