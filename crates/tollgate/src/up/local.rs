@@ -40,7 +40,7 @@ pub struct Local {
 }
 
 impl Local {
-    /// Returns once every node is ready.
+    /// Returns once every node is ready that the market lets work.
     pub async fn start(dir: &Path, mut ports: Ports, wishes: &Wishes) -> anyhow::Result<Self> {
         let (api, plan) = (ports.take()?, wishes.plan(dir)?);
         let (layout, manifest) = lay_out(dir, &mut ports, wishes, &plan)?;
@@ -48,15 +48,6 @@ impl Local {
         let mut supervisor = Supervisor::new(layout.dir().join("logs"))?;
         layout.judges().into_iter().try_for_each(|node| supervisor.start(node))?;
         layout.wait_for_judge(&mut supervisor, TIMEOUT)?;
-        // A gateway is not ready until somebody sells, so then it need only listen.
-        let has_sellers = plan.servers > 0 || plan.cheaters > 0;
-        let will_do = |node: &Node| {
-            node.role == Role::Gateway && !has_sellers && std::net::TcpStream::connect(api).is_ok()
-        };
-        let mut start = |nodes: Vec<Node>| {
-            nodes.into_iter().try_for_each(|node| supervisor.start(node))?;
-            supervisor.wait_ready_or(TIMEOUT, will_do)
-        };
         let client = Client::connect_as(layout.cluster(), &layout.identity(USER)?);
         if wishes.public {
             let operator = client.party(layout.operator()?);
@@ -65,7 +56,7 @@ impl Local {
         let mirror = layout.mirror(ports.take()?).flag("relay", ports.take()?);
         let mirror = admit_mirror(&client, &layout, mirror).await?;
         let parties = parties(&layout, &plan, &mut ports)?;
-        endow(&client, &layout, manifest, &parties, &plan).await?;
+        endow(&client, &layout, manifest.clone(), &parties, &plan).await?;
         if let Some(share) = wishes.audit_share {
             let audit_share_ppm = (share * f64::from(MILLION)).round() as u32;
             let operator = client.party(layout.operator()?);
@@ -74,6 +65,16 @@ impl Local {
         }
         let (gateway_url, pages) = (format!("http://{api}/v1"), ports.take()?);
         let explorer = explorer(&layout, &plan, ports.take()?)?;
+        let (parties, hindered) = set_hindered_apart(&client, &layout, &manifest, parties).await?;
+        // A gateway is not ready until somebody sells, so then it need only listen.
+        let has_sellers = parties.iter().any(|node| node.role != Role::Watcher);
+        let will_do = |node: &Node| {
+            node.role == Role::Gateway && !has_sellers && std::net::TcpStream::connect(api).is_ok()
+        };
+        let mut start = |nodes: Vec<Node>| {
+            nodes.into_iter().try_for_each(|node| supervisor.start(node))?;
+            supervisor.wait_ready_or(TIMEOUT, will_do)
+        };
         start([mirror].into_iter().chain(parties).collect())?;
         let (api_key, api_keys) = api_key(&layout)?;
         let gateway = layout.party(Role::Gateway, "gateway", ports.take()?);
@@ -86,6 +87,8 @@ impl Local {
                 .flag("listen", api),
             explorer.flag("gateway", &gateway_url).flag("listen", pages),
         ])?;
+        // They may have games to play. But the market is there for the operator whether they wait or end.
+        hindered.into_iter().try_for_each(|node| supervisor.start(node))?;
 
         let roster = Roster {
             gateway: gateway_url,
@@ -260,6 +263,37 @@ async fn endow(
         }
     }
     Ok(())
+}
+
+/// The `parties` that the market lets work, and those that it does not. It says what hinders each of those.
+async fn set_hindered_apart(
+    client: &Client,
+    layout: &Layout,
+    manifest: &Manifest,
+    parties: Vec<Node>,
+) -> anyhow::Result<(Vec<Node>, Vec<Node>)> {
+    let is_retired = client.charter().await.closes_at(manifest.root()).is_some();
+    let min_stake = client.overview().await.terms.min_stake;
+    let (mut free, mut hindered) = (vec![], vec![]);
+    for node in parties {
+        let key = layout.identity(&node.name)?.key();
+        let account = client.account(key).await.context("a party has no account")?;
+        // A party stakes at its first start. What it has lost or taken out since is not put back.
+        let can_stake =
+            account.funds.total_staked == Credits::ZERO && account.funds.balance >= min_stake;
+        let why = match node.role {
+            _ if !account.is_bonded && !can_stake => "it has too little stake",
+            Role::Watcher if !client.access(key).await.reads_all() => "it is not admitted",
+            Role::Server | Role::Cheater if is_retired => "its model is retired",
+            _ => {
+                free.push(node);
+                continue;
+            }
+        };
+        tollgate_service::say(format!("not waiting for {}: {why}", node.name));
+        hindered.push(node);
+    }
+    Ok((free, hindered))
 }
 
 /// Gives `mirror` an admitted key, so that it checks every verdict and its explorer can show buyers their own step

@@ -151,3 +151,20 @@ fn up_on_a_copy_of_a_market_says_what_its_replicas_wait_for() {
     up.kill().and_then(|()| up.wait()).unwrap();
     assert!(said.starts_with("waiting for judge-0") && said.contains("salvage"), "{said}");
 }
+
+#[test]
+fn a_cluster_resumes_whichever_of_its_parties_the_operator_has_kept_from_working() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "");
+    let key = |name| tollgate_wire::read_key(&Layout::key_path(dir.path(), name)).unwrap().key();
+    let mut resume_after = |decision: &str| {
+        local.json(&format!("operator {decision}"));
+        signal(local.up.id(), Signal::TERM);
+        local.up.wait().unwrap();
+        local = Local::up(dir.path(), "");
+    };
+    resume_after("retire tiny");
+    resume_after("retire tiny --undo");
+    resume_after(&format!("admit {} --remove", key("watcher-0")));
+    assert_eq!(local.chat("server-0")["provider"], "server-0");
+}
