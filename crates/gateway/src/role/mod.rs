@@ -13,14 +13,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::http::Uri;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_client::Client;
 use tollgate_listener::{CONNECTION_BYTES, MemoryBudget, http};
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_party::link;
-use tollgate_party::startup::excuse_after_restore;
 use tollgate_service::PUBLIC_ROOM_BYTES;
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::read_key;
@@ -153,33 +151,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let client = Client::follow(&directory);
         link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
-        let mut tokenizers = Vec::new();
-        for wanted in &wanted {
-            tokenizers.push(match wanted.tokenizer(&client).await {
-                // Only the operator's record says which files a mere title means, and that may have been undone.
-                Err(error) if !wanted.name.is_only_a_title() => return Err(error),
-                tokenizer => tokenizer,
-            });
-        }
+        let tokenizers = models::tokenizers(&client, &wanted).await?;
         let api = tollgate_service::listen_within(args.listen, api_budget())?;
-        let registered = client.editions().await;
-        let terms = client.overview().await.terms;
-        let mut models = Vec::new();
-        let mut awaited = FuturesUnordered::new();
-        for (wanted, tokenizer) in wanted.into_iter().zip(tokenizers) {
-            match wanted.find(&registered, terms, tokenizer) {
-                Ok(model) => models.push(model),
-                Err(mismatch) => {
-                    excuse_after_restore(&client, mismatch).await?;
-                    let client = client.clone();
-                    awaited.push(async move { wanted.once_registered(&client).await });
-                }
-            }
-        }
-        if models.is_empty() {
-            probes.ready_when(|| Err("ask the operator to register its models again".to_owned()));
-            models.extend(awaited.next().await);
-        }
+        let (models, awaited) = models::first(&client, wanted, tokenizers, probes).await?;
         let titles = Vec::from_iter(models.iter().map(|it| &*it.manifest.name)).join(", ");
         let books = match database {
             Some(url) => {
@@ -208,13 +182,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         webhook.into_iter().for_each(|webhook| gateway.notify(webhook.of_gateway(args.listen)));
         metrics::publish(probes, &gateway, args.model.len(), api_keys, client);
         tracing::info!(model = titles, address = %args.listen, "serving the OpenAI API");
-        let offering = gateway.clone();
-        tokio::spawn(async move {
-            while let Some(model) = awaited.next().await {
-                tracing::info!(model = model.manifest.name, "offering one more model");
-                offering.offer(model, tollgate_wire::random()).await;
-            }
-        });
+        tokio::spawn(models::offer_rest(gateway.clone(), awaited));
         let router = gateway.clone().router();
         let settled = gateway.clone().until_settled();
         let stop = stop.map(move |()| gateway.wind_down());

@@ -31,7 +31,8 @@ use tollgate_party::startup::{RETRY, admitted, fitness, load, registered, stake,
 use tollgate_party::{NoHooks, link};
 use tollgate_player_runtime::{Challenger, PartyNo, PlayerRuntime, Setup, Speeds};
 use tollgate_protocol::{
-    AccountView, AnswerNo, Credits, Identity, Manifest, Overview, Root, Side, Speed, Transcript,
+    Access, AccountView, AnswerNo, Credits, Identity, Manifest, Overview, PartyKey, Root, Side,
+    Speed, Transcript,
 };
 use tollgate_service::{Probes, Stop};
 use tollgate_wire::{MirrorUrl, read_key};
@@ -200,6 +201,31 @@ fn connect(
     Ok((identity, client))
 }
 
+/// The model that `name` means, and what the judge says of it, of the market and of `key`.
+async fn first_reads(
+    client: &Client,
+    name: ModelName,
+    key: PartyKey,
+) -> anyhow::Result<(Arc<Model>, Manifest, Overview, Option<AccountView>, Access)> {
+    let mut found = weights(client, name.clone(), key).await.ok();
+    loop {
+        if let Some(model) = found {
+            // Games wait for these, and each round trip comes out of the allowance.
+            let (manifest, overview, view, access) = tokio::join!(
+                registered(client, &model),
+                client.overview(),
+                client.account(key),
+                client.access(key)
+            );
+            if let Ok(manifest) = manifest {
+                return Ok((model, manifest, overview, view, access));
+            }
+        }
+        // This says what is wrong, or waits until it is put right. The other reads are stale by then.
+        found = Some(load(client, name.clone(), key).await?.0);
+    }
+}
+
 async fn start(
     args: Args,
     probes: &Probes,
@@ -214,23 +240,7 @@ async fn start(
     let part = Part::Watcher { needs_access: lot.is_some() };
     let account = Account::publish(probes, &client, party.key(), part);
     let has_file = !matches!(args.model, ModelName::Tiny);
-    let mut found = weights(&client, args.model.clone(), key).await.ok();
-    let (model, manifest, overview, view, access) = loop {
-        if let Some(model) = found {
-            // Games wait for these, and each round trip comes out of the allowance.
-            let (manifest, overview, view, access) = tokio::join!(
-                registered(&client, &model),
-                client.overview(),
-                client.account(key),
-                client.access(key)
-            );
-            if let Ok(manifest) = manifest {
-                break (model, manifest, overview, view, access);
-            }
-        }
-        // This says what is wrong, or waits until it is put right. The other reads are stale by then.
-        found = Some(load(&client, args.model.clone(), key).await?.0);
-    };
+    let (model, manifest, overview, view, access) = first_reads(&client, args.model, key).await?;
     let bookmark = open_bookmark(&party, &manifest, has_file, args.data.as_deref(), args.share);
     let obligations = Obligations { client: client.clone(), key, side: Side::Challenger };
     let is_bonded = view.as_ref().is_some_and(|it| it.is_bonded);
