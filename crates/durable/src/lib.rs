@@ -3,6 +3,10 @@
 //! The bytes go to a draft in the same folder. The draft is flushed and renamed, and then the folder is
 //! flushed. Without the first flush a power cut could leave the name on a file with holes in it, and
 //! without the second it could lose the name.
+//!
+//! A [`DirectFile`] shows what the disk really holds.
+
+mod direct;
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -10,6 +14,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tempfile::NamedTempFile;
+
+pub use self::direct::{DirectFile, forget_cached};
 
 /// Who may read a new file.
 #[derive(Clone, Copy)]

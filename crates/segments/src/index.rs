@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::files::Files;
+use crate::files::{Files, Source};
 use crate::record::Location;
 
 const SLOTS_IN_FILE: u64 = 1 << 16;
@@ -50,11 +50,11 @@ fn checksum(answer: u64, location: &[u8]) -> [u8; 4] {
 }
 
 /// Fills in the locations of `slots`, with one read for each run of adjacent answers.
-pub fn read(files: &dyn Files, slots: &mut [Slot]) -> io::Result<()> {
+pub fn read(files: &dyn Files, source: Source, slots: &mut [Slot]) -> io::Result<()> {
     for run in slots.chunk_by_mut(are_adjacent) {
         let first = run[0].0;
         let mut bytes = vec![0; run.len() * SLOT_BYTES];
-        files.read(&file_name(file_of(first)), offset_of(first), &mut bytes)?;
+        source.read(files, &file_name(file_of(first)), offset_of(first), &mut bytes)?;
         for ((answer, found), slot) in run.iter_mut().zip(bytes.chunks(SLOT_BYTES)) {
             let (location, stored) = slot.split_at(LOCATION_BYTES);
             *found =

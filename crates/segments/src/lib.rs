@@ -31,5 +31,6 @@ pub use self::files::directory::Directory;
 pub use self::files::memory::MemoryFiles;
 pub use self::packed::{Packed, Unpacked};
 pub use self::record::Id;
-pub use self::store::upkeep::{Live, Scrubbed};
+pub use self::store::scrub::Scrubbed;
+pub use self::store::upkeep::Live;
 pub use self::store::{Config, Lookup, Presence, Store};

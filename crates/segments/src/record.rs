@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::files::{Files, ReadAhead};
+use crate::files::{Files, ReadAhead, Source};
 use crate::packed::Packed;
 
 /// Names a payload by its content.
@@ -134,10 +134,25 @@ impl SegmentName {
     }
 
     /// The payload at `location`, or nothing if it is damaged.
-    pub fn read(self, files: &dyn Files, location: Location) -> io::Result<Option<(Id, Packed)>> {
-        let file = self.file();
+    pub fn read(
+        self,
+        files: &dyn Files,
+        source: Source,
+        location: Location,
+    ) -> io::Result<Option<(Id, Packed)>> {
         let mut record = vec![0; location.len as usize];
-        files.read(&file, location.offset.into(), &mut record)?;
+        source.read(files, &self.file(), location.offset.into(), &mut record)?;
+        self.unpack(files, source, location, record)
+    }
+
+    /// The same for a `record` that has been read. Only the runs that it shares come from `source`.
+    pub fn unpack(
+        self,
+        files: &dyn Files,
+        source: Source,
+        location: Location,
+        record: Vec<u8>,
+    ) -> io::Result<Option<(Id, Packed)>> {
         let Some(head) = self.parse_head(&record, location.offset as usize) else {
             return Ok(None);
         };
@@ -147,7 +162,7 @@ impl SegmentName {
         }
         let payload = match body.split_at(head.literal_len as usize) {
             (_, []) => Some(body),
-            (literals, trailer) => assemble(files, &file, literals, trailer)?,
+            (literals, trailer) => assemble(files, source, &self.file(), literals, trailer)?,
         };
         Ok(payload.and_then(|bytes| Some((head.id, Packed::parse(bytes).ok()?))))
     }
@@ -174,7 +189,7 @@ impl SegmentName {
             let len = HEAD_BYTES as u32 + head.body_len;
             let location = Location { segment: self.number, offset: offset as u32, len };
             let is_whole = if has_seen_damage && head.literal_len < head.body_len {
-                self.read(files, location)?.is_some()
+                self.read(files, Source::Disk, location)?.is_some()
             } else {
                 xxh3_64(reader.read(body_start, head.body_len as usize)?) == head.body_checksum
             };
@@ -191,6 +206,7 @@ impl SegmentName {
 /// Puts the shared runs back between the literal bytes.
 fn assemble(
     files: &dyn Files,
+    source: Source,
     file: &str,
     mut literals: &[u8],
     trailer: &[u8],
@@ -210,7 +226,7 @@ fn assemble(
         payload.extend_from_slice(before);
         let start = payload.len();
         payload.resize(start + run.len as usize, 0);
-        files.read(file, run.offset.into(), &mut payload[start..])?;
+        source.read(files, file, run.offset.into(), &mut payload[start..])?;
     }
     payload.extend_from_slice(literals);
     Ok((xxh3_64(&payload) == payload_checksum).then(|| payload.into()))

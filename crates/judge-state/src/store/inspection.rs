@@ -11,6 +11,7 @@ use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::Path;
 
 use lsm_tree::AbstractTree;
+use tollgate_durable::{DirectFile, forget_cached};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::digest::{damaged, explain};
@@ -69,12 +70,13 @@ fn last_in_files(keyspace: &Path) -> io::Result<Option<u64>> {
     Ok(tree.map_err(|error| explain(error.into()))?.get_highest_persisted_seqno())
 }
 
-/// Holds each of a tree's files against its checksum, in steps of [`STEP_BYTES`]. No scan of the rows reads
-/// the files' filters, but this does.
+/// Holds each of a tree's files against its checksum, in steps of [`STEP_BYTES`]. A scan of the rows reads no
+/// filter, and may be answered by caches alone. This reads all of each file, from the disk.
 pub fn check_files(tree: &impl AbstractTree) -> Box<dyn Iterator<Item = io::Result<()>>> {
     let files = Vec::from_iter(tree.current_version().iter_tables().cloned());
     Box::new(files.into_iter().flat_map(|table| {
-        let mut file = File::open(&*table.path).map(|it| BufReader::with_capacity(256 << 10, it));
+        let file = File::open(&*table.path).map(DirectFile::new);
+        let mut file = file.map(|it| BufReader::with_capacity(256 << 10, it));
         let mut unfinished = Some(Xxh3::new());
         let mut step = move || {
             let Some(hasher) = &mut unfinished else { return Ok(None) };
@@ -115,6 +117,7 @@ fn check_list_of_files(keyspace: &Path) -> io::Result<()> {
 /// the tables are all as of the one before it, and the log has the rest, or their digests show it.
 fn trim_journal(path: &Path, batches: &mut Vec<Batch>) -> io::Result<()> {
     let file = File::options().read(true).write(true).open(path)?;
+    forget_cached(&file);
     let mut journal = BufReader::with_capacity(1 << 20, &file);
     let mut whole_bytes = 0;
     loop {

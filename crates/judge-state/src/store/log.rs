@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::Span;
 use raft_log::{ChunkId, Config, Dump, DumpApi, RaftLog, codeq};
+use tollgate_durable::forget_cached;
 
 use super::directory::create_private_directory;
 use super::footprint::files_under;
@@ -52,6 +53,10 @@ impl FileLog {
         config.wal.flush_batch_wait = Some(Duration::from_micros(3));
         // More than a chunk: entries of the open chunk can be read from nowhere else.
         config.log_cache_capacity = Some(32 << 20);
+        // Only the last file can have had a flush that failed.
+        if let Some(last) = last_file(directory) {
+            forget_cached(&File::open(last)?);
+        }
         let mut log = open_whole(directory, Arc::new(config))?;
         // After a kill, its end may be only in the system's cache.
         log.flush(true, None)?;
@@ -117,13 +122,15 @@ fn cut_at_hole(directory: &Path, config: &Arc<Config>) -> io::Result<bool> {
     file.sync_all().map(|()| true)
 }
 
+/// The files' names are offsets, all of one width.
+fn last_file(directory: &Path) -> Option<PathBuf> {
+    let files = files_under(directory).into_iter().map(|(path, _)| path);
+    files.filter(|it| it.extension() == Some("wal".as_ref())).max()
+}
+
 /// Says whether the last file ended in any.
 fn cut_zeros(directory: &Path) -> io::Result<bool> {
-    let files = files_under(directory).into_iter().map(|(path, _)| path);
-    // Their names are offsets, all of one width.
-    let Some(last) = files.filter(|it| it.extension() == Some("wal".as_ref())).max() else {
-        return Ok(false);
-    };
+    let Some(last) = last_file(directory) else { return Ok(false) };
     let bytes = std::fs::read(&last)?;
     let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |at| at + 1);
     let written = written.next_multiple_of(SECTOR_BYTES);

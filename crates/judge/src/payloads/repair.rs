@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::AnswerNo;
-use tollgate_segments::{Live, Lookup, Scrubbed, Store};
+use tollgate_segments::{Id, Live, Lookup, Packed, Scrubbed, Store};
 
 use super::commit_check::CommitMark;
 use super::disk::PayloadDisk;
@@ -151,19 +151,18 @@ impl Repair {
     /// Durably stores those of `wanted` that can be had. Returns the other answers, and whether every
     /// peer has said that it lacks them.
     async fn refill(&self, wanted: Vec<Wanted>) -> io::Result<(BTreeSet<u64>, bool)> {
-        let wanted = self.disk.with_store(|store| bind_recent(store, wanted)).await?;
-        if !wanted.is_empty() {
+        let (mut copies, wanted) = self.disk.with_store(|store| find_own(store, wanted)).await?;
+        if !(copies.is_empty() && wanted.is_empty()) {
             self.commit_mark.raise(self.disk.machine.applied().index)?;
         }
         let mut lacking = BTreeSet::from_iter(wanted.iter().filter_map(|&(_, answer)| answer));
         let (found, is_final) = self.fetcher.fetch_answers(wanted).await;
-        let found =
-            Vec::from_iter(found.iter().map(|(no, it)| (*no, it.id(), it.packed().clone())));
-        found.iter().for_each(|(answer, ..)| _ = lacking.remove(answer));
-        self.disk.machine.meters.payloads_refilled.add(found.len() as u64);
+        copies.extend(found.iter().map(|(no, it)| (*no, it.id(), it.packed().clone())));
+        found.iter().for_each(|(answer, _)| _ = lacking.remove(answer));
+        self.disk.machine.meters.payloads_refilled.add(copies.len() as u64);
         let began = Instant::now();
         self.disk
-            .with_store(move |store| store.restore(&found).and_then(|()| store.sync()))
+            .with_store(move |store| store.restore(&copies).and_then(|()| store.sync()))
             .await?;
         // New claims' flushes get the disk to themselves for half of the time.
         sleep(began.elapsed().min(UPKEEP_PERIOD)).await;
@@ -207,14 +206,19 @@ impl Repair {
     }
 }
 
-/// Binds those of `wanted` whose payloads came after their entries, and returns the others.
-fn bind_recent(store: &Store, wanted: Vec<Wanted>) -> io::Result<Vec<Wanted>> {
-    let mut others = vec![];
+/// A payload that is to be stored, with its answer and its id.
+type Restored = (u64, Id, Packed);
+
+/// Binds those of `wanted` whose payloads came after their entries. Returns the payloads that only a cache still
+/// has, and those that must be fetched.
+fn find_own(store: &Store, wanted: Vec<Wanted>) -> io::Result<(Vec<Restored>, Vec<Wanted>)> {
+    let (mut cached, mut others) = (vec![], vec![]);
     for (id, answer) in wanted {
-        let is_sound = matches!(store.get(&id, None)?, Lookup::Found(_));
-        if !(is_sound && answer.is_some_and(|answer| store.bind(answer, &id))) {
-            others.push((id, answer));
+        match (store.get(&id, answer)?, answer) {
+            (Lookup::Found(_), Some(answer)) if store.bind(answer, &id) => {}
+            (Lookup::Found(payload), Some(answer)) => cached.push((answer, id, payload)),
+            _ => others.push((id, answer)),
         }
     }
-    Ok(others)
+    Ok((cached, others))
 }

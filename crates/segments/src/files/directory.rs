@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use hashlink::LruCache;
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use tollgate_durable::DirectFile;
 
 use super::tail::Tail;
 use super::{Files, UNLIMITED_BYTES};
@@ -66,6 +67,31 @@ impl Directory {
         self.created.fetch_add(create.into(), SeqCst);
         Ok(file)
     }
+
+    /// Has `read` fill the rest of `buffer`, of which it is told how much is filled, for as long as it can.
+    fn fill(
+        &self,
+        buffer: &mut [u8],
+        read: impl Fn(&mut [u8], u64) -> io::Result<usize>,
+    ) -> io::Result<()> {
+        let mut filled = 0;
+        let mut retries = 0;
+        while filled < buffer.len() {
+            match read(&mut buffer[filled..], filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if Errno::from_io_error(&error) != Some(Errno::IO) => return Err(error),
+                Err(_) if retries < READ_RETRIES => retries += 1,
+                Err(_) => {
+                    self.failed_reads.fetch_add(1, SeqCst);
+                    break;
+                }
+            }
+        }
+        buffer[filled..].fill(0);
+        Ok(())
+    }
 }
 
 fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -88,23 +114,16 @@ impl Files for Directory {
             return Ok(());
         }
         let file = if_found(self.file(name, false))?;
-        let mut filled = 0;
-        let mut retries = 0;
-        while let Some(file) = file.as_ref().filter(|_| filled < buffer.len()) {
-            match file.read_at(&mut buffer[filled..], offset + filled as u64) {
-                Ok(0) => break,
-                Ok(count) => filled += count,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) if Errno::from_io_error(&error) != Some(Errno::IO) => return Err(error),
-                Err(_) if retries < READ_RETRIES => retries += 1,
-                Err(_) => {
-                    self.failed_reads.fetch_add(1, SeqCst);
-                    break;
-                }
-            }
-        }
-        buffer[filled..].fill(0);
-        Ok(())
+        self.fill(buffer, |rest, filled| {
+            file.as_ref().map_or(Ok(0), |file| file.read_at(rest, offset + filled))
+        })
+    }
+
+    fn read_from_disk(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let file = if_found(File::open(self.path.join(name)))?.map(DirectFile::new);
+        self.fill(buffer, |rest, filled| {
+            file.as_ref().map_or(Ok(0), |file| file.read_at(rest, offset + filled))
+        })
     }
 
     fn failed_reads(&self) -> u64 {

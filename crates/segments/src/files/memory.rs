@@ -26,6 +26,7 @@ struct Folder {
     free_bytes: Option<u64>,
     unreadable_suffix: Option<&'static str>,
     failed_reads: u64,
+    payload_reads: u64,
 }
 
 #[derive(Clone, Default)]
@@ -34,6 +35,8 @@ struct File {
     /// Its content at its last sync.
     durable: Option<Vec<u8>>,
     unsynced: Vec<Range<usize>>,
+    /// The bytes that are inverted on the disk, and whole in the cache.
+    rotten: Vec<usize>,
 }
 
 fn write_into(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -54,7 +57,10 @@ impl File {
                 }
             }
         }
-        Some(Self { visible: left.clone(), durable: Some(left), unsynced: vec![] })
+        for at in self.rotten {
+            left.get_mut(at).into_iter().for_each(|byte| *byte = !*byte);
+        }
+        Some(Self { visible: left.clone(), durable: Some(left), ..Self::default() })
     }
 }
 
@@ -88,6 +94,17 @@ impl MemoryFiles {
         None
     }
 
+    /// Damages one byte of a file on the disk alone. Ordinary reads find it whole until the next power cut.
+    pub fn rot_behind_cache(&self, name: &str, offset: u64) {
+        let files = &mut self.0.lock().files;
+        files.get_mut(name).into_iter().for_each(|file| file.rotten.push(offset as usize));
+    }
+
+    /// How many reads of segments there have been, so that a simulated disk can take its time over each.
+    pub fn payload_reads(&self) -> u64 {
+        self.0.lock().payload_reads
+    }
+
     /// Lets this many more writes, syncs and removals succeed, and fails the rest. `None` lifts the limit.
     pub fn fail_after(&self, changes: Option<u64>) {
         self.0.lock().changes_left = changes;
@@ -108,6 +125,27 @@ impl MemoryFiles {
         Self(Mutex::new(self.0.lock().clone()))
     }
 
+    fn read_and_then(
+        &self,
+        name: &str,
+        offset: u64,
+        buffer: &mut [u8],
+        alter: impl FnOnce(&File, &mut [u8]),
+    ) -> io::Result<()> {
+        let mut folder = self.0.lock();
+        let fails = folder.unreadable_suffix.is_some_and(|suffix| name.ends_with(suffix));
+        folder.failed_reads += u64::from(fails);
+        folder.payload_reads += u64::from(name.ends_with(".fresh") || name.ends_with(".copied"));
+        let file = folder.files.get(name).filter(|_| !fails);
+        let rest = file.and_then(|file| file.visible.get(offset as usize..));
+        let filled = io::Read::read(&mut rest.unwrap_or_default(), buffer)?;
+        buffer[filled..].fill(0);
+        if let Some(file) = file {
+            alter(file, &mut buffer[..filled]);
+        }
+        Ok(())
+    }
+
     fn to_change(&self) -> io::Result<MutexGuard<'_, Folder>> {
         let mut folder = self.0.lock();
         if let Some(left) = &mut folder.changes_left {
@@ -124,14 +162,14 @@ impl Files for MemoryFiles {
     }
 
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let mut folder = self.0.lock();
-        let fails = folder.unreadable_suffix.is_some_and(|suffix| name.ends_with(suffix));
-        folder.failed_reads += u64::from(fails);
-        let file = folder.files.get(name).filter(|_| !fails);
-        let rest = file.and_then(|file| file.visible.get(offset as usize..));
-        let filled = io::Read::read(&mut rest.unwrap_or_default(), buffer)?;
-        buffer[filled..].fill(0);
-        Ok(())
+        self.read_and_then(name, offset, buffer, |_, _| {})
+    }
+
+    fn read_from_disk(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_and_then(name, offset, buffer, |file, buffer| {
+            let places = file.rotten.iter().filter_map(|at| at.checked_sub(offset as usize));
+            places.for_each(|place| buffer.get_mut(place).into_iter().for_each(|it| *it = !*it));
+        })
     }
 
     fn failed_reads(&self) -> u64 {
@@ -143,7 +181,9 @@ impl Files for MemoryFiles {
         let file = folder.files.entry(name.to_owned()).or_default();
         let offset = offset as usize;
         write_into(&mut file.visible, offset, bytes);
-        file.unsynced.push(offset..offset + bytes.len());
+        let written = offset..offset + bytes.len();
+        file.rotten.retain(|at| !written.contains(at));
+        file.unsynced.push(written);
         Ok(())
     }
 

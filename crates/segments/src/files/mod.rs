@@ -19,6 +19,9 @@ pub trait Files: Send + Sync + 'static {
     /// Fills `buffer`. What is missing, unreadable or past the end reads as zeros, which no checksum accepts.
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// The same, but past every cache, so it shows what would be left after a restart of the machine.
+    fn read_from_disk(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
     /// How many reads have met an error of the disk so far. Unlike damage, that may pass.
     fn failed_reads(&self) -> u64;
 
@@ -41,7 +44,25 @@ pub trait Files: Send + Sync + 'static {
     fn free_bytes(&self) -> u64;
 }
 
-/// Serves small reads of one file from larger ones.
+/// Where bytes are read from.
+#[derive(Clone, Copy)]
+pub enum Source {
+    /// For whoever wants the bytes. A cache may have them after the disk has lost them.
+    Anywhere,
+    /// For whoever wants to know that they are safe.
+    Disk,
+}
+
+impl Source {
+    pub fn read(self, files: &dyn Files, name: &str, offset: u64, to: &mut [u8]) -> io::Result<()> {
+        match self {
+            Self::Anywhere => files.read(name, offset, to),
+            Self::Disk => files.read_from_disk(name, offset, to),
+        }
+    }
+}
+
+/// Serves small reads of one file from larger reads of the [disk](Source::Disk).
 pub struct ReadAhead<'a> {
     files: &'a dyn Files,
     name: String,
@@ -52,17 +73,17 @@ pub struct ReadAhead<'a> {
 }
 
 impl<'a> ReadAhead<'a> {
-    /// Reads `step` bytes at a time, or more if more are asked for.
+    /// Reads `step` bytes at a time, or more if more are asked for. It reads no further ahead than `file_len`.
     pub fn new(files: &'a dyn Files, name: String, file_len: usize, step: usize) -> Self {
         Self { files, name, file_len, step, start: 0, buffer: vec![] }
     }
 
-    /// The `len` bytes at `offset`, which must be within the file.
+    /// The `len` bytes at `offset`.
     pub fn read(&mut self, offset: usize, len: usize) -> io::Result<&[u8]> {
         if offset < self.start || offset + len > self.start + self.buffer.len() {
             self.start = offset;
-            self.buffer.resize(self.step.min(self.file_len - offset).max(len), 0);
-            self.files.read(&self.name, offset as u64, &mut self.buffer)?;
+            self.buffer.resize(self.step.min(self.file_len.saturating_sub(offset)).max(len), 0);
+            self.files.read_from_disk(&self.name, offset as u64, &mut self.buffer)?;
         }
         Ok(&self.buffer[offset - self.start..][..len])
     }

@@ -6,22 +6,20 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use memmap2::MmapMut;
 use parking_lot::{RwLock, RwLockWriteGuard};
+use tollgate_durable::DirectFile;
 
 /// About a second of a market's payloads.
 const RING_BYTES: usize = 32 << 20;
-/// A direct write begins and ends at a multiple of this, in memory and in the file.
-const BLOCK_BYTES: usize = 4 << 10;
 
 /// One thread at a time appends, and any may read meanwhile.
 pub struct Tail(RwLock<Ring>);
 
 struct Ring {
-    /// The file's name, and a handle for direct writes.
-    file: Option<(String, File)>,
+    /// The file, and its name.
+    file: Option<(String, DirectFile)>,
     /// How much has been appended to it.
     len: usize,
     /// The file's byte `n` is at `n` modulo the ring's length.
@@ -43,9 +41,7 @@ impl Tail {
 
     /// Turns to the empty `file`.
     pub fn begin(&self, name: &str, file: File) {
-        // A file system without direct writes refuses. The same writes then go through its cache.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        let file = DirectFile::new(file);
         let mut ring = self.0.write();
         ring.len = 0;
         ring.file = Some((name.to_owned(), file));
@@ -53,7 +49,7 @@ impl Tail {
 
     /// Closes the file `name`, if it is this one.
     pub fn forget(&self, name: &str) {
-        if self.0.read().is_of(name) {
+        if self.0.read().block_bytes(name).is_some() {
             self.0.write().file.take_if(|(own, _)| own == name);
         }
     }
@@ -63,20 +59,20 @@ impl Tail {
         let mut offset = offset as usize;
         while !rest.is_empty() {
             let mut ring = self.0.write();
-            if !ring.is_of(name) || ring.len != offset {
+            let Some(block_bytes) = ring.block_bytes(name).filter(|_| ring.len == offset) else {
                 return Err(io::Error::other(format!("{name} does not end at byte {offset}")));
-            }
+            };
             let start = offset % ring.bytes.len();
             let piece;
             (piece, rest) = rest.split_at(rest.len().min(ring.bytes.len() - start));
             let end = start + piece.len();
-            let blocks = start - start % BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES);
+            let blocks = start - start % block_bytes..end.next_multiple_of(block_bytes);
             ring.bytes[start..end].copy_from_slice(piece);
             ring.bytes[end..blocks.end].fill(0);
             ring.len += piece.len();
             let ring = RwLockWriteGuard::downgrade(ring);
             let (_, file) = ring.file.as_ref().expect("it was checked under this lock");
-            file.write_all_at(&ring.bytes[blocks], (offset - offset % BLOCK_BYTES) as u64)?;
+            file.write_blocks(&ring.bytes[blocks], (offset - offset % block_bytes) as u64)?;
             offset = ring.len;
         }
         Ok(())
@@ -85,9 +81,10 @@ impl Tail {
     /// Fills `buffer` from the file `name`, if the ring has all those bytes. Says whether it has.
     pub fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> bool {
         let ring = self.0.read();
-        let first_kept = ring.len.next_multiple_of(BLOCK_BYTES).saturating_sub(ring.bytes.len());
+        let Some(block_bytes) = ring.block_bytes(name) else { return false };
+        let first_kept = ring.len.next_multiple_of(block_bytes).saturating_sub(ring.bytes.len());
         let offset = offset as usize;
-        if !ring.is_of(name) || offset < first_kept || offset + buffer.len() > ring.len {
+        if offset < first_kept || offset + buffer.len() > ring.len {
             return false;
         }
         let (earlier, later) = ring.bytes.split_at(offset % ring.bytes.len());
@@ -99,8 +96,9 @@ impl Tail {
 }
 
 impl Ring {
-    fn is_of(&self, name: &str) -> bool {
-        self.file.as_ref().is_some_and(|(own, _)| own == name)
+    /// The size of the blocks of the file `name`, if that is this one.
+    fn block_bytes(&self, name: &str) -> Option<usize> {
+        self.file.as_ref().filter(|(own, _)| own == name).map(|(_, file)| file.block_bytes())
     }
 }
 
@@ -112,6 +110,8 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    const BLOCK_BYTES: usize = 4 << 10;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(32))]

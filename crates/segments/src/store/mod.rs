@@ -1,5 +1,6 @@
 //! Writing, binding and reading payloads.
 
+pub mod scrub;
 mod state;
 pub mod upkeep;
 
@@ -12,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::state::{Binding, State};
-use crate::files::Files;
+use crate::files::{Files, Source};
 use crate::index::{self, Slot};
 use crate::packed::Packed;
 use crate::record::{Id, Kind, Location, SegmentName};
@@ -331,14 +332,21 @@ impl Store {
         Ok(if self.files.failed_reads() > failed_reads { Lookup::Unreadable } else { lookup })
     }
 
-    /// The payload at `location`, unless it is gone or damaged. Damage is remembered until a read succeeds.
+    /// The payload at `location`, unless it is gone or damaged. Damage is remembered until a read of the disk
+    /// succeeds, though a cache may have the payload meanwhile.
     fn read(&self, location: Location) -> io::Result<Option<(Id, Packed)>> {
-        let Some(segment) = self.state.lock().segment_at(location) else { return Ok(None) };
-        let found = segment.read(&*self.files, location)?;
-        match found {
-            Some(_) => self.state.lock().damaged.remove(&location),
-            None => self.state.lock().damaged.insert(location),
-        };
+        let state = self.state.lock();
+        let Some(segment) = state.segment_at(location) else { return Ok(None) };
+        let is_in_doubt = state.damaged.contains(&location);
+        drop(state);
+        if is_in_doubt && let Some(found) = segment.read(&*self.files, Source::Disk, location)? {
+            self.state.lock().damaged.remove(&location);
+            return Ok(Some(found));
+        }
+        let found = segment.read(&*self.files, Source::Anywhere, location)?;
+        if found.is_none() {
+            self.state.lock().damaged.insert(location);
+        }
         Ok(found)
     }
 
@@ -351,7 +359,7 @@ impl Store {
             Vec::from_iter(slots.iter().map(|(answer, _)| state.binding(*answer)))
         };
         if bindings.iter().any(Option::is_none) {
-            index::read(&*self.files, &mut slots)?;
+            index::read(&*self.files, Source::Anywhere, &mut slots)?;
         }
         for ((answer, location), binding) in slots.iter_mut().zip(bindings) {
             if let Some(binding) = binding {
@@ -368,7 +376,7 @@ impl Store {
         };
         let mut slot = [(answer, unsynced)];
         if unsynced.is_none() {
-            index::read(&*self.files, &mut slot)?;
+            index::read(&*self.files, Source::Anywhere, &mut slot)?;
         }
         let [(_, Some(location))] = slot else { return Ok(None) };
         Ok(self.read(location)?.filter(|(found, _)| *found == id).map(|_| location))

@@ -1,4 +1,4 @@
-//! Work in the background: deleting what is dead, and finding what is missing or damaged.
+//! Work in the background: deleting what is dead, and finding what is missing.
 //!
 //! The store keeps no list of live answers. Each call is told them, so it is right after a snapshot too.
 
@@ -13,7 +13,7 @@ use crate::record::{Id, Kind, Location, SegmentName};
 use crate::summary::Usage;
 
 /// How many slots are read at a time.
-const PAGE_SLOTS: usize = 1024;
+pub(super) const PAGE_SLOTS: usize = 1024;
 
 /// The answers whose payloads must be kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,15 +38,6 @@ impl Live {
     }
 }
 
-/// What one step of a scrub found.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Scrubbed {
-    /// Where the next step starts, unless this one reached the end.
-    pub next: Option<u64>,
-    /// The answers whose payloads could not be read, whether damaged or absent.
-    pub damaged: Vec<u64>,
-}
-
 impl Store {
     /// The first `limit` live answers from `first` on whose payloads are absent, or known to be damaged.
     /// It reads only the index.
@@ -60,14 +51,6 @@ impl Store {
             Ok(missing.len() < limit)
         })?;
         Ok(missing)
-    }
-
-    /// Checks about `max_bytes` of live payloads, from the answer `first` on. The caller sets the pace.
-    pub fn scrub(&self, live: &Live, first: u64, max_bytes: usize) -> io::Result<Scrubbed> {
-        let mut damaged = vec![];
-        let note = |answer, found: Option<_>| damaged.extend(found.is_none().then_some(answer));
-        let next = self.read_each(live.starting_at(first), max_bytes, note)?;
-        Ok(Scrubbed { next, damaged })
     }
 
     /// Visits `answers` with their payloads, if those can be read, until `max_bytes` have been passed.

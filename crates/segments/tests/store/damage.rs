@@ -1,11 +1,13 @@
 //! Damage is never served, is reported by answer, and can be repaired.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_segments::{Files, Live, Lookup, MemoryFiles, Presence, Store};
+use tollgate_segments::{Directory, Files, Live, Lookup, MemoryFiles, Presence, Store};
 
-use crate::fixtures::{assert_whole, claim, id, live, open, payload, restore, small};
+use crate::fixtures::{assert_whole, claim, id, live, open, payload, restore, sharing_all, small};
 
 const ANSWERS: u64 = 20;
 
@@ -148,4 +150,42 @@ fn a_start_that_cannot_read_the_recent_payloads_does_not_forget_them() {
     files.fail_reads(None);
     assert_eq!(open(&files, 1).presence(&id(0)), Presence::Flushed);
     assert!(is_refused);
+}
+
+/// Whatever the scrub reports is restored, as a replica would from its peers.
+#[test]
+fn rot_that_a_cache_hides_is_found_and_repaired_before_the_cache_is_lost() {
+    let whole = filled();
+    for (name, len) in whole.list().unwrap() {
+        for offset in (0..len).step_by(13) {
+            let files = Arc::new(whole.fork());
+            let store = open(&files, ANSWERS);
+            files.rot_behind_cache(&name, offset);
+            repair(&store);
+            files.crash(offset);
+            assert_whole(&open(&files, ANSWERS), &live(0..ANSWERS));
+        }
+    }
+}
+
+/// The end of a real segment that is open is also in the process's own memory.
+#[test]
+fn rot_in_the_open_segment_is_found_and_no_later_read_or_payload_trusts_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = Arc::new(Directory::open(folder.path()).unwrap());
+    let store = Store::open(files.clone(), sharing_all(), 0).unwrap();
+    // The last block is written again with each append, so the first payloads must lie before it.
+    claim(&store, 0..ANSWERS);
+    let (name, _) = files.list().unwrap().into_iter().find(|it| it.0.ends_with(".fresh")).unwrap();
+    let segment = File::options().write(true).open(folder.path().join(name)).unwrap();
+    segment.write_all_at(&[0; 64], 300).unwrap();
+    segment.sync_all().unwrap();
+
+    claim(&store, ANSWERS..ANSWERS + 1);
+    let live = live(0..ANSWERS + 1);
+    let damaged = store.scrub(&live, 0, usize::MAX).unwrap().damaged;
+    // Every other payload has the first one's owner, and shares its first chunk.
+    assert_eq!(damaged, Vec::from_iter((0..ANSWERS).step_by(2)));
+    assert_eq!(store.get(&id(0), Some(0)).unwrap(), Lookup::Found(payload(0).1));
+    assert_eq!(store.missing(&live, 0, usize::MAX).unwrap(), damaged);
 }

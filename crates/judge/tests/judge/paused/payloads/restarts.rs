@@ -70,3 +70,23 @@ async fn replicas_that_refill_promptly_hold_the_only_copies_soon_after_they_answ
 async fn replicas_that_refill_slowly_hold_the_only_copies_as_soon_as_they_answer() {
     lose_two_disks_once_two_others_answer(100 * SECOND).await;
 }
+
+/// No disk has the tokens any more, so only the caches can give them back.
+#[tokio::test(start_paused = true)]
+async fn tokens_that_rot_on_every_disk_behind_its_cache_are_stored_again_before_a_power_cut() {
+    let mut bench = Bench::new().await;
+    let sales = bench.sell_many(0..4).await;
+    bench.purge_logs().await;
+    for files in bench.nodes.iter().map(|node| &node.state.payloads) {
+        let segments = files.list().unwrap().into_iter().filter(|it| it.0.ends_with(".fresh"));
+        segments.for_each(|(name, len)| files.rot_behind_cache(&name, len / 2));
+    }
+    sleep(30 * SECOND).await;
+    bench.nodes.iter().for_each(|node| node.replica.stop());
+    for id in 0..5 {
+        bench.reboot(id, true).await;
+    }
+    for node in &bench.nodes {
+        node.assert_holds(&sales).await;
+    }
+}
