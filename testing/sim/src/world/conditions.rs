@@ -51,6 +51,10 @@ pub struct Health {
     pub cpu_delay_ms: u64,
     /// The same for a flush.
     pub disk_delay_ms: u64,
+    /// The least that each flush takes.
+    pub flush_ms: u64,
+    /// How long its disk takes over each read of a payload. It does one at a time.
+    pub token_read_ms: u64,
     pub is_disk_full: bool,
     /// Whether no flush ends, and no other work on its disk.
     pub is_disk_hung: bool,

@@ -4,7 +4,10 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
 use tollgate_judge::host::{Cpu, Job, Pool};
 use tollgate_player_runtime::Workers;
 
@@ -16,6 +19,8 @@ pub struct Processor {
     node: Node,
     cores: NonZeroUsize,
     rules: mpsc::UnboundedSender<(u64, Job)>,
+    /// When the disk will have done the reads of payloads that it has been given.
+    reads_end_at: Arc<Mutex<Instant>>,
 }
 
 impl Processor {
@@ -31,7 +36,8 @@ impl Processor {
             }
         });
         let cores = NonZeroUsize::MIN.saturating_add(world.rng.choose(&[0, 1, 3]));
-        Arc::new(Self { world: world.clone(), node, cores, rules })
+        let reads_end_at = Arc::new(Mutex::new(Instant::now()));
+        Arc::new(Self { world: world.clone(), node, cores, rules, reads_end_at })
     }
 
     fn delay_ms(&self) -> u64 {
@@ -48,6 +54,27 @@ async fn run_after(delay_ms: u64, job: Job) {
 }
 
 impl Cpu for Processor {
+    fn spawn_with_result(&self, pool: Pool, job: Box<dyn FnOnce() -> Job + Send>) {
+        let read_ms = self.world.conditions.lock()[self.node].token_read_ms;
+        if pool != Pool::Segments || read_ms == 0 {
+            return Cpu::spawn(self, pool, Box::new(|| job()()));
+        }
+        let files = self.world.disks[self.node.index()].lock().payloads.0.clone();
+        let reads_end_at = self.reads_end_at.clone();
+        let read_slowly = move || {
+            let reads_before = files.payload_reads();
+            let hand_over = job();
+            let took = Duration::from_millis(read_ms * (files.payload_reads() - reads_before));
+            if took.is_zero() {
+                return hand_over();
+            }
+            let mut end = reads_end_at.lock();
+            *end = Instant::now().max(*end) + took;
+            tokio::spawn(sleep_until(*end).map(|()| hand_over()));
+        };
+        Cpu::spawn(self, pool, Box::new(read_slowly));
+    }
+
     fn spawn(&self, pool: Pool, job: Job) {
         let (delay_ms, world) = (self.delay_ms(), &self.world);
         match pool {
@@ -66,7 +93,11 @@ impl Cpu for Processor {
                 drop(tokio::spawn(run_after(delay_ms / 64, job)))
             }
             Pool::Disk | Pool::Log | Pool::Flush | Pool::Segments => {
-                let (world, node, flush_ms) = (world.clone(), self.node, world.flush_ms(self.node));
+                let (world, node) = (world.clone(), self.node);
+                let flush_ms = match pool {
+                    Pool::Disk | Pool::Flush => world.flush_ms(node),
+                    _ => world.access_ms(node),
+                };
                 tokio::spawn(async move {
                     world.wait_while_disk_hangs(node).await;
                     let is_stalled = || match pool {

@@ -78,6 +78,11 @@ impl Disk {
 impl World {
     /// How long one of `node`'s flushes takes.
     pub(super) fn flush_ms(&self, node: Node) -> u64 {
+        self.access_ms(node) + self.conditions.lock()[node].flush_ms
+    }
+
+    /// How long any use of its disk takes.
+    pub(super) fn access_ms(&self, node: Node) -> u64 {
         let usual_ms = if self.rng.one_in(16) { 40 } else { 3 };
         self.rng.within(1..=usual_ms + self.conditions.lock()[node].disk_delay_ms)
     }
