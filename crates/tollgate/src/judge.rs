@@ -82,9 +82,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 /// Spares the parties an election's timeout. A replica is as safe to stop without it.
 async fn give_way(replica: &Replica) {
     if replica.status().role == Role::Leader {
-        match replica.hand_over(None).await {
-            Ok(leader) => tracing::info!(leader, "handed over"),
-            Err(why) => tracing::warn!("stopping without a hand-over: {why}"),
+        match tokio::time::timeout(STOP_DEADLINE / 2, replica.hand_over(None)).await {
+            Ok(Ok(leader)) => tracing::info!(leader, "handed over"),
+            Ok(Err(why)) => tracing::warn!("stopping without a hand-over: {why}"),
+            Err(_) => tracing::warn!("stopping before the hand-over has ended"),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod append_validation;
 pub(crate) mod codec;
+pub(crate) mod merging;
 pub(crate) mod peer;
 pub(crate) mod raft;
 pub(crate) mod read_index;

@@ -11,6 +11,7 @@
 //! | Its own port or queue has held log time for 2 s | A peer's are free | Transfer the lead |
 //! | The leader answers no ping and sends nothing | A quorum agrees | The longest log campaigns |
 //! | A vote was slow to flush | The disk is still slow | Put off the next election |
+//! | A vote was slow to flush | | Help no rival until the winner can have called |
 //!
 //! A replica that **falls silent** lets its Raft call nobody. To the others that is a partition, which
 //! they know how to survive, and it still votes and stores entries. Every remedy ends in an ordinary
@@ -67,6 +68,8 @@ const MIN_SILENCE: Duration = Duration::from_millis(240);
 const ELECTION_FLUSHES: u32 = 8;
 /// Without this limit, one flush that hung would keep its replica from campaigning for hours.
 const MAX_ELECTION_DELAY: Duration = Duration::from_secs(15);
+/// Time for a ballot to reach its candidate, and for the winner's first heartbeat to come back.
+const MAX_LOYALTY: Duration = Duration::from_millis(400);
 /// Raft's random timeouts differ by 200 ms, and two candidates split the vote if they begin within half a round
 /// trip of each other. Over longer round trips than this, three of them do so too often.
 const NEAR_CANDIDATES: Duration = Duration::from_millis(50);
@@ -233,6 +236,16 @@ impl Fitness {
     pub fn handle_vote_flush(&mut self, now: Instant, took: Duration) {
         self.election_delay.until = Some(end_of_election(now, took));
         self.election_delay.turn_at = Some(now + self.id as u32 * self.election_delay.gap);
+        self.election_delay.loyal_until = Some(now + took.min(MAX_LOYALTY));
+    }
+
+    /// Whether to grant a pre-vote.
+    ///
+    /// Peers with quicker disks lose patience while a vote is flushed here, and their pre-votes wait behind it. To
+    /// grant those would end the term just as its candidate gets the ballot. If that ballot is not needed, nor is
+    /// this replica's pre-vote. So no replica has to know how slow another's disk is.
+    pub fn may_help_campaign(&self, now: Instant) -> bool {
+        self.election_delay.loyal_until.is_none_or(|until| until <= now)
     }
 
     /// Whether Raft may start the election that it wants. If not, the disk will be timed again.
@@ -543,6 +556,8 @@ struct ElectionDelay {
     /// otherwise split their votes again and again.
     gap: Duration,
     turn_at: Option<Instant>,
+    /// See [`Fitness::may_help_campaign`].
+    loyal_until: Option<Instant>,
 }
 
 impl ElectionDelay {

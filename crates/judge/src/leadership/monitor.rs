@@ -117,6 +117,11 @@ impl Monitor {
         }
     }
 
+    /// See [`Fitness::may_help_campaign`].
+    pub fn may_help_campaign(&self) -> bool {
+        self.fitness.lock().may_help_campaign(now())
+    }
+
     /// This replica's answer to a leader that is slow to flush payloads.
     pub fn flush_wait_us(&self) -> u64 {
         self.fitness.lock().flush_wait().as_micros() as u64

@@ -13,7 +13,7 @@ use super::transfer::LeaderTransfer;
 use crate::ReplicaId;
 use crate::consensus::peer::{Peers, others};
 use crate::consensus::raft::{self, VoteStore, Wire};
-use crate::proto::{Candidacy, Nothing, Sounding, request, response};
+use crate::proto::{Candidacy, Sounding};
 
 /// How long a survey waits for each echo.
 const ECHO_TIMEOUT: Duration = Duration::from_secs(2);
@@ -51,12 +51,7 @@ pub async fn ask(probe: Probe, own: &LeaderTransfer, votes: &VoteStore) -> io::R
             Answer::Candidacy { last: raft::position(Wire::required(last)?), agrees }
         }
         Question::FlushTime => Answer::FlushTime(votes.time_flush().await?),
-        Question::FlushWait => {
-            match peers.ask(replica, request::Kind::FlushTime(Nothing {})).await? {
-                response::Kind::FlushTimeUs(us) => Answer::FlushWait(Duration::from_micros(us)),
-                _ => Answer::Failed,
-            }
-        }
+        Question::FlushWait => Answer::FlushWait(peers.flush_wait(replica).await?),
     })
 }
 

@@ -18,10 +18,12 @@ use crate::proto::Succession;
 use crate::recovery::Rejoin;
 use crate::{Peers, Position, ReplicaId, Standing};
 
-/// How long a successor has to catch up. Writes go on meanwhile.
+/// How long a successor has to catch up, beyond two of its own flushes. Writes go on meanwhile.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-/// Long enough for an ordinary election as well, which follows if the successor fails.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A successor whose disk is slower than this gets no more time for that.
+const LONGEST_FLUSH: Duration = Duration::from_secs(5);
+/// The election goes on after this, and only its caller stops waiting.
+const LONGEST_ELECTION: Duration = Duration::from_secs(25);
 const POLL: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
@@ -50,8 +52,14 @@ impl LeaderTransfer {
         self.raft.trigger().transfer_leader(heir).await.map_err(io::Error::other)?;
         let mut leadership = self.leadership.clone();
         let elected = leadership.wait_for(|now| now.term > own.term && now.leader.is_some());
-        let leader = timeout(ELECTION_TIMEOUT, elected).await.ok().and_then(|now| now.ok()?.leader);
-        leader.ok_or_else(|| io::Error::other("the heir did not take over, nor has anyone else"))
+        // An election takes several flushes in a row, on disks of any speed. An ordinary one follows if the heir fails.
+        let leader = timeout(LONGEST_ELECTION, elected).await.ok().and_then(|now| now.ok()?.leader);
+        leader.ok_or_else(|| {
+            io::Error::other(
+                "the leader has given way, and the election is not over yet; see who wins it in \
+                 `tollgate operator status`",
+            )
+        })
     }
 
     /// Campaigns at once, because the leader has asked for that or is gone.
@@ -70,15 +78,24 @@ impl LeaderTransfer {
         wanted: Option<ReplicaId>,
         last: Position,
     ) -> Option<ReplicaId> {
-        let catch_up = async |peer| loop {
-            let report = self.peers.report(peer).await?;
-            if report.standing == Standing::Open && report.last >= last {
-                return io::Result::Ok(peer);
-            }
-            sleep(POLL).await;
+        let catch_up = async |peer| {
+            let flush_wait = self.peers.flush_wait(peer).await?.min(LONGEST_FLUSH);
+            timeout(CATCH_UP_TIMEOUT + 2 * flush_wait, self.wait_for_log(peer, last)).await??;
+            io::Result::Ok(peer)
         };
         let peers = wanted.map_or_else(|| others(self.id).collect(), |peer| vec![peer]);
         let racing = select_ok(peers.into_iter().map(|peer| Box::pin(catch_up(peer))));
-        Some(timeout(CATCH_UP_TIMEOUT, racing).await.ok()?.ok()?.0)
+        Some(racing.await.ok()?.0)
+    }
+
+    /// A report waits for the peer's disk if that has yet to flush news of a process. So the caller sets the limit.
+    async fn wait_for_log(&self, peer: ReplicaId, last: Position) -> io::Result<()> {
+        loop {
+            match self.peers.report(peer).await {
+                Ok(it) if it.standing == Standing::Open && it.last >= last => return Ok(()),
+                Err(why) if why.kind() != io::ErrorKind::TimedOut => return Err(why),
+                _ => sleep(POLL).await,
+            }
+        }
     }
 }

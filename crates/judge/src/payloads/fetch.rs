@@ -4,11 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout};
 use tollgate_protocol::AnswerNo;
 use tollgate_segments::{Id, Lookup, Presence, Store};
 use tollgate_wire::REPLICAS;
@@ -24,11 +24,18 @@ use crate::proto::{self, Fetch, Fetched, request, response};
 pub const MAX_WANTED: usize = 1 << 14;
 /// A response is closed once it has this much.
 const RESPONSE_BYTES: usize = 256 << 10;
+/// A response is also closed after so many lookups as the disk has lately done in about this time. So the asker hears
+/// from a slow disk as often as from a fast one, and keeps what it has got if the call fails.
+const RESPONSE_PERIOD: Duration = Duration::from_millis(200);
+/// A cache may answer many lookups, and the disk all the next. At 40 ms each, so many are still in time.
+const MOST_LOOKUPS: usize = 64;
 /// A peer that sends no response for so long is given up on. It is time for the longest payload on a
 /// slow link.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each call takes from this replica's allowance of memory at the peer.
 const CALLS_PER_PEER: usize = 32;
+/// How many responses of one call may wait for the disk. A call's first few are small.
+const STORED_AT_ONCE: usize = 8;
 
 /// A payload's id, and its answer if it has one yet. Without that, only a recent payload is found.
 pub type Wanted = (Id, Option<u64>);
@@ -37,14 +44,15 @@ pub struct Fetcher {
     peers: Peers,
     disk: Arc<PayloadDisk>,
     /// For each peer: the calls that entries wait for, and all others.
-    calls: [[Semaphore; 2]; REPLICAS],
+    calls: [[Arc<Semaphore>; 2]; REPLICAS],
     /// The order in which to ask. A peer that fails goes to the end.
     order: Mutex<Vec<ReplicaId>>,
 }
 
 impl Fetcher {
     pub fn new(id: ReplicaId, peers: Peers, disk: Arc<PayloadDisk>) -> Self {
-        let calls = std::array::from_fn(|_| [CALLS_PER_PEER, 4].map(Semaphore::new));
+        let calls =
+            std::array::from_fn(|_| [CALLS_PER_PEER, 4].map(|it| Semaphore::new(it).into()));
         let mut order = Vec::from_iter(others(id));
         order.rotate_left(id as usize % (REPLICAS - 1));
         Self { peers, disk, calls, order: order.into() }
@@ -62,10 +70,15 @@ impl Fetcher {
         let is_absent = |id: &Id| self.disk.bindings.store.presence(id) != Presence::Flushed;
         let wanted = Vec::from_iter(ids.into_iter().filter(is_absent).map(|id| (id, None)));
         for wanted in wanted.chunks(MAX_WANTED) {
-            let mut responses = self.ask(peer, Link::Payloads, wanted);
-            while let Some(payloads) = self.next(peer, &mut responses).await? {
-                self.disk.clone().receive(peer, payloads).await?;
-            }
+            let responses = self.ask(peer, Link::Payloads, wanted);
+            // A response does not wait for the flush of the one before it.
+            let next = async |mut responses| {
+                Ok(self.next(peer, &mut responses).await?.map(|payloads| (payloads, responses)))
+            };
+            let store = |payloads| self.disk.clone().receive(peer, payloads);
+            stream::try_unfold(responses, next)
+                .try_for_each_concurrent(STORED_AT_ONCE, store)
+                .await?;
         }
         Ok(())
     }
@@ -99,8 +112,8 @@ impl Fetcher {
         wanted: &mut Vec<Wanted>,
         found: &mut Vec<(u64, Verified)>,
     ) -> io::Result<()> {
-        let _call = self.calls[peer as usize][1].acquire().await;
-        let mut responses = self.ask(peer, Link::Bulk, wanted);
+        let call = self.calls[peer as usize][1].clone().acquire_owned().await;
+        let mut responses = read_to_end(self.ask(peer, Link::Bulk, wanted), call);
         while let Some(payloads) = self.next(peer, &mut responses).await? {
             for payload in self.disk.verify(peer, payloads).await? {
                 let place = wanted.iter().position(|(id, _)| *id == payload.id());
@@ -115,7 +128,7 @@ impl Fetcher {
     fn ask(&self, peer: ReplicaId, link: Link, wanted: &[Wanted]) -> Responses {
         let encode = |&(id, answer): &Wanted| proto::Wanted { id: id.to_vec().into(), answer };
         let request = request::Kind::Fetch(Fetch { wanted: wanted.iter().map(encode).collect() });
-        // Only the last response is empty, so a faulty peer cannot keep the call going.
+        // Each response but the last covers at least one, so a faulty peer cannot keep the call going.
         self.peers.exchange(peer, link, stream::iter([request])).take(wanted.len() + 2).boxed()
     }
 
@@ -126,12 +139,12 @@ impl Fetcher {
         responses: &mut Responses,
     ) -> io::Result<Option<Vec<proto::Payload>>> {
         let failure = match timeout(RESPONSE_TIMEOUT, responses.next()).await {
-            Ok(Some(Ok(response::Kind::Fetched(Fetched { payloads })))) if payloads.is_empty() => {
+            Ok(Some(Ok(response::Kind::Fetched(Fetched { is_last: true, .. })))) => {
                 // A call that is dropped before its end is reset, and many resets cost the connection.
                 let _ = timeout(RESPONSE_TIMEOUT, responses.next()).await;
                 return Ok(None);
             }
-            Ok(Some(Ok(response::Kind::Fetched(Fetched { payloads })))) => {
+            Ok(Some(Ok(response::Kind::Fetched(Fetched { payloads, .. })))) => {
                 self.disk.machine.meters.payloads_fetched.add(payloads.len() as u64);
                 return Ok(Some(payloads));
             }
@@ -145,20 +158,43 @@ impl Fetcher {
 
 type Responses = BoxStream<'static, io::Result<response::Kind>>;
 
+/// `responses`, from a call that goes on if they are dropped, and keeps its `place` until it has ended.
+///
+/// A party's read may cause the call. If the party could end it, it could have calls between replicas opened and
+/// reset as fast as it liked.
+fn read_to_end(mut responses: Responses, place: impl Send + 'static) -> Responses {
+    let (sender, mut received) = mpsc::channel(1);
+    tokio::spawn(async move {
+        let _place = place;
+        while let Ok(Some(response)) = timeout(RESPONSE_TIMEOUT, responses.next()).await {
+            let _ = sender.send(response).await;
+        }
+    });
+    stream::poll_fn(move |context| received.poll_recv(context)).boxed()
+}
+
 /// Sends those of the wanted payloads that this replica has, no faster than the peer takes them, and then
 /// an empty response. The call fails instead if the disk has failed to read the payload of an answer.
 pub fn serve(disk: Arc<PayloadDisk>, Fetch { wanted }: Fetch) -> Responses {
-    let search = Search { wanted: wanted.into_iter(), may_have_more: false, missed: vec![] };
+    let wanted = wanted.into_iter();
+    let search = Search { wanted, lookups: 1, may_have_more: false, missed: vec![] };
     let responses = stream::try_unfold(Some((disk, search)), async |state| {
         let Some((disk, mut search)) = state else { return Ok(None) };
+        let respond = |payloads, is_last| response::Kind::Fetched(Fetched { payloads, is_last });
+        if search.wanted.len() == 0 {
+            let failure = || io::Error::other("this replica's disk has failed to read a payload");
+            let last = (respond(vec![], true), None);
+            return if search.may_have_more { Err(failure()) } else { Ok(Some(last)) };
+        }
+        let began = Instant::now();
         let read = move |store: &Store| Ok((search.read_some(store)?, search));
         let (payloads, mut search) = disk.with_store(read).await?;
         search.missed.drain(..).for_each(|answer| disk.misses.note(answer));
-        if payloads.is_empty() && search.may_have_more {
-            return Err(io::Error::other("this replica's disk has failed to read a payload"));
-        }
-        let next = (!payloads.is_empty()).then_some((disk, search));
-        Ok(Some((response::Kind::Fetched(Fetched { payloads }), next)))
+        search.lookups = match began.elapsed() < RESPONSE_PERIOD {
+            true => (2 * search.lookups).min(MOST_LOOKUPS),
+            false => search.lookups.div_ceil(2),
+        };
+        Ok(Some((respond(payloads, false), Some((disk, search)))))
     });
     responses.boxed()
 }
@@ -166,6 +202,8 @@ pub fn serve(disk: Arc<PayloadDisk>, Fetch { wanted }: Fetch) -> Responses {
 /// How far one request has been served.
 struct Search {
     wanted: std::vec::IntoIter<proto::Wanted>,
+    /// The most of those that the next response covers.
+    lookups: usize,
     may_have_more: bool,
     missed: Vec<AnswerNo>,
 }
@@ -173,8 +211,9 @@ struct Search {
 impl Search {
     fn read_some(&mut self, store: &Store) -> io::Result<Vec<proto::Payload>> {
         let (mut payloads, mut bytes) = (vec![], 0);
+        let mut wanted = self.wanted.by_ref().take(self.lookups);
         while bytes < RESPONSE_BYTES
-            && let Some(proto::Wanted { id, answer }) = self.wanted.next()
+            && let Some(proto::Wanted { id, answer }) = wanted.next()
         {
             let Ok(id) = Id::try_from(&id[..]) else { continue };
             match store.get(&id, answer)? {

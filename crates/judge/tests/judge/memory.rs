@@ -14,6 +14,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_judge::host::{
     Anchor, Caller, Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState,
     MemoryFiles, Network, Pool, Row, Staged, StateDisk, TableNo, Vote,
@@ -123,7 +124,7 @@ impl LogDisk for Log {
             };
             match *self.flush_time.lock() {
                 Duration::ZERO => finish(),
-                time => _ = tokio::spawn(tokio::time::sleep(time).map(|()| finish())),
+                time => _ = tokio::spawn(sleep(time).map(|()| finish())),
             }
         }
         Ok(())
@@ -275,9 +276,19 @@ pub struct Processor {
     clock: Mutex<Duration>,
     /// What each reading of the clock adds to it.
     pub step: Mutex<Duration>,
+    /// How long each flush of payloads takes.
+    pub flush_time: Mutex<Duration>,
+    /// How long each read of a payload in `files` takes. The disk does one at a time.
+    pub read_time: Mutex<Duration>,
+    files: Arc<MemoryFiles>,
+    reads_end_at: Mutex<Option<Instant>>,
 }
 
 impl Processor {
+    pub fn reading_from(files: &Arc<MemoryFiles>) -> Self {
+        Self { files: files.clone(), ..Self::default() }
+    }
+
     pub fn stall(&self, pool: Pool) {
         *self.stalled.lock() = Some((pool, vec![]));
     }
@@ -301,7 +312,25 @@ impl Cpu for Processor {
         if let Some((_, waiting)) = self.stalled.lock().as_mut().filter(|it| it.0 == pool) {
             return waiting.push(job);
         }
-        job();
+        let flush_time = *self.flush_time.lock();
+        match pool == Pool::Flush && !flush_time.is_zero() {
+            true => _ = tokio::spawn(sleep(flush_time).map(|()| job())),
+            false => job(),
+        }
+    }
+
+    fn spawn_with_result(&self, pool: Pool, job: Box<dyn FnOnce() -> Job + Send>) {
+        let read_time = *self.read_time.lock();
+        if pool != Pool::Segments || read_time.is_zero() {
+            return self.spawn(pool, Box::new(|| job()()));
+        }
+        let reads_before = self.files.payload_reads();
+        let hand_over = job();
+        let took = read_time * (self.files.payload_reads() - reads_before) as u32;
+        let mut last_end = self.reads_end_at.lock();
+        let end = last_end.unwrap_or_else(Instant::now).max(Instant::now()) + took;
+        *last_end = Some(end);
+        tokio::spawn(sleep_until(end).map(|()| hand_over()));
     }
 
     fn thread_time(&self) -> Duration {
@@ -325,7 +354,7 @@ fn delayed<T: Send + 'static>(
     let (sender, in_transit) = futures::channel::mpsc::unbounded();
     let (sending, handle) = async move {
         while let Some(item) = items.next().await {
-            let arrival = Some(delay()).filter(|it| !it.is_zero()).map(tokio::time::sleep);
+            let arrival = Some(delay()).filter(|it| !it.is_zero()).map(sleep);
             let _ = sender.unbounded_send((arrival, item));
         }
     }

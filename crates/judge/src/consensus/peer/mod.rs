@@ -27,8 +27,11 @@ use crate::{Position, ReplicaId};
 
 /// How many replicas must have made a hash for it to count.
 pub(crate) const QUORUM: usize = REPLICAS / 2 + 1;
-/// A peer that takes longer over a small question is as good as down.
+/// A peer that takes longer over a small question is as good as down. A question that waits for a disk must not be
+/// held to this, unless the next try gains by what the last one began.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a leader is asked whether it still leads, while it commits a barrier.
+const BARRIER_PING_PAUSE: Duration = Duration::from_millis(250);
 
 /// The root of an entry's receipts, and one replica's signature of it.
 pub(crate) type SignedRoot = (ReceiptRoot, [u8; 64]);
@@ -118,8 +121,28 @@ impl Peers {
         }
     }
 
+    /// Has `leader` commit an empty entry. That takes as long as the slowest disk that it needs, so the wait ends
+    /// only if it falls silent or loses its quorum.
     pub(crate) async fn barrier(&self, leader: ReplicaId) -> io::Result<Position> {
-        position(self.ask(leader, request::Kind::Barrier(Nothing {})).await?)
+        let lead_lost = async {
+            loop {
+                tokio::time::sleep(BARRIER_PING_PAUSE).await;
+                self.ping(leader).await?.ok_or_else(|| io::Error::other("it no longer leads"))?;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.wait(leader, request::Kind::Barrier(Nothing {})) => position(answer?),
+            lost = lead_lost => lost,
+        }
+    }
+
+    /// The longest that a claim might wait for the disk of `peer`.
+    pub(crate) async fn flush_wait(&self, peer: ReplicaId) -> io::Result<Duration> {
+        match self.ask(peer, request::Kind::FlushTime(Nothing {})).await? {
+            response::Kind::FlushTimeUs(us) => Ok(Duration::from_micros(us)),
+            _ => Err(unexpected()),
+        }
     }
 
     /// Whether what `peer` has committed rules out `entry`.

@@ -15,6 +15,7 @@ use tonic::Status;
 use tonic::body::Body;
 
 use crate::admission::MOST_FORWARDED_WEIGHT;
+use crate::consensus::merging::MERGED_BYTES;
 use crate::payloads::{PUSHES_AT_ONCE, expanded_len};
 use crate::proto::Request;
 use crate::proto::request::Kind;
@@ -86,7 +87,10 @@ impl Call {
     pub fn hold(&self, request: &Request) -> Result<(), Status> {
         let longest = self.longest_message.load(Relaxed);
         self.raise(match &request.kind {
-            Some(Kind::Append(it)) => APPENDS_HELD * (longest + it.entries.len() * ITEM_BYTES),
+            Some(Kind::Append(it)) if it.entries.is_empty() => APPENDS_HELD * longest,
+            Some(Kind::Append(it)) => {
+                APPENDS_HELD * MERGED_BYTES.max(longest + it.entries.len() * ITEM_BYTES)
+            }
             Some(Kind::Bundle(it)) => {
                 longest + it.batches.len() * ITEM_BYTES + MOST_FORWARDED_WEIGHT as usize
             }

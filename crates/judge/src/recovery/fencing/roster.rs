@@ -30,8 +30,9 @@ pub(crate) struct Roster {
     log: Arc<dyn LogDisk>,
     halt: Halt,
     known: watch::Sender<Known>,
-    /// The last version of the record that has been flushed.
-    flushed: AtomicU64,
+    /// The last version of the record whose flush has begun, and the last whose flush has ended.
+    flushing: AtomicU64,
+    flushed: watch::Sender<u64>,
     shown: Mutex<[Option<Shown>; REPLICAS]>,
 }
 
@@ -40,6 +41,8 @@ struct Known {
     own: Incarnation,
     /// How often the record has been saved.
     version: u64,
+    /// The last version that changed more than the commit mark. Peers rely on no later one.
+    shared_version: u64,
     /// See [`Roster::give_way`].
     has_given_way: bool,
 }
@@ -104,13 +107,15 @@ impl Roster {
         let born = *record.born.get_or_insert(host.boot);
         let since = Position::default();
         let own = Incarnation { rank, since, number: host.started_us, boot: host.boot, born };
+        let known = Known { record, own, version: 0, shared_version: 0, has_given_way: false };
         Ok(Arc::new(Self {
             config: config.clone(),
             relocation: host.relocation.clone(),
             log: host.log.clone(),
             halt: halt.clone(),
-            known: watch::Sender::new(Known { record, own, version: 0, has_given_way: false }),
-            flushed: AtomicU64::new(0),
+            known: watch::Sender::new(known),
+            flushing: AtomicU64::new(0),
+            flushed: watch::Sender::new(0),
             shown: Mutex::default(),
         }))
     }
@@ -297,14 +302,29 @@ impl Roster {
         keeping.map(drop)
     }
 
-    /// Waits until all that is known now would survive a power cut.
+    /// Waits until all that is known now of processes, disks and histories would survive a power cut.
     pub async fn flush(&self) -> io::Result<()> {
-        let version = self.known.borrow().version;
-        if self.flushed.load(Ordering::Acquire) < version {
-            self.halt.disk(self.log.sync().await)?;
-            self.flushed.fetch_max(version, Ordering::Release);
+        let version = self.known.borrow().shared_version;
+        self.flush_up_to(version).await
+    }
+
+    /// The flush counts even if its caller gives up. So a peer that cannot wait for this disk succeeds at a later try.
+    async fn flush_up_to(&self, version: u64) -> io::Result<()> {
+        if self.flushing.fetch_max(version, Ordering::Relaxed) < version {
+            let flushed = self.flushed.clone();
+            let halt = self.halt.clone();
+            self.halt.disk(self.log.flush(Box::new(move |result| {
+                if halt.disk(result).is_ok() {
+                    flushed.send_modify(|flushed| *flushed = version.max(*flushed));
+                }
+            })))?;
         }
-        Ok(())
+        let mut flushed = self.flushed.subscribe();
+        tokio::select! {
+            biased;
+            _ = flushed.wait_for(|&flushed| flushed >= version) => Ok(()),
+            why = self.halt.stopped() => Err(io::Error::other(why)),
+        }
     }
 
     /// Takes up what is news in a peer's `vector`, unless the peer is in another history. Fails if any
@@ -400,11 +420,11 @@ impl Roster {
             return Err(io::Error::other(format!("this is no longer replica {sender}")));
         }
         let vector = || encode(&CrashVector::of(sender, &known.record)).into();
-        Ok((told != Some(known.version)).then(|| (vector(), known.version)))
+        Ok((told != Some(known.shared_version)).then(|| (vector(), known.shared_version)))
     }
 
     fn move_commit_mark(&self, moved: impl FnOnce(u64) -> u64) -> io::Result<()> {
-        let moving = self.update(|Known { record, .. }| {
+        let moving = self.save(|Known { record, .. }| {
             let index = moved(record.committed);
             std::mem::replace(&mut record.committed, index) != index
         });
@@ -413,6 +433,17 @@ impl Roster {
 
     /// Makes `change`, which says whether it is one. It is written before anyone can see it.
     fn update(&self, change: impl FnOnce(&mut Known) -> bool) -> io::Result<bool> {
+        self.save(|known| {
+            let is_changed = change(known);
+            if is_changed {
+                known.shared_version = known.version + 1;
+            }
+            is_changed
+        })
+    }
+
+    /// The same for a change that no peer needs to know of.
+    fn save(&self, change: impl FnOnce(&mut Known) -> bool) -> io::Result<bool> {
         let mut written = Ok(());
         let is_changed = self.known.send_if_modified(|known| {
             let is_changed = change(known);
@@ -440,7 +471,8 @@ impl CommitMark for Roster {
     }
 
     fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
-        self.flush().boxed()
+        let version = self.known.borrow().version;
+        self.flush_up_to(version).boxed()
     }
 }
 

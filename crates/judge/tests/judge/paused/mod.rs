@@ -28,6 +28,7 @@ mod admission;
 mod backups;
 mod boasting;
 mod bundles;
+mod cancelled_calls;
 mod catch_up;
 mod clock;
 mod comparison;
@@ -51,6 +52,7 @@ mod slowness;
 mod snapshots;
 mod stolen_key;
 mod token_reads;
+mod unequal_disks;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for many commits, and too short for an election.
@@ -118,7 +120,7 @@ async fn boot_keeping(
     log: Log,
     state: Arc<State>,
 ) -> Node {
-    let (log, cpu) = (Arc::new(log), Arc::new(Processor::default()));
+    let (log, cpu) = (Arc::new(log), Arc::new(Processor::reading_from(&state.payloads)));
     let is_mute = Arc::<AtomicBool>::default();
     let loss = links::Loss::default();
     let host = Host {

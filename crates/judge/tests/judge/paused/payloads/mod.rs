@@ -42,7 +42,7 @@ impl Bench {
     }
 
     /// Starts replica `id` again, on what a power cut leaves of its disk or on an empty one.
-    async fn reboot(&mut self, id: usize, keeps_disk: bool) {
+    pub(super) async fn reboot(&mut self, id: usize, keeps_disk: bool) {
         self.reboot_keeping(RETENTION_BYTES, id, keeps_disk).await;
     }
 
@@ -67,7 +67,7 @@ impl Bench {
     }
 
     /// Waits until no log reaches back to the present.
-    async fn purge_logs(&self) {
+    pub(super) async fn purge_logs(&self) {
         let last = self.roles()[0].log.state().last;
         until(|| self.nodes.iter().all(|node| node.log.state().purged > last)).await;
     }
@@ -98,7 +98,7 @@ impl Node {
         assert_eq!(self.reading("payloads_fetched"), fetched);
     }
 
-    async fn until_serving(&self) {
+    pub(super) async fn until_serving(&self) {
         until(|| matches!(self.replica.status().role, Role::Leader | Role::Follower)).await;
     }
 
@@ -108,7 +108,7 @@ impl Node {
     }
 }
 
-async fn until(holds: impl Fn() -> bool) {
+pub(super) async fn until(holds: impl Fn() -> bool) {
     let waiting = async {
         while !holds() {
             sleep(MOMENT / 10).await;
