@@ -4,6 +4,7 @@
 //! entries that Raft has committed. A mirror feeds the same code through a [`LogReplayer`], so it
 //! makes the same heads and snapshots as an honest replica.
 
+pub mod errands;
 pub mod feed;
 pub mod halt;
 pub mod host;

@@ -201,6 +201,7 @@ impl Replica {
             halt.clone(),
         );
         halt.spawn(publisher.clone().order_snapshots(raft.clone()));
+        halt.spawn(publisher.clone().ask_for_snapshots());
         let hash_check =
             HashCheck { id, machine: machine.clone(), host: host.clone(), halt: halt.clone() };
         halt.spawn(hash_check.clone().run(undone_entries.clone()));

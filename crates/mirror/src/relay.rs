@@ -9,7 +9,8 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
+use tollgate_judge_state::errands::Errands;
 use tollgate_judge_state::host::Pool;
 use tollgate_judge_state::state::{withhold_records, withhold_rows};
 use tollgate_protocol::{Query, Reply, Topics};
@@ -29,7 +30,7 @@ const DOWNLOADS: usize = 4;
 #[derive(Clone)]
 pub struct Relay {
     parts: Arc<Parts>,
-    turn: Arc<Semaphore>,
+    reads: Errands,
     downloads: Arc<Semaphore>,
 }
 
@@ -66,22 +67,17 @@ impl Judge for Relay {
 
 impl Relay {
     pub fn new(parts: Arc<Parts>) -> Self {
-        Self { parts, turn: Semaphore::new(1).into(), downloads: Semaphore::new(DOWNLOADS).into() }
+        Self { parts, reads: Errands::new(1), downloads: Semaphore::new(DOWNLOADS).into() }
     }
 
-    /// The turn is taken by a task of its own, since a reader that is not polled would hold up the line.
     async fn in_turn<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Option<T> {
-        let (turn, cpu) = (self.turn.clone(), self.parts.host.cpu.clone());
-        let reading = async move {
-            let turn = turn.acquire_owned().await.ok()?;
-            cpu.run(Pool::Log, move || (read(), drop(turn)).0).await.ok()?.ok()
-        };
-        let (reading, result) = reading.remote_handle();
-        tokio::spawn(reading);
-        result.await
+        let (done, result) = oneshot::channel();
+        let cpu = self.parts.host.cpu.clone();
+        let _place = self.reads.add(async move { drop(done.send(cpu.run(Pool::Log, read).await)) });
+        result.await.ok()?.ok()?.ok()
     }
 
     /// The next signed entries, once there are any. They are none if the first is no longer kept.

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use hashlink::LruCache;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_constraints::REASONING_TAGS;
 use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{Reasoning, StopRule, StopSearch, StopString, StopText, Token, TokenKind};
@@ -30,6 +31,7 @@ pub const REASONING_CHANNEL: &str = "analysis";
 
 /// Each has at most 512 KiB, and most have a twentieth of that.
 const CACHED_RULES: usize = 128;
+const COMPILED_AT_ONCE: usize = 4;
 
 type Compiling = Shared<BoxFuture<'static, Option<(Arc<StopRule>, usize)>>>;
 
@@ -37,17 +39,19 @@ type Compiling = Shared<BoxFuture<'static, Option<(Arc<StopRule>, usize)>>>;
 pub struct StopRules {
     tokenizer: Arc<Tokenizer>,
     recent: Mutex<LruCache<StopText, Compiling>>,
+    threads: Arc<Semaphore>,
 }
 
 impl StopRules {
     pub fn new(tokenizer: Arc<Tokenizer>) -> Self {
-        Self { tokenizer, recent: LruCache::new(CACHED_RULES).into() }
+        let threads = Semaphore::new(COMPILED_AT_ONCE).into();
+        Self { tokenizer, recent: LruCache::new(CACHED_RULES).into(), threads }
     }
 
     /// `strings` must be within the limits of a [`StopSearch`].
     pub async fn of(&self, strings: &[String], reasoning: Option<Reasoning>) -> RequestedStops {
         let text = self.text(strings, reasoning);
-        let rule = if strings.is_empty() { None } else { self.compiling(&text).await };
+        let rule = if strings.is_empty() { None } else { self.compiled(&text).await };
         let (rule, ruled) = rule.unzip();
         RequestedStops { text, rule, ruled: ruled.unwrap_or(0), tokenizer: self.tokenizer.clone() }
     }
@@ -76,14 +80,23 @@ impl StopRules {
         StopText { strings: strings.iter().map(string).collect(), reasoning }
     }
 
-    fn compiling(&self, text: &StopText) -> Compiling {
+    /// A compilation outlasts a client that hangs up. So it begins only once it has a thread, and keeps that.
+    async fn compiled(&self, text: &StopText) -> Option<(Arc<StopRule>, usize)> {
+        let known = self.recent.lock().get(text).cloned();
+        match known {
+            Some(rule) => rule.await,
+            None => self.compiling(text, self.threads.clone().acquire_owned().await.ok()?).await,
+        }
+    }
+
+    fn compiling(&self, text: &StopText, thread: OwnedSemaphorePermit) -> Compiling {
         let mut recent = self.recent.lock();
         if let Some(rule) = recent.get(text) {
             return rule.clone();
         }
         let tokenizer = self.tokenizer.clone();
         let wanted = text.clone();
-        let task = tokio::task::spawn_blocking(move || compile(&tokenizer, wanted));
+        let task = tokio::task::spawn_blocking(move || (compile(&tokenizer, wanted), thread).0);
         let rule = task.map(|rule| rule.expect("compiling does not panic")).boxed().shared();
         recent.insert(text.clone(), rule.clone());
         rule

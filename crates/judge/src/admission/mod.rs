@@ -47,5 +47,6 @@ mod turns;
 pub(crate) use self::guarantee::query_paid_ms;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::pipeline::MOST_FORWARDED_WEIGHT;
+use self::request::Kept;
 pub(crate) use self::session::Session;
 pub(crate) use self::stages::Admission;

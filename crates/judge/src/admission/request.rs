@@ -79,15 +79,19 @@ pub struct Answer {
     pub response: Option<(Response, Option<Logged>)>,
 }
 
+/// Stands for what a batch's sender is charged, which lasts as long as any copy of this.
+pub type Kept = Arc<dyn Send + Sync>;
+
 /// The way back to a batch's session. It answers when it is dropped, so no batch goes unanswered.
 pub struct Reply {
     mailbox: mpsc::UnboundedSender<Answer>,
     answer: Answer,
+    pub kept: Option<Kept>,
 }
 
 impl Reply {
-    pub fn new(mailbox: mpsc::UnboundedSender<Answer>, serial: u64) -> Self {
-        Self { mailbox, answer: Answer { serial, response: None } }
+    pub fn new(mailbox: mpsc::UnboundedSender<Answer>, serial: u64, kept: Option<Kept>) -> Self {
+        Self { mailbox, answer: Answer { serial, response: None }, kept }
     }
 
     pub fn send(mut self, response: Response, logged: Option<Logged>) {

@@ -17,7 +17,7 @@ use tollgate_wire::{Ack, MAX_CREDIT, Response, Submission};
 use super::credit::Credit;
 use super::origin::Origin;
 use super::precheck::Received;
-use super::request::{Answer, Reply, Withdrawal, is_stale};
+use super::request::{Answer, Kept, Reply, Withdrawal, is_stale};
 use super::stages::{Admission, Submitted};
 
 /// Its batches go on whether or not it is polled. Otherwise a party that stopped reading
@@ -37,6 +37,7 @@ pub(crate) struct Session {
     mailbox: mpsc::UnboundedSender<Answer>,
     answers: mpsc::UnboundedReceiver<Answer>,
     held_bytes: Arc<AtomicUsize>,
+    kept: Option<Kept>,
 }
 
 struct Job {
@@ -80,7 +81,13 @@ impl Session {
             mailbox,
             answers,
             held_bytes: Arc::default(),
+            kept: None,
         }
+    }
+
+    /// Has each batch keep `kept` until it has been answered or dropped, even if the session has ended by then.
+    pub fn kept_by_batches(self, kept: Kept) -> Self {
+        Self { kept: Some(kept), ..self }
     }
 
     /// Returns a gauge of the memory that unanswered batches hold. It changes only while the
@@ -161,7 +168,7 @@ impl Session {
             cost: charge.cost,
             term,
             origin: self.origin.clone(),
-            reply: Reply::new(self.mailbox.clone(), serial),
+            reply: Reply::new(self.mailbox.clone(), serial, self.kept.clone()),
             whereabouts: _withdrawal.whereabouts(),
         });
         let started_at = Instant::now();

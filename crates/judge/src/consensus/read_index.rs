@@ -4,14 +4,15 @@
 //! next round waits for the last. Between distant sites that would add half to every read, so they overlap.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
-use tokio::sync::{mpsc, oneshot, watch};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::consensus::peer::{Peers, ReadIndexes};
@@ -26,7 +27,8 @@ const LONGEST_REST: Duration = Duration::from_millis(6);
 /// Rounds overlap from this round trip on, and then begin half of it apart.
 const FAR: Duration = Duration::from_millis(50);
 
-type Reader = oneshot::Sender<Position>;
+/// Tells all the readers of one round. It is dropped unused if no leader can be reached.
+type Readers = watch::Sender<Option<Position>>;
 /// An open call, and the leader that it is to.
 type Call = (Leadership, ReadIndexes);
 
@@ -39,8 +41,35 @@ pub(super) struct Rounds {
     pub beat: Arc<Beat>,
 }
 
+/// The readers that wait for the next round. One that gives up leaves nothing behind.
+#[derive(Default)]
+struct Waiting {
+    readers: Mutex<Readers>,
+    has_grown: Notify,
+}
+
+/// The way to join a round.
+pub(super) struct NextRound(Weak<Waiting>);
+
+impl NextRound {
+    /// The entry that a read which begins now must wait for. None if no leader can be reached.
+    pub async fn position(&self) -> Option<Position> {
+        let waiting = self.0.upgrade()?;
+        let mut position = waiting.readers.lock().subscribe();
+        waiting.has_grown.notify_one();
+        drop(waiting);
+        *position.wait_for(Option::is_some).await.ok()?
+    }
+}
+
 impl Rounds {
-    pub async fn run(self, mut asked: mpsc::UnboundedReceiver<Reader>) {
+    /// Also gives the task that holds the rounds.
+    pub fn start(self) -> (NextRound, impl Future<Output = ()>) {
+        let waiting = Arc::default();
+        (NextRound(Arc::downgrade(&waiting)), self.run(waiting))
+    }
+
+    async fn run(self, waiting: Arc<Waiting>) {
         let (mut rounds, mut idle_calls) = (FuturesUnordered::new(), vec![]);
         let mut began_at = Instant::now();
         loop {
@@ -50,17 +79,15 @@ impl Rounds {
                 if !is_idle {
                     sleep_until(began_at + FAR / 2).await;
                 }
-                let mut readers = vec![];
-                asked.recv_many(&mut readers, usize::MAX).await;
-                readers
+                while waiting.readers.lock().is_closed() {
+                    waiting.has_grown.notified().await;
+                }
+                std::mem::take(&mut *waiting.readers.lock())
             };
             tokio::select! {
                 biased;
                 Some(call) = rounds.next() => idle_calls.extend(call),
                 readers = gather, if is_idle || is_far => {
-                    if readers.is_empty() {
-                        return;
-                    }
                     began_at = Instant::now();
                     rounds.push(self.round(readers, idle_calls.pop()));
                 }
@@ -68,9 +95,8 @@ impl Rounds {
         }
     }
 
-    /// Returns the call that it has used, if that can be used again. A reader whose channel is dropped
-    /// learns that no leader can be reached.
-    async fn round(&self, readers: Vec<Reader>, mut call: Option<Call>) -> Option<Call> {
+    /// Returns the call that it has used, if that can be used again.
+    async fn round(&self, readers: Readers, mut call: Option<Call>) -> Option<Call> {
         let mut leadership = self.leadership.clone();
         let now = *leadership.borrow_and_update();
         let open = call.take().filter(|(opened_under, _)| *opened_under == now);
@@ -89,12 +115,9 @@ impl Rounds {
             index = asking => index,
             _ = leadership.changed() => None,
         };
-        let rest = rest_after(readers.len());
-        for reader in readers {
-            if let Some(index) = index {
-                let _ = reader.send(Position { term: now.term, index });
-            }
-        }
+        let rest = rest_after(readers.receiver_count().max(1));
+        readers.send_replace(index.map(|index| Position { term: now.term, index }));
+        drop(readers);
         if !rest.is_zero() {
             sleep(rest).await;
         }

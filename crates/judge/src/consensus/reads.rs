@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, watch};
 use tollgate_protocol::{
     Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Refusal, Reply, Scope, Transcript,
     Work,
@@ -19,7 +19,7 @@ use crate::admission::query_paid_ms;
 use crate::clock_driver::{FollowerLag, Service, Wait};
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::{Leadership, Raft};
-use crate::consensus::read_index::Rounds;
+use crate::consensus::read_index::{NextRound, Rounds};
 use crate::consensus::read_queue::{Owner, ReadQueue};
 use crate::payloads::Payloads;
 use crate::recovery::Rejoin;
@@ -66,7 +66,7 @@ pub(crate) struct Reads {
     identity: Identity,
     rejoin: Arc<Rejoin>,
     machine: Arc<Machine>,
-    asking: mpsc::UnboundedSender<oneshot::Sender<Position>>,
+    next_round: NextRound,
     parties: ReadQueue,
     holders: ReadQueue,
     strangers: Arc<Semaphore>,
@@ -87,10 +87,9 @@ impl Reads {
         (payloads, lag): (Arc<Payloads>, FollowerLag),
         leadership: watch::Receiver<Leadership>,
     ) -> (Self, impl Future<Output = ()>) {
-        let (asking, asked) = mpsc::unbounded_channel();
         let meters = payloads.machine().meters.clone();
-        let task =
-            Rounds { id, raft, peers, leadership, meters, beat: payloads.beat.clone() }.run(asked);
+        let (next_round, task) =
+            Rounds { id, raft, peers, leadership, meters, beat: payloads.beat.clone() }.start();
         let parties = ReadQueue::new(RUNNING_FOR_PARTIES);
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         let holders = ReadQueue::new(RUNNING_FOR_HOLDERS);
@@ -102,7 +101,7 @@ impl Reads {
                 identity,
                 rejoin,
                 machine,
-                asking,
+                next_round,
                 parties,
                 holders,
                 strangers,
@@ -248,9 +247,7 @@ impl Reads {
     /// The leader's index is never before its own first entry. So a replica that is past it in an
     /// earlier term holds entries that have been [undone](crate::recovery::undone_entries), and has yet to notice.
     async fn catch_up(&self) -> Option<()> {
-        let (reader, position) = oneshot::channel();
-        self.asking.send(reader).ok()?;
-        let Position { term, index } = position.await.ok()?;
+        let Position { term, index } = self.next_round.position().await?;
         self.machine
             .progress()
             .wait_for(|progress| progress.applied.index >= index && progress.applied.term >= term)

@@ -10,6 +10,7 @@ use tollgate_protocol::PartyKey;
 
 use super::PartyPort;
 use super::gate::Slot;
+use super::sessions::Sessions;
 use super::shares::{Limits, Share};
 use crate::Replica;
 use crate::admission::Origin;
@@ -31,6 +32,7 @@ pub(super) struct Caller {
     pub slot: Mutex<Option<Slot>>,
     /// Notified if it must give up that slot.
     pub slot_lost: Arc<Notify>,
+    pub sessions: Sessions,
 }
 
 impl Caller {

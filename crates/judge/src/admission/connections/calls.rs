@@ -1,5 +1,8 @@
 //! Serves a connection's calls, and charges it for their memory. Each figure below is the size
 //! of a buffer that the caller can fill.
+//!
+//! Whatever a call causes stays its caller's until it has ended, even if the call is cancelled. So work runs in the
+//! call, or waits in a line that it leaves with the call, or keeps the call's place and charge in a task of its own.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::sync::{Semaphore, mpsc};
 use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_response};
-use tollgate_listener::{Behind, OpenCalls, Owner, Usage};
+use tollgate_listener::{Behind, Executor, OpenCalls, Owner, Usage};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Cursor, Edge, EventBatch, Heartbeat, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace,
@@ -44,13 +47,15 @@ pub(super) fn answer(
     request: Request<Incoming>,
     caller: Arc<Caller>,
     open_calls: &OpenCalls,
+    executor: &Executor,
 ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
     let (tab, call) = (caller.tab.clone(), open_calls.add());
     let decoder = Arc::new(tab.charge(CALL_BYTES));
     let request = request.map(Body::new);
     let request = match request.uri().path().ends_with("/Submit") {
         true => request.map(|body| {
-            let frames = drain(body.into_data_stream(), tab.clone(), open_calls.clone());
+            let frames =
+                drain(body.into_data_stream(), tab.clone(), open_calls.clone(), executor.clone());
             let messages = charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES);
             Body::new(axum::body::Body::from_stream(messages))
         }),
@@ -72,10 +77,11 @@ fn drain(
     mut frames: impl Stream<Item = Result<Bytes, Status>> + Send + Unpin + 'static,
     tab: Usage,
     open_calls: OpenCalls,
+    executor: Executor,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
     let (backlog, mut drained) = mpsc::unbounded_channel();
     let (room, unread) = (Arc::new(Semaphore::new(BACKLOG_BYTES)), tab.charge(0));
-    tokio::spawn(async move {
+    let draining = async move {
         let mut behind = None::<Behind>;
         loop {
             let frame = match tokio::task::coop::unconstrained(frames.next()).now_or_never() {
@@ -103,7 +109,8 @@ fn drain(
                 return Some(());
             }
         }
-    });
+    };
+    hyper::rt::Executor::execute(&executor, draining.map(drop));
     stream::poll_fn(move |context| drained.poll_recv(context)).map(|(frame, ..)| Ok(frame))
 }
 
@@ -119,16 +126,21 @@ impl Judge for CallHandler {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let session =
-            Session::new(self.replica.admission.clone(), self.caller.origin.clone(), submissions);
-        let (held_bytes, mut acks) = (session.held_bytes(), session.acks().boxed());
-        let held = self.caller.tab.charge(0);
-        // A session takes in batches, and lets go of them, only while it is polled.
-        self.replica.until_stopped(stream::poll_fn(move |context| {
-            let ack = acks.poll_next_unpin(context);
-            held.set(held_bytes());
-            ack
-        }))
+        let caller = self.caller.clone();
+        let acks = async move {
+            let tab = caller.sessions.open(caller.tab.charge(0)).await;
+            let admission = caller.replica().admission.clone();
+            let session = Session::new(admission, caller.origin.clone(), submissions);
+            let session = session.kept_by_batches(tab.kept());
+            let (held_bytes, mut acks) = (session.held_bytes(), session.acks().boxed());
+            // A session takes in batches, and lets go of them, only while it is polled.
+            stream::poll_fn(move |context| {
+                let ack = acks.poll_next_unpin(context);
+                tab.set(held_bytes());
+                ack
+            })
+        };
+        self.replica.until_stopped(acks.flatten_stream())
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
@@ -161,17 +173,18 @@ impl Judge for CallHandler {
 async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
     caller.replica().reads.become_current().await?;
     let share = caller.share();
-    let _share = share.queries.acquire_many(query.weight()).await;
+    let place = share.queries.clone().acquire_many_owned(query.weight()).await;
     let reply_bytes = REPLY_BYTES * query.weight() as usize / Query::PAGE_WEIGHT as usize;
     let asker = match share.owner {
         Owner::Party(party) => Asker::Party(Some(party)),
         Owner::Holder(holder) => Asker::Holder(holder),
         _ => Asker::Stranger(*caller.key.lock()),
     };
-    // In a task of its own, since the queue for the rules must not wait for this owner's turn.
+    // In a task of its own, since the queue for the rules must not wait for this owner's turn. A cancelled task
+    // has its place until the runtime gets to it, which bounds how many of them can pile up.
     let (asking, reply) = async move {
         let reply = caller.replica().reads.ask_rules(query, asker).await;
-        (reply, caller.tab.charge(reply_bytes))
+        (reply, caller.tab.charge(reply_bytes), place, share)
     }
     .remote_handle();
     tokio::spawn(asking);

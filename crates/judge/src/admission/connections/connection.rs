@@ -81,6 +81,7 @@ impl PartyPort {
             share: self.shares.get(owner, Limits::default).into(),
             slot: slot.into(),
             slot_lost: slot_lost.clone(),
+            sessions: <_>::default(),
         });
         let memory_lost = connection.evicted();
         let mut evicted = async move {
@@ -155,9 +156,10 @@ impl PartyPort {
         }
         let (stream, open_calls) = charge_tables(stream, &caller.tab);
         let caller = caller.clone();
-        let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
         let (executor, calls) = in_one_task();
-        let mut http2 = tollgate_wire::http2_server(executor);
+        let mut http2 = tollgate_wire::http2_server(executor.clone());
+        let answer = move |call| calls::answer(call, caller.clone(), &open_calls, &executor);
+        let service = service_fn(answer);
         if ping_period.is_some() {
             http2.keep_alive_interval(ping_period).keep_alive_timeout(PING_TIMEOUT);
         }

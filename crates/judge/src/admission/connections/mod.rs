@@ -23,6 +23,7 @@ mod gate;
 mod handshakes;
 mod line;
 mod probe;
+mod sessions;
 mod shares;
 mod slots;
 #[cfg(test)]

@@ -17,12 +17,15 @@ pub(super) const LOG_STREAMS: usize = 16;
 pub(super) type Share = OfOwner<Limits>;
 
 pub(super) struct Limits {
-    pub queries: Semaphore,
+    pub queries: Arc<Semaphore>,
     pub log_streams: Arc<Semaphore>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { queries: Semaphore::new(QUERIES), log_streams: Semaphore::new(LOG_STREAMS).into() }
+        Self {
+            queries: Semaphore::new(QUERIES).into(),
+            log_streams: Semaphore::new(LOG_STREAMS).into(),
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, Stream, stream};
+use futures::{Stream, stream};
 use tokio::time::sleep;
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{LogPart, Record};
@@ -33,9 +33,7 @@ impl Publisher {
                 if after >= last_as_leader || !publisher.leads() {
                     publisher.wait_for_entries(after).await?;
                 }
-                let (reading, records) = publisher.records(after, reader).remote_handle();
-                tokio::spawn(reading);
-                let records = records.await?;
+                let records = publisher.records(after, reader).await?;
                 Some(match records.last().map(|last| last.index) {
                     Some(last) => (LogPart::Entries(records), Some(last)),
                     None => (LogPart::Compacted, None),

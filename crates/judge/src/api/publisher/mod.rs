@@ -16,8 +16,9 @@ use std::sync::atomic::AtomicBool;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep};
+use tollgate_judge_state::errands::Errands;
 use tollgate_protocol::{Identity, PartyKey};
 use tollgate_wire::{LogPart, LogRequest};
 
@@ -39,10 +40,12 @@ pub(crate) struct Publisher {
     machine: Arc<Machine>,
     rejoin: Arc<Rejoin>,
     leadership: watch::Receiver<Leadership>,
-    /// Held by the one reader for whom a disk is being read.
-    turn: Arc<Semaphore>,
-    /// Places for those who are sent a snapshot, or wait for the next.
-    downloads: Arc<Semaphore>,
+    /// A disk is read for one reader at a time.
+    reads: Errands,
+    /// The sending of a snapshot, and the wait for it to be made.
+    downloads: Errands,
+    /// Told for as long as a reader here waits for a snapshot.
+    reader_waits: Notify,
     /// Whether a follower has lately asked for a snapshot to be made.
     is_snapshot_wanted: AtomicBool,
 }
@@ -64,8 +67,9 @@ impl Publisher {
             machine,
             rejoin,
             leadership,
-            turn: Arc::new(Semaphore::new(1)),
-            downloads: Arc::new(Semaphore::new(snapshots::DOWNLOADS)),
+            reads: Errands::new(1),
+            downloads: Errands::new(snapshots::DOWNLOADS),
+            reader_waits: Notify::new(),
             is_snapshot_wanted: AtomicBool::new(false),
         })
     }
@@ -99,22 +103,17 @@ impl Publisher {
     }
 
     /// Runs `read` in its turn. None if the replica is stopping.
-    ///
-    /// The calling task must not also wait for a connection, or a slow reader would delay the
-    /// others.
     async fn in_turn<T: Send + 'static>(
         &self,
         pool: Pool,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Option<T> {
-        let turn = self.turn.clone().acquire_owned().await.ok()?;
-        let (began_at, reading) = (Instant::now(), self.host.cpu.run(pool, read));
-        let (done, result) = tokio::sync::oneshot::channel();
-        // The turn outlasts a reader that hangs up.
-        self.halt.spawn(async move {
-            let _ = done.send(reading.await);
+        let (done, result) = oneshot::channel();
+        let cpu = self.host.cpu.clone();
+        let _place = self.reads.add(async move {
+            let began_at = Instant::now();
+            let _ = done.send(cpu.run(pool, read).await);
             sleep(began_at.elapsed()).await;
-            drop(turn);
         });
         self.halt.disk(result.await.ok()?.ok()?).ok()
     }

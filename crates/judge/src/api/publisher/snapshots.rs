@@ -87,15 +87,21 @@ impl Publisher {
         reader: Option<PartyKey>,
     ) -> impl Stream<Item = LogPart> {
         let (parts, mut received) = mpsc::channel(1);
-        // A task of its own, so that it lets go of the rows even if the stream is never polled again.
-        self.halt.clone().spawn(async move {
-            tokio::select! {
-                biased;
-                () = parts.closed() => {}
-                _ = self.send_snapshot(&parts, reader) => {}
-            }
+        // It runs outside the call, so that it lets go of the rows even if the stream is never polled again.
+        let place = (!self.leads()).then(|| {
+            self.downloads.clone().add(async move {
+                tokio::select! {
+                    biased;
+                    () = parts.closed() => {}
+                    _ = self.halt.stopped() => {}
+                    _ = self.send_snapshot(&parts, reader) => {}
+                }
+            })
         });
-        stream::poll_fn(move |context| received.poll_recv(context))
+        stream::poll_fn(move |context| {
+            let _until_dropped = &place;
+            received.poll_recv(context)
+        })
     }
 
     async fn send_snapshot(
@@ -103,11 +109,10 @@ impl Publisher {
         parts: &mpsc::Sender<LogPart>,
         reader: Option<PartyKey>,
     ) -> Option<()> {
-        let _place = (!self.leads()).then(|| self.downloads.acquire())?.await.ok()?;
         let (head, mut export) = tokio::select! {
             biased;
             rows = self.machine.next_hashed_rows() => rows.ok()?,
-            () = self.ask_leader() => return None,
+            () = self.keep_waiting() => return None,
         };
         let mut time_left = GRACE;
         let mut part = LogPart::Start(head);
@@ -129,12 +134,21 @@ impl Publisher {
         timeout(GRACE, parts.send(self.sign(Snapshot { head, rows })).map(drop)).await.ok()
     }
 
-    /// Keeps asking for a snapshot. Ends if this replica comes to lead.
-    async fn ask_leader(&self) {
-        let peers = Peers::new(self.host.network.clone());
+    /// Keeps saying that a reader waits. Ends if this replica comes to lead.
+    async fn keep_waiting(&self) {
         while !self.leads() {
+            self.reader_waits.notify_one();
+            sleep(ASKING_PAUSE).await;
+        }
+    }
+
+    /// Asks the leader for a snapshot while readers wait here, at one pace however many come and go.
+    pub async fn ask_for_snapshots(self: Arc<Self>) {
+        let peers = Peers::new(self.host.network.clone());
+        loop {
+            self.reader_waits.notified().await;
             let leader = self.leadership.borrow().leader;
-            if let Some(leader) = leader {
+            if let Some(leader) = leader.filter(|&leader| leader != self.id) {
                 let _ = peers.want_snapshot(leader).await;
             }
             sleep(ASKING_PAUSE).await;
