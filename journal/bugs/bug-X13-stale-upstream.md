@@ -154,12 +154,19 @@ It followed a stale upstream as it was. This entry used to say that no fix exist
 ## What is left
 
 - A mirror follows its upstream for the moment that a pulse takes to arrive, and if the only replicas that it hears have been given up ([L26](bug-L26-three-that-wake.md)).
-- **A sound mirror that reaches one or two replicas stands still** if its next entry is gone and a new epoch has begun, though that epoch undid nothing. A tester found this cost of heeding so few replicas.
-  It refuses its upstream's base, which is of the old epoch, and goes on once it reaches three replicas, or that base is of the new one. It shows no wrong state.
-  A cure would hold the base aside until the entries after it had led to a head of the new epoch. That was not built. `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` is expected to fail.
 
-### A cure that was built, and undone
+## A sound mirror that reached one or two replicas
+
+**How it showed.** It stood still if its next entry was gone and a new epoch had begun, though that epoch undid nothing. It refused its upstream's base, which was of the old epoch. A tester found this cost of heeding so few replicas.
+
+**Fix.** The mirror reads the upstream's entries after such a base, and keeps none. If they hash to a signed head of the present epoch, it takes the base. Both streams keep their connection, though the mirror gives an idle upstream up every 5 s.
+
+**Test.** `a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept` was expected to fail, and passes.
+
+**Cost.** Those entries are read twice. An upstream that has stopped before the epoch delays the replicas' snapshot by up to 15 s more.
+
+### An earlier try at it
 
 The mirror read the upstream's entries after such a base, and kept none. If they hashed to a signed head of the present epoch, it took the base. That needs nobody's word.
 
-The first version failed the test in 2 runs of 2. By reading, an idle upstream is dialled again every 5 s, and its signatures are missing until it has been vetted, which takes 5 s more with two replicas. A second version waited for them, and passed 4 runs of 10 on a busy machine. The likely cause of the rest is that the new connection ends the snapshot's stream. That was not traced. What is left to try is to check the entries first, and only then ask for the snapshot again.
+The first version failed the test in 2 runs of 2. By reading, an idle upstream is dialled again every 5 s, and its signatures are missing until it has been vetted, which takes 5 s more with two replicas. A second version waited for them, and passed 4 runs of 10 on a busy machine. The likely cause of the rest is that the new connection ends the snapshot's stream. The fix above keeps the old connection for that reason.

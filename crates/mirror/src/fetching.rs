@@ -4,43 +4,28 @@
 //! anybody. A source that sends others, or none, costs a few seconds and is left for the next.
 //! So is one that is slower than the log, since the replicas purge what a mirror is too late for.
 
-use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep};
-use tollgate_judge_state::STRETCH_BYTES;
-use tollgate_judge_state::state::{lacks_evidence, withhold_commands};
-use tollgate_protocol::Head;
-use tollgate_rules::FORMAT;
-use tollgate_wire::{LogPart, LogRequest, Record};
+use tollgate_wire::LogRequest;
 
-use crate::log::Signatures;
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
-use crate::sources::{Patience, SILENCE, Source, Sources, Word, ask_for_epoch};
+use crate::reader::{Miss, Reader, TIME_PER_STRETCH, next_target};
+use crate::sources::{SILENCE, Source, Sources, Word, ask_for_epoch};
 use crate::stretch::Stretch;
 use crate::{accusing, snapshots};
 
-const TIMEOUT: Duration = Duration::from_secs(3);
 /// How far a source may fall behind twice the pace of log time.
 const MOST_LAG: Duration = Duration::from_secs(3);
-/// What a source earns with each stretch, which is a second of an idle log, and with each entry.
-const TIME_PER_STRETCH: Duration = Duration::from_millis(500);
-const TIME_PER_ENTRY: Duration = Duration::from_millis(1);
 /// The pause after every source has failed.
 const ROUND_PAUSE: Duration = Duration::from_millis(300);
 /// A snapshot leaves entries unchecked, so every source is asked for them this often first.
 const ROUNDS_BEFORE_SNAPSHOT: usize = 2;
 /// How long the judge takes the place of an upstream mirror that has failed.
 const UPSTREAM_PAUSE: Duration = Duration::from_secs(30);
-/// Several times the largest that a leader makes, and less than the store's limit.
-const MAX_ENTRY_BYTES: usize = 3 << 20;
-/// Several times all the log that a replica keeps. It bounds what a liar can put on the disk.
-/// A stretch into a new epoch may be a whole backlog, and is bounded by the disk's free room instead.
-pub const MAX_STRETCH_BYTES: usize = if cfg!(test) { 24 << 20 } else { 2 << 30 };
 
 /// A restore that can be proved is reported with its evidence, which is given this long to be filed.
 const RESTORE_PATIENCE: Duration = Duration::from_secs(8);
@@ -64,18 +49,6 @@ impl DeadEnd {
         self.since = seems_so.then(|| self.since.unwrap_or_else(Instant::now));
         self.since.is_some_and(|since| since.elapsed() >= RESTORE_PATIENCE)
     }
-}
-
-/// Why a source is left.
-#[derive(Debug, PartialEq, Eq)]
-enum Miss {
-    Silent,
-    Compacted,
-    Wrong,
-    Slow,
-    NoRoom,
-    /// It has withheld evidence that this mirror may read.
-    Withheld,
 }
 
 /// Returns only if the disk fails, or the judge has gone where the mirror cannot follow.
@@ -186,15 +159,13 @@ async fn follow(
     while until.is_none_or(|until| Instant::now() < until) {
         let tip = parts.tip();
         let target = next_target(parts, &tip).await;
-        let reader = connection.get_or_insert_with(|| Reader {
-            stream: source.read(LogRequest::Entries { after: tip.index }),
-            records: VecDeque::new(),
-            patience: Patience::new(TIMEOUT),
-            lag: Duration::ZERO,
+        let reader = connection.get_or_insert_with(|| {
+            Reader::new(source.read(LogRequest::Entries { after: tip.index }))
         });
         let mut stretch = Stretch::after(parts, &tip);
         let needs_evidence = parts.is_admitted || parts.log_replayer.is_public();
-        if let Err(miss) = reader.fetch(&mut stretch, &tip, &target[0].body, needs_evidence).await?
+        if let Err(miss) =
+            reader.fetch(Some(&mut stretch), &tip, &target[0].body, needs_evidence).await?
         {
             return stretch.discard().await.map(|()| Some(miss));
         }
@@ -225,86 +196,4 @@ async fn follow(
         }
     }
     Ok(None)
-}
-
-async fn next_target(parts: &Parts, tip: &Head) -> Signatures {
-    let mut tally = parts.tally.subscribe();
-    loop {
-        if let Some(target) = tally.borrow_and_update().next_target(tip) {
-            return target;
-        }
-        tally.changed().await.expect("the parts hold the sender");
-    }
-}
-
-struct Reader {
-    stream: BoxStream<'static, LogPart>,
-    /// Those that have come ahead of their signatures.
-    records: VecDeque<Record>,
-    patience: Patience,
-    /// How long it has been waited for, less half of the log time that it has brought.
-    lag: Duration,
-}
-
-impl Reader {
-    /// Reads the `stretch` from `tip` to `end`.
-    async fn fetch(
-        &mut self,
-        stretch: &mut Stretch<'_>,
-        tip: &Head,
-        end: &Head,
-        needs_evidence: bool,
-    ) -> io::Result<Result<(), Miss>> {
-        let mut log = tip.log;
-        // Where heads fall depends on the length of entries without their evidence.
-        let mut public_bytes = 0;
-        let mut bytes = 0;
-        let per_head = STRETCH_BYTES as usize + MAX_ENTRY_BYTES;
-        let heads = (end.number - tip.number) as usize;
-        let cap_bytes = if end.epoch() > tip.epoch() { usize::MAX } else { MAX_STRETCH_BYTES };
-        let most_public_bytes = per_head.saturating_mul(heads);
-        self.patience.add(TIME_PER_STRETCH);
-        for index in tip.index + 1..=end.index {
-            let record = match self.next().await {
-                Ok(record) => record,
-                Err(miss) => return Ok(Err(miss)),
-            };
-            bytes += size_of::<Record>() + record.commands.len();
-            let public = withhold_commands(&record.commands);
-            public_bytes += size_of::<Record>() + public.len();
-            log = Head::link(FORMAT, log, record.term, record.index, &public);
-            let is_last = index == end.index;
-            let fits = record.commands.len() <= MAX_ENTRY_BYTES
-                && bytes <= cap_bytes
-                && public_bytes <= most_public_bytes;
-            if record.index != index || !fits || (is_last && log != end.log) {
-                return Ok(Err(Miss::Wrong));
-            }
-            let is_sealed = matches!(public, Cow::Owned(_));
-            if needs_evidence && is_sealed && lacks_evidence(&record.commands) {
-                return Ok(Err(Miss::Withheld));
-            }
-            if !stretch.push(&record).await? {
-                return Ok(Err(Miss::NoRoom));
-            }
-        }
-        Ok(Ok(()))
-    }
-
-    async fn next(&mut self) -> Result<Record, Miss> {
-        if self.records.is_empty() {
-            let began = Instant::now();
-            let part = self.patience.next(&mut self.stream).await;
-            self.lag += began.elapsed();
-            match part.ok_or(Miss::Silent)? {
-                LogPart::Entries(records) => self.records = records.into(),
-                LogPart::Compacted => return Err(Miss::Compacted),
-                _ => return Err(Miss::Wrong),
-            }
-        }
-        let record = self.records.pop_front().ok_or(Miss::Wrong)?;
-        self.patience.add(TIME_PER_ENTRY);
-        self.patience.add_for_bytes(record.commands.len());
-        Ok(record)
-    }
 }

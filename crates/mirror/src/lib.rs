@@ -33,6 +33,7 @@ mod log;
 mod parts;
 mod proofs;
 mod quorum;
+mod reader;
 mod relay;
 mod snapshots;
 mod sources;

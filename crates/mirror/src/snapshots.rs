@@ -16,10 +16,10 @@ use tollgate_wire::{LogPart, LogRequest, Position};
 use crate::base::Base;
 use crate::evidence::is_fork;
 use crate::folder::Draft;
-use crate::frames;
 use crate::parts::Parts;
 use crate::quorum::QUORUM;
 use crate::sources::{Patience, Source, Sources, ask_for_epoch};
+use crate::{frames, reader};
 
 /// The leader rations snapshots, and each replica takes its own time to hash one.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -116,8 +116,8 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
             ask_for_epoch(parts, sources).await;
         }
         let mut is_undone = false;
-        if let Some(Download { rows, signatures, lineage }) = downloaded
-            && is_of_present_epoch(parts, sources, source, &signatures[0].body.head)
+        if let Some(Download { rows, signatures, lineage, epoch }) = downloaded
+            && is_present_epoch(parts, sources, source, epoch)
         {
             let head = signatures[0].body.head;
             let entry = |Head { term, index, .. }| Position { term, index };
@@ -137,10 +137,10 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<Result<(), Und
     Ok(Ok(()))
 }
 
-/// An upstream's snapshot must be of the epoch that the replicas have named, if that is not the first.
-fn is_of_present_epoch(parts: &Parts, sources: &Sources, source: &Source, head: &Head) -> bool {
-    let epoch = parts.tally.borrow().least_epoch();
-    !sources.is_upstream(source) || epoch == 0 || head.epoch() == epoch
+/// An upstream's snapshot must be in the log of the epoch that the replicas have named, if that is not the first.
+fn is_present_epoch(parts: &Parts, sources: &Sources, source: &Source, epoch: u64) -> bool {
+    let present = parts.tally.borrow().least_epoch();
+    !sources.is_upstream(source) || present == 0 || epoch == present
 }
 
 struct Download {
@@ -148,6 +148,8 @@ struct Download {
     signatures: Vec<Signed<Snapshot>>,
     /// It is one of the rows, so the signatures cover it.
     lineage: Lineage,
+    /// The latest epoch whose log is known to have its entry.
+    epoch: u64,
 }
 
 /// None unless three replicas have signed just what `source` sends, and that is within `most_bytes`.
@@ -158,17 +160,24 @@ async fn download(
     base: &Base,
     most_bytes: u64,
 ) -> io::Result<Option<Download>> {
-    let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(TIMEOUT));
+    let mut stream = match sources.is_upstream(source) {
+        true => source.read_to_end(LogRequest::Snapshot).await,
+        false => source.read(LogRequest::Snapshot),
+    };
+    let mut patience = Patience::new(TIMEOUT);
     let tip = parts.tip();
     let is_later = |head: &Head| head.number > tip.number && !is_fork(&tip, head);
     let head = match patience.next(&mut stream).await {
-        Some(LogPart::Start(head))
-            if is_later(&head) && is_of_present_epoch(parts, sources, source, &head) =>
-        {
-            head
-        }
+        Some(LogPart::Start(head)) if is_later(&head) => head,
         _ => return Ok(None),
     };
+    let mut epoch = head.epoch();
+    if epoch < parts.tally.borrow().least_epoch() && sources.is_upstream(source) {
+        epoch = reader::epoch_reached_from(parts, source, &head).await?.unwrap_or(epoch);
+    }
+    if !is_present_epoch(parts, sources, source, epoch) {
+        return Ok(None);
+    }
     let (mut draft, mut hasher) = (draft_next(parts, base).await?, RowHasher::default());
     let began_at = Instant::now();
     let mut signatures = 0;
@@ -210,7 +219,7 @@ async fn download(
     tokio::select! {
         biased;
         signatures = signatures_on(parts, snapshot) => {
-            return Ok(Some(Download { rows: draft, signatures, lineage }));
+            return Ok(Some(Download { rows: draft, signatures, lineage, epoch }));
         }
         () = until_passed_over(parts, sources, snapshot) => {}
         () = ask_for_later(sources, head, OVERDUE.max(began_at.elapsed())) => {}

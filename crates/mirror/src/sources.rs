@@ -211,6 +211,14 @@ impl Source {
         futures::stream::iter(stream).flatten().take_until(given_up).boxed()
     }
 
+    /// The same, but it waits a little for a connection, and keeps that though its heads fall silent.
+    pub async fn read_to_end(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        let mut line = self.line.subscribe();
+        let connected = timeout(SLOWEST_REDIAL, line.wait_for(Option::is_some)).await;
+        let judge = connected.ok().and_then(|line| line.ok()?.clone());
+        futures::stream::iter(judge.map(|judge| judge.log(request))).flatten().boxed()
+    }
+
     /// None if there is no connection, or no reply in time.
     pub fn ask(&self, query: Query) -> BoxFuture<'static, Option<Reply>> {
         let asking = self.line.borrow().as_ref().map(|judge| judge.query(query));

@@ -17,8 +17,8 @@ use tollgate_wire::{Dial, Judge, LogPart};
 
 use super::judge::{Script, Scripted, filler, issue, issue_to, issue_to_each, party, sign};
 use super::{Running, copy_of};
-use crate::fetching::MAX_STRETCH_BYTES;
 use crate::quorum::QUORUM;
+use crate::reader::MAX_STRETCH_BYTES;
 use crate::sources::SILENCE;
 use crate::tally::{HEADS_PER_SOURCE, Tally, Vote};
 use crate::{Kind, Status};
@@ -327,9 +327,8 @@ async fn a_mirror_takes_no_snapshot_that_was_undone_on_its_way() {
     assert_follows(&mirror, &judge).await;
 }
 
-/// A known limit, so the test expects to fail. The upstream has a base after the mirror's last entry, and all the log since.
+/// The upstream has a base after the mirror's last entry, and all the log since.
 #[tokio::test]
-#[should_panic(expected = "it has refused a sound base")]
 async fn a_mirror_that_reaches_two_replicas_goes_on_from_a_base_that_a_new_epoch_has_kept() {
     let takes_base_in = async |term| {
         let (data, mut judge) = (early(None).await.1.kill().await, Scripted::after(3).await);
