@@ -107,7 +107,10 @@ impl Freezes {
 
 /// Whether no replica is slow, and three that are sound and serve can all talk to each other.
 fn can_work(world: &World, conditions: &Conditions, serving: &[Node]) -> bool {
-    let is_slow = |node: Node| conditions[node].cpu_delay_ms + conditions[node].disk_delay_ms > 0;
+    let is_slow = |node: Node| {
+        let health = conditions[node];
+        health.cpu_delay_ms + health.disk_delay_ms + health.flush_ms > 0
+    };
     let is_sound = |node: &Node| {
         let health = conditions[*node];
         let is_stalled = health.are_rules_stalled || health.are_signatures_stalled;

@@ -55,6 +55,13 @@ pub enum Fault {
     ClockDrift(Node, i64),
     SlowCpu(Node, u64),
     SlowDisk(Node, u64),
+    /// Each of its flushes takes at least so long, and so does each read of a payload.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only staged runs have it"))]
+    SteadilySlowDisk {
+        node: Node,
+        flush_ms: u64,
+        read_ms: u64,
+    },
     /// It takes so long over each query.
     SlowReads(Node, u64),
     /// Every replica takes so long to send transcripts, as over a slow link.
@@ -121,6 +128,10 @@ impl Spell {
             Fault::ClockDrift(node, percent) => conditions[node].drift_percent = percent,
             Fault::SlowCpu(node, ms) => conditions[node].cpu_delay_ms = ms,
             Fault::SlowDisk(node, ms) => conditions[node].disk_delay_ms = ms,
+            Fault::SteadilySlowDisk { node, flush_ms, read_ms } => {
+                conditions[node].flush_ms = flush_ms;
+                conditions[node].token_read_ms = read_ms;
+            }
             Fault::FullDisk(node) => conditions[node].is_disk_full = true,
             Fault::Deaf(node) => conditions[node].is_deaf = true,
             Fault::NarrowIn(node) => conditions[node].is_narrow_in = true,
@@ -164,6 +175,7 @@ impl Fault {
             | Self::ClockDrift(node, _)
             | Self::SlowCpu(node, _)
             | Self::SlowDisk(node, _)
+            | Self::SteadilySlowDisk { node, .. }
             | Self::FullDisk(node)
             | Self::FlipBits(node)
             | Self::StalledSegments(node)
@@ -208,7 +220,7 @@ impl Fault {
             Self::LoseDisks(_) => "losses of most disks",
             Self::Unnoticed => "half-broken replicas",
             Self::ClockJump(..) | Self::ClockDrift(..) => "clock faults",
-            Self::SlowCpu(..) | Self::SlowDisk(..) => "slowdowns",
+            Self::SlowCpu(..) | Self::SlowDisk(..) | Self::SteadilySlowDisk { .. } => "slowdowns",
             Self::FullDisk(_) => "full disks",
             Self::CorruptBlocks(_) => "corrupt disks",
             Self::FlipBits(_) => "flipped bits",
@@ -261,6 +273,12 @@ impl fmt::Display for Fault {
             Self::ClockDrift(node, percent) => write!(f, "{node}'s clock drifts by {percent}%"),
             Self::SlowCpu(node, ms) => write!(f, "{node}'s jobs wait up to {ms} ms"),
             Self::SlowDisk(node, ms) => write!(f, "{node}'s flushes take up to {ms} ms"),
+            Self::SteadilySlowDisk { node, flush_ms, read_ms } => {
+                write!(
+                    f,
+                    "{node}'s flushes take {flush_ms} ms, and its reads of tokens {read_ms} ms"
+                )
+            }
             Self::FullDisk(node) => write!(f, "{node}'s disk is full"),
             Self::CorruptBlocks(node) => write!(f, "{node}'s disk has corrupt blocks"),
             Self::FlipBits(node) => write!(f, "bits flip in {node}'s segments"),

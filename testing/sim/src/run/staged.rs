@@ -5,6 +5,7 @@ mod last_credits;
 mod pace;
 mod recoveries;
 mod seats;
+mod unequal_disks;
 
 use std::time::Duration;
 
