@@ -16,7 +16,8 @@ use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 use crate::admission::connections::{PARTIES_MEMORY_BYTES, PartyPort};
 use crate::host::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, disk_bytes,
-    keep_presence, keep_service_mark, payload_files, report_footprint, serve_peers, touch_program,
+    keep_presence, keep_service_mark, keep_within_budget, payload_files, report_footprint,
+    serve_peers, touch_program,
 };
 use crate::metrics::Metrics;
 use crate::recovery::backup::restoring::refuse_unfinished_restore;
@@ -37,6 +38,9 @@ pub struct Setup {
     pub log_retention_bytes: u64,
     /// Whether to time each check, beside a control loop. The work meter runs either way.
     pub time_checks: bool,
+    /// Has the allocator give freed pages back. With it, the replica keeps its process within a budget of memory, so
+    /// replicas that share a process have none.
+    pub release_freed_memory: Option<fn()>,
 }
 
 /// A replica's three sockets.
@@ -215,7 +219,15 @@ fn run(
     listeners: Listeners,
     started: &mpsc::Sender<Replica>,
 ) -> Result<Stopped, Stopped> {
-    let Setup { directory, secrets, data, cache, log_retention_bytes, time_checks } = setup;
+    let Setup {
+        directory,
+        secrets,
+        data,
+        cache,
+        log_retention_bytes,
+        time_checks,
+        release_freed_memory,
+    } = setup;
     let cluster = directory.cluster();
     if cluster.genesis.replicas.get(secrets.replica as usize) != Some(&secrets.identity().key()) {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
@@ -288,6 +300,9 @@ fn run(
     let probes = http::probes(&replica, book);
     report_footprint(&probes, &state, &log);
     operators.spawn(measure_footprint(replica.machine.meters.clone(), data.clone()));
+    if let Some(release) = release_freed_memory {
+        consensus.spawn(keep_within_budget(replica.machine.clone(), release));
+    }
     let _ = started.send(replica.clone());
     let routes = http::routes(replica.clone(), &probes);
     operators.spawn(tollgate_listener::http::serve(for_http, routes, std::future::pending()));

@@ -134,6 +134,7 @@ impl LocalJudge {
             log_retention_bytes: self.log_retention_bytes,
             cache: None,
             time_checks: true,
+            release_freed_memory: None,
         };
         let listeners = self.listeners[id as usize].try_clone();
         let listeners = listeners.map_err(|error| Stopped::Misconfigured(error.to_string()))?;

@@ -70,6 +70,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         cache: Catalog::from_env().cache().ok().map(PathBuf::from),
         log_retention_bytes,
         time_checks: args.time_checks,
+        release_freed_memory: Some(tollgate_allocator::release_freed_memory),
     };
     let daemon = Daemon::start(setup, listeners)?;
     tokio::select! {

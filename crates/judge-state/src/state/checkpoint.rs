@@ -29,6 +29,11 @@ pub struct Checkpoint {
 }
 
 impl Machine {
+    /// The process may grow by so many bytes, or must shrink if they are negative. Disputes make way for the rest.
+    pub fn note_spare_memory(&self, bytes: isize) {
+        *self.spare_memory.lock() = Some(bytes);
+    }
+
     pub(super) fn checkpoint_if_due(
         &self,
         rules: &mut Rules<Buffer>,
@@ -40,6 +45,9 @@ impl Machine {
         let mut schedule = self.schedule.lock();
         let frozen_bytes = rules.store().frozen_bytes();
         let row_bytes = rules.store().fresh_bytes() + frozen_bytes;
+        if let Some(spare_bytes) = self.spare_memory.lock().take() {
+            schedule.handle_spare_memory(spare_bytes, rules.held_bytes(), row_bytes);
+        }
         rules.shed(schedule.poll_room(self.meters.connection_bytes.get() as usize, row_bytes));
         self.meters.dispute_bytes.set(rules.held_bytes() as u64);
         let memory = Memory {

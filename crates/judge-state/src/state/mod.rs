@@ -128,6 +128,8 @@ pub struct Machine {
     /// Held while the rows on the disk change, and by whoever needs them not to.
     rewriting: tokio::sync::Mutex<()>,
     schedule: Mutex<Schedule>,
+    /// By how much the process was last found able to grow, until the schedule has taken it.
+    spare_memory: Mutex<Option<isize>>,
     /// Only a replica keeps any.
     headroom: Option<Mutex<Headroom>>,
     /// It changes only with the rules locked.
@@ -204,6 +206,7 @@ impl Machine {
             durable: watch::Sender::new(position),
             rewriting: <_>::default(),
             schedule: Mutex::new(schedule),
+            spare_memory: Mutex::default(),
             headroom: None,
             hints,
             verifier: Verifier::remembering(REMEMBERED_SIGNATURES, REMEMBERED_KEYS),

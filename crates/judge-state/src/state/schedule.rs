@@ -44,6 +44,8 @@ const SAVED_PER_ENTRY_BYTE: usize = 16;
 const ROOM_BYTES: RangeInclusive<usize> = 224 << 20..=384 << 20;
 /// That gives way to parties' connections, which have no store to fall back on.
 const SHARED_BYTES: usize = 544 << 20;
+/// It also gives way to whatever else the process is found to hold, down to this.
+const LEAST_ROOM_BYTES: usize = 96 << 20;
 
 /// What the state has in memory.
 #[derive(Clone, Copy, Default)]
@@ -82,6 +84,8 @@ pub struct Schedule {
     /// Whether the last entry left a checkpoint on its way to the disk.
     is_writing: bool,
     room_bytes: usize,
+    /// What the process as a whole can afford for that.
+    most_room_bytes: usize,
 }
 
 impl Schedule {
@@ -96,6 +100,7 @@ impl Schedule {
             left_bytes: None,
             is_writing: false,
             room_bytes: *ROOM_BYTES.end(),
+            most_room_bytes: usize::MAX,
         }
     }
 
@@ -142,8 +147,21 @@ impl Schedule {
     pub fn poll_room(&mut self, connection_bytes: usize, row_bytes: usize) -> usize {
         let wanted = SHARED_BYTES.saturating_sub(connection_bytes);
         let wanted = wanted.clamp(*ROOM_BYTES.start(), *ROOM_BYTES.end());
-        self.room_bytes = wanted.max(self.room_bytes - SAVED_AT_ONCE_BYTES);
+        self.room_bytes =
+            wanted.min(self.most_room_bytes).max(self.room_bytes - SAVED_AT_ONCE_BYTES);
         self.room_bytes.saturating_sub(room_for(row_bytes))
+    }
+
+    /// The process may grow by `spare_bytes`, or must shrink if that is negative. It was measured with so much in
+    /// disputes and in buffered rows. Only they can make way, so they get what all else leaves.
+    pub fn handle_spare_memory(
+        &mut self,
+        spare_bytes: isize,
+        dispute_bytes: usize,
+        row_bytes: usize,
+    ) {
+        let taken_bytes = dispute_bytes + room_for(row_bytes);
+        self.most_room_bytes = taken_bytes.saturating_add_signed(spare_bytes).max(LEAST_ROOM_BYTES);
     }
 
     /// Whether so little is unsaved of open disputes, and lately was, that it could be saved at once.
@@ -249,6 +267,23 @@ mod tests {
         assert_eq!(schedule.poll_room(usize::MAX, 0), ROOM - SAVED_AT_ONCE_BYTES);
         assert_eq!((0..1000).map(|_| schedule.poll_room(usize::MAX, 0)).min(), ROOM_BYTES.min());
         assert_eq!(schedule.poll_room(0, 0), ROOM);
+    }
+
+    #[test]
+    fn disputes_make_way_for_whatever_else_the_process_holds_and_get_their_room_back() {
+        const BUDGET: usize = 800 * MIB;
+        let mut schedule = schedule();
+        let mut dispute_bytes = 0;
+        let mut settle_beside = |other_bytes: usize| {
+            for _ in 0..1000 {
+                let spare_bytes = BUDGET as isize - (other_bytes + dispute_bytes) as isize;
+                schedule.handle_spare_memory(spare_bytes, dispute_bytes, 0);
+                dispute_bytes = schedule.poll_room(0, 0);
+            }
+            dispute_bytes
+        };
+        let rooms = [0, 600 * MIB, BUDGET, 0].map(&mut settle_beside);
+        assert_eq!(rooms, [ROOM, 200 * MIB, LEAST_ROOM_BYTES, ROOM]);
     }
 
     #[test]

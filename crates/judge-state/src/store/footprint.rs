@@ -39,6 +39,11 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
+/// The memory that this process has in use, if the system says.
+pub fn resident_bytes() -> Option<u64> {
+    memory_bytes("VmRSS:")
+}
+
 fn memory_bytes(field: &str) -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kib: u64 = status.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;

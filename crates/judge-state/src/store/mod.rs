@@ -23,7 +23,7 @@ pub use self::directory::{
     FORMAT, claim_directory, create_directory, create_private_directory, flush_directory,
     release_directory,
 };
-pub use self::footprint::{describe_footprint, disk_bytes, report_footprint};
+pub use self::footprint::{describe_footprint, disk_bytes, report_footprint, resident_bytes};
 pub use self::log::FileLog;
 pub use self::state::FileState;
 pub use self::warming::warm_during;

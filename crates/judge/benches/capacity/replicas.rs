@@ -33,6 +33,7 @@ pub fn be_replica(id: u64, directory: &Path) {
         log_retention_bytes,
         cache: None,
         time_checks: std::env::var_os("TIME_CHECKS").is_some(),
+        release_freed_memory: Some(tollgate_allocator::release_freed_memory),
     };
     let _daemon = Daemon::start(setup, listeners).unwrap();
     let _ = std::io::stdin().read(&mut [0]);

@@ -427,6 +427,7 @@ async fn a_process_that_is_turned_away_and_hears_that_it_was_replaced_in_place_i
         log_retention_bytes: 1 << 20,
         cache: None,
         time_checks: true,
+        release_freed_memory: None,
     };
     let old = Daemon::start(setup, listeners.unwrap()).unwrap();
     let answers_a_call = async || {
@@ -470,6 +471,7 @@ async fn a_process_that_was_replaced_in_place_is_shut_out_though_its_successor_i
             log_retention_bytes: 1 << 20,
             cache: None,
             time_checks: true,
+            release_freed_memory: None,
         }
     });
     let pause = || tokio::time::sleep(Duration::from_millis(10));
