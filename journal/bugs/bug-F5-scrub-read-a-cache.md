@@ -25,6 +25,8 @@ A read that succeeded used to clear a record's mark of damage, so the ring would
 
 **Tests.** segments `rot_that_a_cache_hides_is_found_and_repaired_before_the_cache_is_lost` and `rot_in_the_open_segment_is_found_and_no_later_read_or_payload_trusts_it`; judge `tokens_that_rot_on_every_disk_behind_its_cache_are_stored_again_before_a_power_cut`. The checks of the state and of the log have no test of their own, since that needs a disk which can be changed under its cache.
 
+**The scripts** of F5 and F12 pass, and all 30 answers keep their tokens. The new tests were not run on the old code.
+
 **Cost,** which was not timed. The scrub's 4 MiB a second now always come from the disk. A payload of 32 KiB or more that repeats a prefix costs its flush one direct read for each 128 KiB of that prefix. Before, the ring or the cache often had it.
 
 ## F12

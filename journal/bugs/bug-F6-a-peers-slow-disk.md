@@ -14,6 +14,8 @@ The tests are in `crates/judge/tests/judge/paused/unequal_disks.rs`.
 
 Each test failed at `36a35853`, but for F6's first form. On the paused clock the old code lost two terms in all 12 rounds, and still sold within 5.3 s. With the fix it loses none, and sells within 3.3 s at a flush of 1 s. The test now bounds the terms.
 
+All five scripts pass, on a machine with a load above 200. In F6's, sales resumed after 3.0 to 4.6 s in 10 tries, each in one term. F7's replicas rejoined within 3.2 s. F8's follower was 40 entries behind, and sales stopped for 2 s. F59's 1,500 answers were refilled in 51 s. None of F60's 16 hand-overs was misreported. The simulator's scenarios are in `run/staged/unequal_disks.rs`.
+
 ## Options for F6
 
 | Option | Why not |

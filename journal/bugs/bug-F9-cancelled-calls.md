@@ -28,3 +28,5 @@ The peers' port also bears 1,024 pending resets now, where it bore 20.
 **Not chosen.** To hold a stranger's turn back until the runtime's queue is short would cover every task at once. But thousands of honest parties lengthen that queue too, so strangers would starve. It was not built.
 
 **Tests.** judge `cancelled_calls_for_the_log_leave_no_task_each`, `cancelled_calls_for_a_snapshot_do_not_each_become_a_call_to_the_leader` and `cancelled_reads_of_missing_tokens_do_not_each_become_a_call_to_a_peer`; listener `parts_that_come_and_go_do_not_lengthen_a_list_that_nobody_reads`. The other rows have no test of their own.
+
+These tests were not run on the old code. The three scripts, which fail there, pass. At 21 MB/s of calls, log time kept 0.98 of its pace (F9). No replica held more than 172 MiB (F10). None of 322 reads at followers failed (F11).

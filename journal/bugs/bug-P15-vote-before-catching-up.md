@@ -30,3 +30,20 @@ It votes meanwhile too, and its disk counts as lost. So if two more disks are lo
 Expected to fail: judge `a_replica_answers_nobody_until_it_has_refilled` and `replicas_that_refill_slowly_hold_the_only_copies_as_soon_as_they_answer`.
 
 It once called itself whole if the last holder's disk failed a read. That was [B141](bug-B141-a-failed-read-loses-tokens.md), and is fixed.
+
+### A try that was not kept
+
+The gate got a state between `Behind` and `Open`, in which a replica has its log, takes entries, and neither votes nor answers until it has every token. The membership and the quorum were unchanged. Four things followed from it.
+
+- A bound can come only from whole disks' logs. A refilling replica cannot campaign, so an entry that only it holds would bar every candidate.
+- A whole disk cannot wait for its bound to be applied, since after a power cut that takes an election.
+- A candidate that sends its log must name what it has applied, or the voter cannot know which tokens to fetch.
+- A whole disk must not wait for two silent peers, or one rotten answer would keep out each replica that restarted.
+
+**The recovery model found it unsafe.** `a_salvage_or_a_restore_at_any_moment_keeps_the_longest_log_and_all_that_follows` gave a path of 29 steps. A majority of the disks are emptied, get the log, and are refilling. Too few are whole, so the operator salvages, and the order reaches the source alone. The others then finish their refills without any leader, become whole in the old history, and are a quorum there. In the shipped rule they would have been open already.
+
+Three tests in `paused/catch_up.rs` also failed. By reading, they delay every bulk call to stand for a large snapshot, and so starve the fetches that a vote now awaited. Two tests of real processes timed out at a load of 450, one of them before it had emptied any disk.
+
+**What to try next.** Let a disk that is not whole stay `Behind` until it has applied its bound. A refilling replica can then always finish without a leader, so `need` can count it as whole and refuse the salvage. That was not built.
+
+**What it would cost in availability.** With two replicas refilling, the loss of the leader stops the judge until it returns or a refill ends. A replica that was down for long serves nobody until it has fetched what it missed. After a salvage or a restore, the judge starts only once two more replicas have copied every token.
