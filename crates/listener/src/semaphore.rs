@@ -11,7 +11,7 @@ use tollgate_fair_queue::{Permit, Permits, Policy};
 
 use crate::{ByOwner, OfOwner, Owner};
 
-/// All calls count as equally dear.
+/// What each call counts as, unless it is [charged](Place::charge) more.
 const CALL_COST: Duration = Duration::from_millis(1);
 
 /// The queue for one kind of work.
@@ -25,7 +25,7 @@ pub struct FairSemaphore {
 /// Leave to do the work, until it is dropped.
 pub struct Place {
     _own: OwnedSemaphorePermit,
-    _shared: Permit<Owner>,
+    shared: Permit<Owner>,
     _owner: Arc<OfOwner<Arc<Semaphore>>>,
 }
 
@@ -45,7 +45,14 @@ impl FairSemaphore {
         let own = self.owners.get(owner, || Semaphore::new(self.per_owner).into());
         let side = if owner.is_stranger() { &self.strangers } else { &self.parties };
         let _own = Arc::clone(&**own).acquire_owned().await.expect("no queue is ever closed");
-        Place { _own, _shared: side.acquire(owner, 1, CALL_COST).await, _owner: own }
+        Place { _own, shared: side.acquire(owner, 1, CALL_COST).await, _owner: own }
+    }
+}
+
+impl Place {
+    /// Puts its owner's next calls behind those of others, by the time that the work has taken.
+    pub fn charge(&self, took: Duration) {
+        self.shared.charge(took);
     }
 }
 

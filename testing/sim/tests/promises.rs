@@ -250,6 +250,13 @@ fn steered_orders_keep_every_promise() {
 }
 
 #[test]
+fn a_customer_that_races_its_requests_pays_for_all_that_it_reads_and_harms_no_other_key() {
+    let events =
+        ["races that ended early", "races that were served whole", "races that were refused"];
+    assert_holds_through(&conduct(Kind::Customers, 48, cores()), &events);
+}
+
+#[test]
 fn every_batch_is_served_whatever_its_server_is_short_of() {
     assert_holds_through(&conduct(Kind::Batches, 48, cores()), &["purchases that waited for room"]);
 }
@@ -362,6 +369,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Steered, 1000),
         (Kind::Shortened, 1000),
         (Kind::Batches, 500),
+        (Kind::Customers, 500),
         (Kind::Restores, 1000),
         (Kind::Clock, 1000),
         (Kind::Leaders, 1000),

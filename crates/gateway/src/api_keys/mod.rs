@@ -17,6 +17,7 @@ use anyhow::{anyhow, ensure};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
+use tollgate_listener::Owner;
 use tollgate_protocol::{Credits, Identity, PartyKey};
 use tollgate_wire::{check_secret, decode_text, read_key, read_text};
 
@@ -25,6 +26,8 @@ use crate::books::customers::{Customer, Terms};
 pub use crate::buyer::Denial;
 use crate::disk;
 
+/// How a customer's key begins. No other is looked for in the books.
+pub(crate) const CUSTOMER_PREFIX: &str = "sk-tg-";
 /// With a disk that hangs, a request goes ahead on the keys that were last read.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 /// An order goes by a look that ended this lately, such as its own request's.
@@ -69,11 +72,27 @@ impl ApiKey {
         self.limit.is_none() && self.issue.is_none()
     }
 
+    /// What the books know a customer's key by.
+    pub(crate) fn customer_hash(&self) -> Option<KeyHash> {
+        self.issue.as_ref().map(|_| self.hash)
+    }
+
     /// Whether it may buy from the model with this name.
     pub fn may_use(&self, model: &str) -> bool {
         let allowed = self.issue.as_ref().and_then(|(_, terms)| terms.models.as_ref());
         allowed.is_none_or(|it| it.iter().any(|name| name == model))
     }
+}
+
+/// Whom a request counts against, wherever requests compete. A gateway divides what it has among its users first, and
+/// each user's part among its keys, whose holders may be strangers to each other.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Tenant {
+    pub user: PartyKey,
+    /// Stands for the user's keys of one name.
+    pub key: Owner,
+    /// Whether the user has keys of other names.
+    pub has_neighbours: bool,
 }
 
 /// A gateway's API keys. Clones are the same keys.
@@ -95,6 +114,8 @@ struct KeySet {
     managers: BTreeMap<(PartyKey, String), KeyHash>,
     /// How many users the valid keys have.
     users: usize,
+    /// Those that have keys of several names.
+    shared_users: BTreeSet<PartyKey>,
     first_user: Option<Identity>,
 }
 
@@ -251,6 +272,24 @@ impl ApiKeys {
         self.0.keys.read().users
     }
 
+    /// Whom the requests of `key` count against.
+    pub(crate) fn tenant(&self, key: &ApiKey) -> Tenant {
+        let user = key.user.key();
+        let name = blake3::keyed_hash(&user.0, key.name.as_bytes());
+        let has_neighbours = key.issue.is_some() || self.0.keys.read().shared_users.contains(&user);
+        Tenant { user, key: Owner::Party(PartyKey(name.into())), has_neighbours }
+    }
+
+    /// Whether a key of the file has [made](customer_secret) this `secret`. Only the books know if it still holds.
+    pub(crate) fn has_made(&self, secret: &str) -> bool {
+        let digits = secret.strip_prefix(CUSTOMER_PREFIX).and_then(|it| it.get(..32));
+        let Some(Ok(random)) = digits.map(hex::FromHex::from_hex) else { return false };
+        let given = blake3::hash(secret.as_bytes());
+        let is_maker =
+            |(_, manager): &(_, String)| given == hash(&customer_secret(manager, random));
+        self.0.keys.read().managers.keys().any(is_maker)
+    }
+
     /// Whether some of the file could not be used when it was last read.
     pub fn has_problems(&self) -> bool {
         self.0.source.as_ref().is_some_and(|source| source.has_problems.load(SeqCst))
@@ -384,10 +423,17 @@ impl LastRead {
 
 impl KeySet {
     fn new(valid: BTreeMap<KeyHash, Arc<ApiKey>>) -> Self {
-        let users = BTreeSet::from_iter(valid.values().map(|key| key.user.key())).len();
+        let mut names = BTreeMap::new();
+        let mut shared_users = BTreeSet::new();
+        for key in valid.values() {
+            if *names.entry(key.user.key()).or_insert(&key.name) != &key.name {
+                shared_users.insert(key.user.key());
+            }
+        }
+        let users = names.len();
         let managing = |key: &Arc<ApiKey>| Some(((key.user.key(), key.manager.clone()?), key.hash));
         let managers = valid.values().filter_map(managing).collect();
-        Self { valid, suspended: BTreeMap::new(), managers, users, first_user: None }
+        Self { valid, suspended: BTreeMap::new(), managers, users, shared_users, first_user: None }
     }
 }
 
@@ -413,6 +459,14 @@ fn cached_stamp(_: &Path) -> Option<Stamp> {
 
 pub(crate) fn hash(api_key: &str) -> KeyHash {
     blake3::hash(api_key.as_bytes()).into()
+}
+
+/// The secret of a customer's key. It ends in a check that only its `manager` can work out, so that a gateway can tell
+/// it from a made-up key without reading its books.
+pub(crate) fn customer_secret(manager: &str, random: [u8; 16]) -> String {
+    let check =
+        blake3::derive_key("tollgate 1 check of a key", &[manager.as_bytes(), &random].concat());
+    format!("{CUSTOMER_PREFIX}{}{}", hex::encode(random), hex::encode(&check[..8]))
 }
 
 fn default_name(api_key: &str) -> String {

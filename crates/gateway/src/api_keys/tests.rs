@@ -259,3 +259,21 @@ async fn a_change_to_a_file_that_had_settled_applies_to_the_next_request() {
     keys.refresh().await;
     assert!(keys.find("old").is_err() && keys.find("new").is_ok());
 }
+
+#[test]
+fn a_key_that_a_manager_has_made_is_told_from_a_made_up_one_without_the_books() {
+    let keys_of = |secret: &str| {
+        let user = Identity::from_secret([1; 32]);
+        let key = ApiKey::of_file(hash(secret), "boss".into(), user, None).managing(true);
+        let manager = key.manager.clone().unwrap();
+        let keys = KeySet::new([(key.hash, key.into())].into()).into();
+        (ApiKeys(Shared { keys, customers: RwLock::default(), source: None }.into()), manager)
+    };
+    let (keys, manager) = keys_of("sk-boss");
+    let made = customer_secret(&manager, [7; 16]);
+    assert!(keys.has_made(&made));
+    assert!(!keys_of("sk-other").0.has_made(&made));
+    for made_up in [&made[..made.len() - 1], &made.replacen("07", "08", 1), "sk-tg-é", ""] {
+        assert!(!keys.has_made(made_up), "{made_up}");
+    }
+}

@@ -149,14 +149,6 @@ pub fn revoke(db: &dyn Sql, manager: &Spender, key_name: &str) -> Result<Option<
     db.row(update, params![manager.user.0, manager.key_name, key_name], |row| row.get(0))
 }
 
-/// Counts a request, unless the key has made the `most` in this minute. It then gives the seconds until the next.
-pub fn count_request(db: &dyn Sql, key_name: &str, most: u32) -> Result<Option<i64>> {
-    let update = "UPDATE customers SET requests = CASE WHEN minute = ?2 THEN requests + 1 ELSE 1 END, minute = ?2
-        WHERE key_name = ?1 AND (minute != ?2 OR requests < ?3) RETURNING 1";
-    let is_counted = db.exists(update, params![key_name, db.now_s() / 60, most])?;
-    Ok((!is_counted).then_some(60 - db.now_s() % 60))
-}
-
 #[test]
 fn periods_begin_on_the_day_on_monday_and_on_the_first() {
     let at = |text: &str| text.parse::<Timestamp>().unwrap().as_second();

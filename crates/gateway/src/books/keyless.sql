@@ -2,16 +2,16 @@
 CREATE TABLE IF NOT EXISTS keyless (
     nonce BLOB PRIMARY KEY,
     fingerprint BLOB NOT NULL,
-    -- When a request last took the purchase or let go of it.
+    -- When the purchase was last taken while free, or came free.
     touched_s INTEGER NOT NULL,
 
-    -- The gateway of the last request to take it, or 0 if no request holds it.
+    -- The gateway of a request that holds it, or 0 if none does.
     gateway INTEGER NOT NULL,
+    -- Only format 3 used these three.
     holders INTEGER NOT NULL DEFAULT 0,
-    -- Rises whenever it is taken while free, so that a request which was given up for dead frees nothing.
     term INTEGER NOT NULL DEFAULT 0,
-    -- The last request to take it, and its retry count if it had one.
     taker INTEGER,
+    -- The retry count of the last request to take it, if that had one.
     retry_count INTEGER,
     -- The request that made it, for as long as no other has taken it.
     maker INTEGER,
@@ -36,6 +36,39 @@ CREATE INDEX IF NOT EXISTS keyless_by_holder ON keyless (fingerprint, gateway, s
 CREATE INDEX IF NOT EXISTS keyless_by_request ON keyless (fingerprint, touched_s);
 CREATE INDEX IF NOT EXISTS keyless_by_age ON keyless (touched_s);
 
+-- One row for each request that holds such a purchase.
+CREATE TABLE IF NOT EXISTS keyless_holders (
+    nonce BLOB NOT NULL,
+    token INTEGER NOT NULL,
+    gateway INTEGER NOT NULL,
+    -- Whether its client has closed its stream.
+    has_closed BOOLEAN NOT NULL DEFAULT false,
+    -- Whether it has marked the answer as sent, and is not known to have written any of it.
+    is_sending BOOLEAN NOT NULL DEFAULT false,
+    -- The like request that waits to see whether it does, and when that last looked.
+    waiter INTEGER,
+    waited_s INTEGER NOT NULL DEFAULT 0,
+    PRIMARY KEY (nonce, token)
+) WITHOUT ROWID;
+
+-- Each try's latest order for an answer that has no claim yet, with or without a key. `visits.rs` states the rules.
+CREATE TABLE IF NOT EXISTS visits (
+    id BLOB NOT NULL,
+    -- As in `signed_tokens`.
+    attempt BLOB NOT NULL,
+    gateway INTEGER NOT NULL,
+    server BLOB NOT NULL,
+    -- A hash of what the order asks beyond its answer: an audit, and its stop strings.
+    terms BLOB NOT NULL,
+    -- The log time from which the order cannot be claimed.
+    expires_at INTEGER NOT NULL,
+    -- Whether the try has left that server, or another has found that the server fails.
+    is_over BOOLEAN NOT NULL DEFAULT false,
+    -- The most tokens that the try may have streamed, from any server.
+    tokens INTEGER NOT NULL DEFAULT 0,
+    PRIMARY KEY (id, attempt)
+) WITHOUT ROWID;
+
 -- A hash of the request that first ordered each answer. It tells a retry whatever prompt a later release makes of it.
 CREATE TABLE IF NOT EXISTS requests (
     id BLOB PRIMARY KEY,
@@ -54,3 +87,11 @@ CREATE TABLE IF NOT EXISTS logprobs (
     lists BLOB NOT NULL
 );
 CREATE INDEX IF NOT EXISTS logprobs_by_age ON logprobs (saved_s);
+
+-- How many requests for answers a customer's key has made in each recent second.
+CREATE TABLE IF NOT EXISTS recent_requests (
+    key_name TEXT NOT NULL,
+    at_s INTEGER NOT NULL,
+    requests INTEGER NOT NULL,
+    PRIMARY KEY (key_name, at_s)
+) WITHOUT ROWID;

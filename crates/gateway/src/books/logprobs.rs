@@ -13,7 +13,7 @@ const KEPT_BYTES: i64 = 256 << 20;
 pub type Lists = Vec<Vec<Logprob>>;
 
 /// What [`save`] stores. It is made apart, so that the books' thread does not spend time on it.
-pub fn pack(wanted: WantedLogprobs, lists: &Lists) -> Vec<u8> {
+pub fn pack(wanted: WantedLogprobs, lists: &[Vec<Logprob>]) -> Vec<u8> {
     encode(&(wanted.rivals, wanted.with_prompt, lists))
 }
 
@@ -23,9 +23,11 @@ pub fn unpack(wanted: WantedLogprobs, packed: &[u8]) -> Option<Lists> {
     (wanted == WantedLogprobs { rivals, with_prompt }).then_some(lists)
 }
 
+/// They replace any that came from a server which did not go on to claim.
 pub fn save(db: &dyn Sql, id: AnswerId, packed: &[u8]) -> Result<()> {
     let insert = "INSERT INTO logprobs
-        VALUES (?1, ?2, (SELECT coalesce(max(total_bytes), 0) FROM logprobs) + length(?3), ?3) ON CONFLICT (id) DO NOTHING";
+        VALUES (?1, ?2, (SELECT coalesce(max(total_bytes), 0) FROM logprobs) + length(?3), ?3)
+        ON CONFLICT (id) DO UPDATE SET saved_s = ?2, total_bytes = excluded.total_bytes, lists = ?3 WHERE logprobs.lists != ?3";
     db.execute(insert, params![id.0, db.now_s(), packed])
 }
 

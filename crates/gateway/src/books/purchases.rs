@@ -16,27 +16,15 @@ use tokio::task::JoinSet;
 use tollgate_client::Client;
 use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
-use super::holds::{self, Holds, PurchaseHold};
-use super::limits::{Demand, Lines, OverLimit, Reservation, Room};
+use super::holds::{Holds, PurchaseHold};
+use super::limits::{Demand, Lines, OverLimit, Reservation};
+use super::orders::{self, Backing, FIRST_LOOK_S};
 use super::rows::{self, Answer, Claim, Nonce, Order, Origin, Spender};
 use super::shared::Shared;
 use super::{
-    BalanceLine, Books, Sql, Unavailable, Webhook, balances, customers, follow, notices, proofs,
+    BalanceLine, Books, Sql, Unavailable, Webhook, customers, follow, notices, proofs, visits,
 };
-use crate::buyer::Unrecorded;
-
-/// How long after an order the judge is first asked about it, if its purchase has not ended.
-const FIRST_LOOK_S: i64 = 10;
-
-/// What must hold for an order to be recorded.
-pub struct Backing {
-    /// It cannot take its API key past this.
-    pub limit: Option<Credits>,
-    /// These holds, which were made together with those of other choices, still stand.
-    pub with_others: Vec<i64>,
-    /// The [line](BalanceLine) that it has skipped holds no more than this.
-    pub most_in_line: Option<Credits>,
-}
+use crate::buyer::{Intent, Unrecorded};
 
 /// One gateway's log. It follows the judge until it is dropped.
 pub(crate) struct PurchaseLog {
@@ -111,34 +99,20 @@ impl PurchaseLog {
         self.shared.holds.keep_nonces(spender, answers, request_hash).await
     }
 
-    /// Records and flushes an order that has its backing. Only then may it be signed.
+    /// [Records](orders::record) and flushes an order. Only then may it be signed.
     pub async fn record(
         &self,
         order: Order,
+        intent: Intent,
         origin: Origin,
-        Backing { limit, with_others, most_in_line }: Backing,
-    ) -> Result<Result<(), Unrecorded>, Unavailable> {
-        let add = self.adding(order.id, origin.clone());
+        backing: Backing,
+    ) -> Result<Result<u32, Unrecorded>, Unavailable> {
+        let gateway = self.shared.db.gateway();
+        let want_proof = self.wanting_proof(order.id, origin.spender.clone());
         let record = move |db: &dyn Sql| {
-            if holds::is_kept_for_another(db, order.nonce, order.id)? {
-                return Ok(Err(Unrecorded::Contested));
-            }
-            if holds::has_any_lapsed(db, &with_others)? {
-                return Ok(Err(Unrecorded::Lapsed));
-            }
-            if let Some(most) = most_in_line
-                && balances::total(db, origin.spender.user)? > most
-            {
-                return Ok(Err(Unrecorded::Lapsed));
-            }
-            if let Some(limit) = limit
-                && Room::read(db, &origin.spender, limit, &[order.nonce])?.free < order.most
-            {
-                return Ok(Err(Unrecorded::OverLimit));
-            }
-            add(db)?;
-            with_others.into_iter().try_for_each(|name| holds::note_order(db, name))?;
-            rows::reserve(db, &order).map(Ok)
+            let recorded = orders::record(db, gateway, (order, intent), &origin, backing)?;
+            recorded.is_ok().then(|| want_proof(db)).transpose()?;
+            Ok(recorded)
         };
         self.shared.db.write(record).await
     }
@@ -147,6 +121,11 @@ impl PurchaseLog {
     pub fn withdraw(&self, order: Order) {
         self.shared.db.write_eventually(move |db| rows::withdraw(db, &order));
         self.shared.holds.released.notify_waiters();
+    }
+
+    /// See [`visits::end`].
+    pub fn end_visit(&self, intent: Intent, has_failed: bool) {
+        self.shared.db.write_eventually(move |db| visits::end(db, &intent, has_failed));
     }
 
     /// See [`rows::bought_otherwise`].
@@ -189,11 +168,20 @@ impl PurchaseLog {
         id: AnswerId,
         origin: Origin,
     ) -> impl FnOnce(&dyn Sql) -> anyhow::Result<()> + Clone + use<> {
-        let kept_for_s = self.shared.proofs_kept_for_s.get().copied();
+        let want_proof = self.wanting_proof(id, origin.spender.clone());
         move |db| {
             rows::add(db, id, &origin, db.now_s() + FIRST_LOOK_S)?;
-            kept_for_s.map_or(Ok(()), |it| proofs::want(db, id, &origin.spender, Some(it)))
+            want_proof(db)
         }
+    }
+
+    fn wanting_proof(
+        &self,
+        id: AnswerId,
+        spender: Spender,
+    ) -> impl FnOnce(&dyn Sql) -> anyhow::Result<()> + Clone + use<> {
+        let kept_for_s = self.shared.proofs_kept_for_s.get().copied();
+        move |db| kept_for_s.map_or(Ok(()), |it| proofs::want(db, id, &spender, Some(it)))
     }
 
     /// Brings the row of answer `id` to what the judge has now. This goes ahead whether or not anyone waits for it.

@@ -14,18 +14,23 @@ pub type Nonce = [u8; 16];
 /// Whose usage something is: a user's API keys of one name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Spender {
+    /// Who signs and pays.
     pub user: PartyKey,
+    /// What its usage is recorded under.
     pub key_name: String,
 }
 
 /// The request that an order was for.
 #[derive(Clone, Debug, Serialize)]
 pub struct Origin {
+    /// Who has sent it.
     #[serde(flatten)]
     pub spender: Spender,
+    /// Its `x-request-id`.
     pub request_id: String,
     /// Seconds since 1970.
     pub created: i64,
+    /// The name that it asked for.
     pub model: String,
     /// A secret hash of its number of choices and its stop strings. A row has none if requests of two shapes have
     /// ordered it, or an earlier release has.
@@ -39,11 +44,13 @@ pub struct Origin {
 /// An order that is about to be signed.
 #[derive(Clone, Copy, Debug)]
 pub struct Order {
+    /// Its answer.
     pub id: AnswerId,
     /// The first of its purchase.
     pub nonce: Nonce,
     /// The most that it can cost.
     pub most: Credits,
+    /// From then on it cannot be claimed.
     pub expires_at: LogTime,
     /// The judge's epoch, or a later one than the order names.
     pub epoch: u64,
@@ -200,7 +207,7 @@ pub fn bought_otherwise(db: &dyn Sql, id: AnswerId, origin: &Origin) -> Result<O
     )
 }
 
-fn last_of_purchase(id: AnswerId) -> Vec<u8> {
+pub fn last_of_purchase(id: AnswerId) -> Vec<u8> {
     [id.purchase(), &[u8::MAX; 32]].concat()
 }
 

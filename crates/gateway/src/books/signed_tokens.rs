@@ -7,7 +7,7 @@ use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use tollgate_protocol::{AnswerId, LogTime, PartyKey, Signed, SignedTokens, encode};
 
-use super::{Books, Result, Row, Sql, Unavailable, params};
+use super::{Books, Result, Row, Sql, Unavailable, params, visits};
 use crate::buyer::{Attempt, OrderStore, Stored, Unrecorded};
 
 struct SignedTokensTable {
@@ -99,7 +99,8 @@ pub fn insert(
     for (position, excerpt) in (from as i64..).zip(excerpts) {
         db.execute(insert, params![tag, position, user.0, id.0, expires_at, encode(excerpt)])?;
     }
-    Ok(())
+    let ends = excerpts.iter().map(|it| it.body.start + it.body.tokens.len() as u32);
+    ends.max().map_or(Ok(()), |tokens| visits::note_tokens(db, id, tag, tokens))
 }
 
 fn stored<T: 'static>(job: BoxFuture<'static, Result<T, Unavailable>>) -> Stored<T> {

@@ -483,7 +483,7 @@ async fn is_resumed_after_a_pause_of(pause_s: i64) -> bool {
         books.write(move |db| keyless::take(db, &request, &search, [count; 16])).await.unwrap()
     };
     let Finding::Taken(first) = take(&paused, 0, Search::default()).await else { panic!() };
-    paused.write(move |db| keyless::send(db, &[first])).await.unwrap();
+    paused.write(move |db| keyless::send(db, &[first])).await.unwrap().unwrap();
     let mut search = Search::default();
     for quarter in 0.. {
         now.fetch_add((quarter % 4 == 0).into(), SeqCst);
@@ -497,6 +497,7 @@ async fn is_resumed_after_a_pause_of(pause_s: i64) -> bool {
             Finding::Taken(retry) => return retry.nonce == first.nonce,
             Finding::Wait(awaited) => search.awaited = Some(awaited),
             Finding::AskJudge(_) => search.has_asked = true,
+            Finding::InDoubt => search = Search::default(),
         }
         search.elapsed += std::time::Duration::from_millis(250);
     }

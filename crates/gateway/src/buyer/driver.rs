@@ -8,8 +8,10 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tollgate_listener::Owner;
 use tollgate_protocol::{
-    AnswerId, AnswerRef, Credits, Delivery, Economics, EndPermit, LogTime, Order, PlacedOrder, Task,
+    AnswerId, AnswerRef, Credits, Delivery, Economics, EndPermit, LogTime, Order, PlacedOrder,
+    Task, encode,
 };
 use tollgate_wire::market::OnUnsent;
 
@@ -19,7 +21,7 @@ use super::evidence::{Evidence, Excerpts, Lookout};
 use super::open_tries::OpenTry;
 use super::queue::FrontPlace;
 use super::silence::{self, JUDGE_PATIENCE, LONGEST_READ, Standstill};
-use super::{Attempt, Bought, Buyer, Failure, Listing, Purchase, Route};
+use super::{Attempt, Bought, Buyer, Failure, Intent, Listing, Purchase, Route, Service};
 
 /// The most messages that are taken from a server at once.
 const BATCH: usize = 128;
@@ -39,6 +41,8 @@ struct Driver<'a, R> {
     /// Only an audited purchase asks which of its orders stand.
     open_try: Option<OpenTry>,
     place: Option<FrontPlace>,
+    /// The order that the book may have as under way.
+    visit: Option<Intent>,
     /// Takes back the record of the next order, if that never leaves.
     on_unsent: Option<OnUnsent>,
     deliveries: BoxStream<'static, Vec<Delivery>>,
@@ -92,6 +96,7 @@ impl<'a, R: Route> Driver<'a, R> {
             saved: 0,
             open_try: purchase.audit.map(|_| buyer.audited_tries.open(id)),
             place: None,
+            visit: None,
             on_unsent: None,
             deliveries: stream::empty().boxed(),
             permit: None,
@@ -171,13 +176,19 @@ impl<'a, R: Route> Driver<'a, R> {
                     );
                 }
                 Action::Keep(excerpt) => self.evidence.add(excerpt),
+                Action::KeepLogprobs(lists) => {
+                    let wanted = self.purchase.logprobs;
+                    if let Some((book, wanted)) = self.buyer.order_book.as_ref().zip(wanted) {
+                        book.keep_logprobs(self.attempt.id, wanted, &lists).await;
+                    }
+                }
                 // The reader may have gone, but the claim must still be checked.
                 Action::Stream(tokens) => _ = stream.as_ref().map(|stream| stream.send(tokens)),
                 Action::Permit { listing, order, least } => self.permit(&listing, *order, least),
                 Action::LeaveQueue => self.place = None,
                 Action::ReportFirstToken(took) => servers.began(took),
                 Action::Rate { server, service, took } => {
-                    self.deliveries = stream::empty().boxed();
+                    self.end_visit(service);
                     servers.ended(server, service, took);
                 }
                 Action::Recall { id, lengths } => servers.recall(id, lengths),
@@ -201,6 +212,7 @@ impl<'a, R: Route> Driver<'a, R> {
             }
             Request::CountAuditors => Event::Auditors(patiently(buyer, buyer.auditors()).await?),
             Request::ChooseServer { tried } => Event::Server(purchase.servers.next(&tried)),
+            Request::FollowServer(server) => Event::Server(purchase.servers.follow(server)),
             Request::ReadBalance => {
                 let account = patiently(buyer, client.account(user)).await?;
                 let balance = account.map_or(Credits::ZERO, |account| account.funds.balance);
@@ -213,13 +225,10 @@ impl<'a, R: Route> Driver<'a, R> {
                 }
                 Event::JudgeReady { audit_terms: audit_terms(buyer, purchase).await? }
             }
-            Request::Record { most, expires_at } => {
-                if let Some(book) = &buyer.order_book {
-                    let recorded = book.record(self.evidence.id, most, expires_at).await;
-                    self.on_unsent = Some(recorded.map_err(Failure::Unrecorded)?);
-                }
-                self.attempt.expires_at = expires_at;
-                Event::Recorded
+            Request::Record { order, most } => {
+                let sent_elsewhere = self.record(&order, most).await?;
+                self.attempt.expires_at = order.expires_at;
+                Event::Recorded { sent_elsewhere }
             }
             Request::HoldCredits(total) => match &purchase.early_end.credits {
                 Some(held) => Event::Held(held.grow_to(total).await),
@@ -261,6 +270,36 @@ impl<'a, R: Route> Driver<'a, R> {
                 Event::EarlierTask(patiently(buyer, buyer.earlier_task(purchase, id)).await?)
             }
         })
+    }
+
+    /// Gives the most tokens that other tries may have streamed.
+    async fn record(&mut self, order: &Order, most: Credits) -> Result<u32, Failure> {
+        let Some(book) = &self.buyer.order_book else { return Ok(0) };
+        let intent = Intent {
+            id: self.attempt.id,
+            attempt: self.attempt.tag,
+            server: order.server,
+            terms: blake3::hash(&encode(&(order.audit, order.stop_seal))).into(),
+            limit: order.task.max_tokens,
+            most,
+            made_at: self.buyer.client.now(),
+            expires_at: order.expires_at,
+        };
+        // The record goes ahead even if this stops waiting for it.
+        self.visit = Some(intent);
+        let recorded = book.record(intent).await.map_err(Failure::Unrecorded)?;
+        self.on_unsent = Some(recorded.on_unsent);
+        Ok(recorded.sent_elsewhere)
+    }
+
+    /// A sale leaves a claim, which tells other tries all that they need.
+    fn end_visit(&mut self, service: Service) {
+        self.deliveries = stream::empty().boxed();
+        if let Some((book, intent)) = self.buyer.order_book.as_ref().zip(self.visit.take())
+            && service != Service::Sold
+        {
+            book.end_visit(intent, service == Service::Failed);
+        }
     }
 
     /// The evidence is held only against this purchase's own answer.
@@ -327,6 +366,8 @@ impl<'a, R: Route> Driver<'a, R> {
 
     async fn queue(&mut self, arrived: Instant, must_look: bool) -> Event {
         let Buyer { client, queue, .. } = self.buyer;
+        let user = self.purchase.user.key();
+        let sender = self.buyer.sender.unwrap_or(Owner::Party(user));
         let answer = AnswerRef::Id(self.evidence.id);
         let is_claimed = async {
             sleep(FIRST_LOOK).await;
@@ -336,7 +377,7 @@ impl<'a, R: Route> Driver<'a, R> {
         };
         tokio::select! {
             biased;
-            place = queue.front(self.purchase.user.key(), arrived, self.is_awaited) => {
+            place = queue.front(user, sender, arrived, self.is_awaited) => {
                 self.place = place;
                 Event::Waited { is_awaited: self.place.is_some() }
             }

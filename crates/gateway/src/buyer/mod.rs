@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tollgate_client::Client;
+use tollgate_listener::Owner;
 use tollgate_model_import::Tokenizer;
 use tollgate_protocol::{
     AnswerId, AuditView, CertifiedReceipt, ClusterId, Decline, Identity, Logprob, Manifest,
@@ -40,7 +41,9 @@ pub use self::early_end::{
     EarlyEnd, FUNDED_AHEAD_TOKENS, HeldCredits, StopScanner, StopStrings, Surplus,
 };
 use self::open_tries::OpenTries;
-pub use self::order_book::{Attempt, Denial, OrderBook, OrderStore, Stored, Unrecorded};
+pub use self::order_book::{
+    Attempt, Denial, Intent, OrderBook, OrderStore, Recorded, Stored, Unrecorded,
+};
 use self::queue::Queue;
 pub use self::route::{Listing, OtherPrompts, Route, Service};
 pub(crate) use self::silence::JUDGE_PATIENCE;
@@ -56,6 +59,7 @@ pub struct Buyer {
     audited_tries: Arc<OpenTries>,
     store: Option<Arc<dyn OrderStore>>,
     queue: Arc<Queue>,
+    sender: Option<Owner>,
     written_seed: Option<u64>,
     cache_salt: Option<[u8; 32]>,
     shape: Option<[u8; 8]>,
@@ -207,6 +211,7 @@ impl Buyer {
             audited_tries: Arc::default(),
             store: None,
             queue: Arc::default(),
+            sender: None,
             written_seed: None,
             cache_salt: None,
             shape: None,
@@ -227,6 +232,11 @@ impl Buyer {
     /// The same buyer, for a request that wrote this seed. Releases with no salts used even one that asks for a random seed.
     pub(crate) fn with_written_seed(&self, written_seed: Option<u64>) -> Self {
         Self { written_seed, ..self.clone() }
+    }
+
+    /// The same buyer, but in the queue its purchases take turns with those of their user's other senders.
+    pub(crate) fn with_sender(self, sender: Owner) -> Self {
+        Self { sender: Some(sender), ..self }
     }
 
     /// The same buyer, but its orders share cached prefixes only with those that have this salt.

@@ -2,19 +2,28 @@
 //! must outlast the buyer's process.
 
 use futures::future::BoxFuture;
-use tollgate_protocol::{AnswerId, Credits, LogTime, PartyKey, Signed, SignedTokens};
+use tollgate_protocol::{
+    AnswerId, Credits, LogTime, Logprob, PartyKey, Signed, SignedTokens, WantedLogprobs,
+};
 use tollgate_wire::market::OnUnsent;
 
 /// Where a buyer records its orders. A signed order can be claimed whatever becomes of its buyer, so the record comes first.
 pub trait OrderBook: Send + Sync {
-    /// Durably records that answer `id` may cost up to `most`, if it is claimed before `expires_at`.
-    /// Gives a way to take that back.
-    fn record(
+    /// Durably records an order, unless it would pass a limit or is at odds with the orders of other tries.
+    fn record(&self, intent: Intent) -> BoxFuture<'_, Result<Recorded, Unrecorded>>;
+
+    /// The try has left the server of `intent` with no receipt, and perhaps because that `has_failed`.
+    fn end_visit(&self, _intent: Intent, _has_failed: bool) {}
+
+    /// Keeps the log-probabilities that came with a receipt for answer `id`. The judge has none to give a retry.
+    fn keep_logprobs(
         &self,
-        id: AnswerId,
-        most: Credits,
-        expires_at: LogTime,
-    ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>>;
+        _id: AnswerId,
+        _wanted: WantedLogprobs,
+        _lists: &[Vec<Logprob>],
+    ) -> BoxFuture<'static, ()> {
+        Box::pin(std::future::ready(()))
+    }
 
     /// Whether the book shows that answer `id` was ordered for a request with the same body as this one.
     fn is_for_this_request(&self, _id: AnswerId) -> BoxFuture<'_, bool> {
@@ -25,6 +34,35 @@ pub trait OrderBook: Send + Sync {
     fn expects_flush(&self) -> bool {
         false
     }
+}
+
+/// An order that is about to be signed.
+#[derive(Clone, Copy, Debug)]
+pub struct Intent {
+    /// The answer.
+    pub id: AnswerId,
+    /// The [tag](Attempt::tag) of the try that makes it.
+    pub attempt: [u8; 16],
+    /// Whom it is for.
+    pub server: PartyKey,
+    /// A hash of what it asks that `id` does not cover: an audit, and its stop strings.
+    pub terms: [u8; 32],
+    /// The most tokens that it buys.
+    pub limit: u32,
+    /// The most that it can cost.
+    pub most: Credits,
+    /// The present log time.
+    pub made_at: LogTime,
+    /// From then on it cannot be claimed.
+    pub expires_at: LogTime,
+}
+
+/// An order may be signed.
+pub struct Recorded {
+    /// The most tokens that other tries may have streamed. No permit may end the answer before them.
+    pub sent_elsewhere: u32,
+    /// Takes the record back.
+    pub on_unsent: OnUnsent,
 }
 
 /// The outcome of a job that an [`OrderStore`] has already queued. Jobs take effect in the order of the calls.
@@ -103,7 +141,13 @@ pub enum Unrecorded {
     /// It must be funded anew.
     #[error("what was set aside for this request has lapsed; try again")]
     Lapsed,
-    /// A different request has the same nonce, and may be paying for other choices beside it.
+    /// Another try is buying the answer. It is at this server, if this one may follow it there.
+    #[error("another try of this request is under way; try again")]
+    UnderWay(Option<PartyKey>),
+    /// Another try may have streamed so many tokens, and the order would pay for fewer.
+    #[error("another try of this request has had {0} tokens, and this one cannot pay for as many")]
+    TooShort(u32),
+    /// A different request has the same nonce, and its order stands or has been claimed.
     #[error(
         "another request under this Idempotency-Key may yet be paid for; try again, or send a new key"
     )]

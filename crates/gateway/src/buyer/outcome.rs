@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollgate_protocol::{AnswerId, BusyCause, Decline};
 
-use super::{Bought, Failure, Service};
+use super::{Bought, Failure, Service, Unrecorded};
 
 /// How long to wait for a server that has not said how long.
 pub const PAUSE: Duration = Duration::from_millis(250);
@@ -42,6 +42,12 @@ pub fn is_crowded(failure: &Failure) -> bool {
                 | Decline::Capped { retry_after_ms: 1..=BRIEF_CAP_MS }
         )
     )
+}
+
+/// Whether the order was not made because of another that is under way, whose end is worth waiting for.
+pub fn awaits_other_purchase(failure: &Failure) -> bool {
+    use Unrecorded::{LimitHeld, TooShort, UnderWay};
+    matches!(failure, Failure::Unrecorded(LimitHeld | UnderWay(_) | TooShort(_)))
 }
 
 pub fn retry_after(failure: &Failure) -> Option<Duration> {

@@ -1,7 +1,7 @@
 //! Where purchases wait while their servers are full with other orders.
 //!
 //! The queue is the buyer's and not a server's, so that a purchase goes to whichever server has room first.
-//! Each user has a line of its own, first come first served. Only the few at its front send orders, so a long
+//! Each user has a line of its own, in which its API keys take turns. Only the few at its front send orders, so a long
 //! line costs the servers no more than a short one.
 
 use std::collections::BTreeMap;
@@ -10,23 +10,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
+use tollgate_listener::{FairSemaphore, Owner, Place};
 use tollgate_protocol::PartyKey;
 
-/// How many of one user's waiting purchases may be ordering at once. Each keeps its place until its first token.
+/// How many of one API key's waiting purchases may be ordering at once, and half as many as of one user's. Each keeps
+/// its place until its first token.
 const FRONT: usize = 16;
 /// How often a purchase that waits looks whether its client is still there.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 /// A place at the front of a user's line.
-pub type FrontPlace = OwnedSemaphorePermit;
+pub type FrontPlace = Place;
 
 /// By default nothing waits in it.
 #[derive(Default)]
 pub struct Queue {
     pub longest_wait: Duration,
-    lines: Mutex<BTreeMap<PartyKey, Arc<Semaphore>>>,
+    lines: Mutex<BTreeMap<PartyKey, Arc<FairSemaphore>>>,
 }
 
 impl Queue {
@@ -38,15 +39,20 @@ impl Queue {
     pub async fn front(
         &self,
         user: PartyKey,
+        sender: Owner,
         since: Instant,
         is_awaited: impl Fn() -> bool,
     ) -> Option<FrontPlace> {
-        let line =
-            self.lines.lock().entry(user).or_insert_with(|| Semaphore::new(FRONT).into()).clone();
-        let mut place = pin!(line.acquire_owned());
+        let line = self
+            .lines
+            .lock()
+            .entry(user)
+            .or_insert_with(|| FairSemaphore::new(FRONT, 0, 2 * FRONT).into())
+            .clone();
+        let mut place = pin!(line.take(sender));
         while since.elapsed() < self.longest_wait && is_awaited() {
             if let Ok(place) = timeout(BETWEEN_LOOKS, &mut place).await {
-                return place.ok().filter(|_| is_awaited());
+                return is_awaited().then_some(place);
             }
         }
         None
@@ -60,12 +66,14 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_line_is_fair_and_holds_up_no_other_user_and_nobody_for_ever() {
+    async fn a_line_is_fair_and_holds_up_no_other_user_or_key_and_nobody_for_ever() {
         let (queue, start) = (Queue::new(Duration::from_secs(60)), Instant::now());
-        let front = |user| queue.front(PartyKey([user; 32]), start, || true);
+        let key = |number| Owner::Party(PartyKey([number; 32]));
+        let front = |user| queue.front(PartyKey([user; 32]), key(1), start, || true);
         let mut places = join_all((0..FRONT).map(|_| front(1))).await;
         assert!(front(2).await.is_some());
-        assert!(queue.front(PartyKey([1; 32]), start, || false).await.is_none());
+        assert!(queue.front(PartyKey([1; 32]), key(2), start, || true).await.is_some());
+        assert!(queue.front(PartyKey([1; 32]), key(1), start, || false).await.is_none());
         assert_eq!(start.elapsed(), Duration::ZERO);
 
         let leave = async { places.pop().map(drop) };

@@ -34,6 +34,11 @@ pub trait Route: Send + Sync {
     /// The server to order from after those that this round has `tried`. None ends the round.
     fn next(&self, tried: &[PartyKey]) -> Option<Listing>;
 
+    /// The same if it may be `server`, at which another try has the purchase under way.
+    fn follow(&self, _server: PartyKey) -> Option<Listing> {
+        None
+    }
+
     /// Gives `server` no more of this purchase. Says whether any other is left.
     fn shun(&mut self, server: PartyKey) -> bool;
 
@@ -74,6 +79,10 @@ pub enum Service {
 impl Route for Vec<Listing> {
     fn next(&self, tried: &[PartyKey]) -> Option<Listing> {
         self.get(tried.len()).cloned()
+    }
+
+    fn follow(&self, server: PartyKey) -> Option<Listing> {
+        self.iter().find(|listing| listing.server == server).cloned()
     }
 
     fn shun(&mut self, server: PartyKey) -> bool {

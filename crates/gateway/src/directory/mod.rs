@@ -13,6 +13,7 @@ mod reputation;
 mod tests;
 mod upkeep;
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -44,6 +45,8 @@ const CHOICES: usize = 8;
 const CRUSH: u32 = 384;
 /// `tollgate market` shows so much of a key. That can rule a server out, but is too easily matched to choose one.
 const SHORT_KEY_DIGITS: usize = 12;
+/// The lengths by which a conversation weighs prices. By each turn's own, it would change its server as it grew.
+const TYPICAL_TURN: Lengths = Lengths::plain(1024, 256);
 /// How much the latest order to an unproven server counts in the doubt about all of them.
 const LATEST_TRIAL: f64 = 0.25;
 /// With no word from any server for so long, one is probed. If that brings none either, all are.
@@ -72,6 +75,8 @@ struct State {
     auditors: u32,
     /// Whether the operator has closed the model to new sales.
     is_retired: bool,
+    /// Whether a server that has had no answer overturned asks more than the ceiling.
+    has_dear_offer: bool,
 }
 
 #[derive(Debug)]
@@ -104,6 +109,11 @@ pub enum NoRoute {
     /// All that it lists are shunned.
     #[error("every server of this model has had an answer overturned; name one to use it anyway")]
     AllShunned,
+    /// All those within the price limit are shunned, and a sound one asks more.
+    #[error(
+        "every sound server of this model asks more than the gateway's price limit, `--max-price`"
+    )]
+    TooDear,
     /// The request has ruled out all the others.
     #[error("`provider.ignore` and `provider.max_price` leave no server")]
     AllExcluded,
@@ -156,6 +166,8 @@ pub struct Lottery {
     max_price: Option<Tariff>,
     conversation: Option<Conversation>,
     shunned: Vec<PartyKey>,
+    /// As in its [`Ranking`]. A server may be listed, or take a name, while the purchase is under way.
+    ignored: Arc<[String]>,
     lengths: Lengths,
     /// No server that could ask more is drawn.
     budget: Option<Credits>,
@@ -187,6 +199,7 @@ impl Directory {
             affinities: Affinities::default(),
             auditors: 0,
             is_retired: false,
+            has_dear_offer: false,
         };
         Self { model, state: Arc::new(state.into()) }
     }
@@ -201,7 +214,13 @@ impl Directory {
             None if state.listed().next().is_none() => {
                 return Err(if state.is_retired { NoRoute::Retired } else { NoRoute::NoOffers });
             }
-            None if state.candidates(None).next().is_none() => return Err(NoRoute::AllShunned),
+            None if state.candidates(None).next().is_none() => {
+                return Err(if state.has_dear_offer {
+                    NoRoute::TooDear
+                } else {
+                    NoRoute::AllShunned
+                });
+            }
             None => None,
         };
         Ok(Lottery { named, tolerance: state.random.random(), ..self.no_route(lengths) })
@@ -219,6 +238,7 @@ impl Directory {
             sale: Arc::default(),
             conversation: None,
             shunned,
+            ignored: Arc::default(),
             lengths,
             budget: None,
             may_shorten: false,
@@ -266,6 +286,11 @@ impl Directory {
         let now = Instant::now();
         let state = &mut *self.state.lock();
         state.entries.values_mut().for_each(|entry| entry.is_listed = false);
+        let is_dear =
+            |offer: &Offer| offer.model == self.model && !state.ceiling.covers(offer.tariff);
+        state.has_dear_offer = accounts
+            .iter()
+            .any(|it| it.record.overturned == 0 && it.offer.as_ref().is_some_and(is_dear));
         for account in accounts {
             self.list(state, account, now);
         }
@@ -347,6 +372,16 @@ impl Directory {
 }
 
 impl Entry {
+    /// Whether any of `names` is its name, its key, or enough of the start of that.
+    fn is_among(&self, names: &[String]) -> bool {
+        let key = LazyCell::new(|| self.listing.server.to_string());
+        let is_its_start =
+            |name: &str| key.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name));
+        names
+            .iter()
+            .any(|name| self.name == *name || name.len() >= SHORT_KEY_DIGITS && is_its_start(name))
+    }
+
     /// What carries over to the server's present offer. A server posts its offer whenever it starts,
     /// so one that has been away is worth a probe at once.
     fn into_reputation(
@@ -377,11 +412,16 @@ impl State {
 
     fn candidates_of(&self, lottery: &Lottery) -> impl Iterator<Item = &Entry> {
         let affordable = move |lengths| {
-            self.candidates(lottery.named.as_deref()).filter(move |Entry { listing, .. }| {
-                !lottery.shunned.contains(&listing.server)
-                    && lottery.max_price.is_none_or(|most| most.covers(listing.tariff))
-                    && lottery.budget.is_none_or(|budget| listing.tariff.price(lengths) <= budget)
-            })
+            self.candidates(lottery.named.as_deref()).filter(
+                move |entry @ Entry { listing, .. }| {
+                    !lottery.shunned.contains(&listing.server)
+                        && !entry.is_among(&lottery.ignored)
+                        && lottery.max_price.is_none_or(|most| most.covers(listing.tariff))
+                        && lottery
+                            .budget
+                            .is_none_or(|budget| listing.tariff.price(lengths) <= budget)
+                },
+            )
         };
         let is_away = |it: &Entry| {
             it.reputation.misses > 0 || lottery.failed.lock().contains(&it.listing.server)
@@ -453,6 +493,15 @@ impl State {
         let chosen = weighted.choose_weighted(&mut self.random, |(_, weight)| *weight);
         chosen.ok().map(|&(server, _)| server)
     }
+
+    /// Counts an order to one of a purchase's candidates as in flight.
+    fn begin_order(&mut self, lottery: &Lottery, server: PartyKey) -> &Entry {
+        lottery.conversation.inspect(|&it| self.affinities.begin_order(it, server));
+        self.in_flight += 1;
+        let entry = self.entries.get_mut(&server).expect("a candidate has an entry");
+        entry.reputation.in_flight += 1;
+        entry
+    }
 }
 
 impl Lottery {
@@ -481,19 +530,23 @@ impl Lottery {
         let found = ranking.order.iter().enumerate().rev();
         let ranks =
             found.filter_map(|(place, name)| Some((state.find(name).ok()?, place))).collect();
-        for name in ranking.ignored.iter() {
-            self.shunned.extend(name.parse::<PartyKey>());
-            let is_meant = |it: &&Entry| {
-                let is_its_start = || it.listing.server.to_string().starts_with(name.as_str());
-                it.name == *name || name.len() >= SHORT_KEY_DIGITS && is_its_start()
-            };
-            self.shunned.extend(state.listed().filter(is_meant).map(|it| it.listing.server));
-        }
+        self.shunned.extend(ranking.ignored.iter().filter_map(|it| it.parse::<PartyKey>().ok()));
+        // One that gives up an ignored name stays ignored.
+        let ignored = state.listed().filter(|it| it.is_among(&ranking.ignored));
+        self.shunned.extend(ignored.map(|it| it.listing.server));
         drop(state);
         let Ranking { sort, max_price, conversation, .. } = *ranking;
         // With a new tolerance at each turn, a server that is in any doubt would lose its conversations now and then.
         let tolerance = conversation.map_or(self.tolerance, |it| fixed_draw(&it, b"tolerance"));
-        Self { ranks, sort, max_price, conversation, tolerance, ..self }
+        Self {
+            ranks,
+            sort,
+            max_price,
+            conversation,
+            tolerance,
+            ignored: ranking.ignored.clone(),
+            ..self
+        }
     }
 
     fn rank(&self, Entry { listing, pace, .. }: &Entry) -> (usize, Option<u128>) {
@@ -534,7 +587,7 @@ impl Route for Lottery {
         let has_taken_chance = !tried.is_empty() && self.has_taken_chance.load(Relaxed);
         let mut state = self.directory.state.lock();
         let draw = Draw {
-            lengths: self.lengths,
+            lengths: self.conversation.map_or(self.lengths, |_| TYPICAL_TURN),
             ceiling: state.ceiling,
             tolerance: self.tolerance,
             newcomer_doubt: state.newcomer_doubt,
@@ -543,14 +596,16 @@ impl Route for Lottery {
             now: Instant::now(),
         };
         let server = state.choose(&draw, self, tried)?;
-        self.conversation.inspect(|&it| state.affinities.begin_order(it, server));
-        let entry = state.entries.get_mut(&server)?;
-        entry.reputation.in_flight += 1;
-        let is_chance = !entry.reputation.is_proven || entry.reputation.has_declined;
+        let Entry { reputation, listing, .. } = state.begin_order(self, server);
+        let is_chance = !reputation.is_proven || reputation.has_declined;
         self.has_taken_chance.store(has_taken_chance || is_chance, Relaxed);
-        let listing = entry.listing.clone();
-        state.in_flight += 1;
-        Some(listing)
+        Some(listing.clone())
+    }
+
+    fn follow(&self, server: PartyKey) -> Option<Listing> {
+        let mut state = self.directory.state.lock();
+        let is_allowed = state.candidates_of(self).any(|it| it.listing.server == server);
+        is_allowed.then(|| state.begin_order(self, server).listing.clone())
     }
 
     fn shun(&mut self, server: PartyKey) -> bool {

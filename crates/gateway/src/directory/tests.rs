@@ -604,3 +604,57 @@ async fn a_sorted_route_measures_each_server_and_then_takes_the_fastest_for_a_wh
         tokio::time::advance(Duration::from_secs(301)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_conversation_keeps_its_server_as_it_grows_among_unlike_tariffs() {
+    let priced = |number, prompt_token, output_token| {
+        let mut account = server(number, 0, STAKE);
+        let tariff =
+            Tariff { prompt_token: Credits(prompt_token), output_token: Credits(output_token) };
+        account.offer.as_mut().unwrap().tariff = tariff;
+        account
+    };
+    let directory = market([priced(0, 2, 8), priced(1, 5, 5)]);
+    for conversation in 0..100 {
+        let ranking = Ranking { conversation: Some(key(conversation).0), ..Ranking::default() };
+        let servers = [100, 700, 5000].map(|prompt| {
+            let route =
+                directory.route(None, Lengths::plain(prompt, 300)).unwrap().ranked(&ranking);
+            let server = route.next(&[]).unwrap().server;
+            route.ended(server, Service::Sold, Duration::ZERO);
+            server
+        });
+        assert_eq!(servers, [servers[0]; 3], "conversation {conversation} has moved");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ignored_server_gets_no_order_though_it_is_listed_only_later() {
+    let bad = 0xabcd << 16;
+    let digits = key(bad).to_string();
+    for name in [bad.to_string(), digits[..12].to_owned(), digits[..12].to_uppercase(), digits] {
+        let directory = market([server(1 << 32, 2, STAKE)]);
+        let ranking = Ranking { ignored: [name.clone()].into(), ..Ranking::default() };
+        let route = directory.route(None, LENGTHS).unwrap().ranked(&ranking);
+        let first = route.next(&[]).unwrap().server;
+        route.ended(first, Service::Failed, SILENCE);
+        directory.update(vec![server(1 << 32, 2, STAKE), server(bad, 2, STAKE)]);
+        probe(&directory, |_| true);
+        assert_eq!(route.next(&[first]), None, "ignored as {name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_buyer_is_not_sent_to_a_cheater_if_a_sound_server_only_asks_too_much() {
+    let cheater = AccountView {
+        record: Record { overturned: 1, ..Record::default() },
+        ..server(0, 2, STAKE)
+    };
+    let refusal = |servers| market(servers).route(None, LENGTHS).unwrap_err().to_string();
+    assert!(refusal(vec![cheater.clone()]).contains("overturned"));
+    let beside_dear = refusal(vec![cheater, server(1, 17, STAKE)]);
+    assert!(
+        beside_dear.contains("price limit") && !beside_dear.contains("anyway"),
+        "{beside_dear}"
+    );
+}

@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
 use tollgate_protocol::{
-    AnswerRef, AnswerView, AuditStatus, Funds, PartyKey, Refusal, Root, Transcript, encode,
+    AnswerRef, AnswerView, AuditStatus, Funds, Refusal, Root, Transcript, encode,
 };
 
 use super::error::ApiError;
@@ -27,7 +27,7 @@ pub async fn answer(
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
     let key = auth::api_key(&gateway.api_keys, &headers)?;
-    let view = own_answer(&gateway, key.user.key(), &id).await?;
+    let view = own_answer(&gateway, &key, &id).await?;
     // Customers share a user, and are strangers to each other.
     if key.issue.is_some()
         && gateway.purchase_log.buyer(view.receipt.id).await?.as_ref() != Some(&key.name)
@@ -58,7 +58,7 @@ pub async fn content(
 ) -> Result<Json<Value>, ApiError> {
     let (key, view) = answer_of_key(&gateway, &headers, &id).await?;
     let reading = gateway.client.bought_transcript(view.receipt.answer, &key.user);
-    let transcript = ask(&gateway, key.user.key(), reading).await?;
+    let transcript = ask(&gateway, &key, reading).await?;
     let gone = || {
         ApiError::new(
             StatusCode::GONE,
@@ -99,7 +99,7 @@ pub async fn publish(
 ) -> Result<Json<Value>, ApiError> {
     let (key, view) = answer_of_key(&gateway, &headers, &id).await?;
     let party = gateway.client.party(key.user.clone());
-    let outcome = ask(&gateway, party.key(), party.publish(view.receipt.id)).await?;
+    let outcome = ask(&gateway, &key, party.publish(view.receipt.id)).await?;
     outcome.map_err(|refusal| match refusal {
         Refusal::Pruned => ApiError::new(StatusCode::GONE, "answer_pruned", refusal.to_string()),
         _ => ApiError::unavailable("no_judge", refusal.to_string()),
@@ -116,7 +116,7 @@ async fn answer_of_key(
     id: &str,
 ) -> Result<(Arc<ApiKey>, AnswerView), ApiError> {
     let key = auth::api_key(&gateway.api_keys, headers)?;
-    let view = own_answer(gateway, key.user.key(), id).await?;
+    let view = own_answer(gateway, &key, id).await?;
     // Ids are public, so an answer with no known owner is nobody's.
     let owner = gateway.purchase_log.buyer(view.receipt.id).await?;
     let is_its_own = owner.is_some_and(|owner| owner == key.name);
@@ -133,10 +133,10 @@ pub fn unknown() -> ApiError {
     ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
 }
 
-async fn own_answer(gateway: &Gateway, user: PartyKey, id: &str) -> Result<AnswerView, ApiError> {
+async fn own_answer(gateway: &Gateway, key: &ApiKey, id: &str) -> Result<AnswerView, ApiError> {
     let id = id.parse().map_err(|_| unknown())?;
-    let view = ask(gateway, user, gateway.client.agreed_answer(AnswerRef::Id(id))).await?;
-    view.filter(|view| view.user == user).ok_or_else(unknown)
+    let view = ask(gateway, key, gateway.client.agreed_answer(AnswerRef::Id(id))).await?;
+    view.filter(|view| view.user == key.user.key()).ok_or_else(unknown)
 }
 
 pub async fn credits(
@@ -146,22 +146,22 @@ pub async fn credits(
     let key = auth::api_key(&gateway.api_keys, &headers)?;
     let user = key.user.key();
     if !key.is_unlimited() {
-        let _place = gateway.admit(user)?;
+        let _place = gateway.admit(&key)?;
         let spent = gateway.purchase_log.spent(spender(&key)).await?;
         let left = key.limit.map(|limit| limit - spent.min(limit));
         return Ok(Json(json!({"object": "credits", "balance": left, "escrowed": null})));
     }
-    let account = ask(&gateway, user, gateway.client.account(user)).await?;
+    let account = ask(&gateway, &key, gateway.client.account(user)).await?;
     let Funds { balance, escrowed, .. } = account.map(|it| it.funds).unwrap_or_default();
     Ok(Json(json!({"object": "credits", "balance": balance, "escrowed": escrowed})))
 }
 
 async fn ask<T>(
     gateway: &Gateway,
-    user: PartyKey,
+    key: &ApiKey,
     query: impl Future<Output = T>,
 ) -> Result<T, ApiError> {
-    let _place = gateway.admit(user)?;
+    let _place = gateway.admit(key)?;
     in_time(query).await
 }
 

@@ -1,5 +1,6 @@
 //! Which API key a request carries.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use axum::extract::Request;
@@ -8,20 +9,18 @@ use tollgate_listener::{Owner, Usage};
 
 use super::Gateway;
 use super::error::ApiError;
-use crate::api_keys::{self, ApiKey, ApiKeys, Denial};
+use crate::api_keys::{self, ApiKey, ApiKeys, CUSTOMER_PREFIX, Denial};
 use crate::books::customers;
-
-/// How a customer's key begins. No other is looked for in the books.
-pub const CUSTOMER_PREFIX: &str = "sk-tg-";
 
 /// Holds a request until the keys are those of their file, and its own is as the books have it.
 pub async fn refresh_keys(gateway: &Gateway, request: &mut Request) -> Result<(), ApiError> {
+    let connection = request.extensions().get::<Usage>().cloned();
     // A look at the file would be most of what a refusal costs.
     if request.method() == Method::POST
         && let Ok(key) = api_key(&gateway.api_keys, request.headers())
-        && let Err(full) = gateway.admit(key.user.key())
+        && let Err(full) = gateway.admit(&key)
     {
-        request.extensions().get::<Usage>().inspect(|it| it.identify(Owner::Party(key.user.key())));
+        connection.inspect(|it| it.identify(gateway.api_keys.tenant(&key).key));
         return Err(full);
     }
     let secrets = Vec::from_iter(secrets(request.headers()).map(str::to_owned));
@@ -29,21 +28,30 @@ pub async fn refresh_keys(gateway: &Gateway, request: &mut Request) -> Result<()
         gateway.api_keys.refresh().await;
     }
     for secret in secrets {
-        look_up(gateway, &secret).await?;
+        look_up(gateway, &secret, connection.as_ref()).await?;
     }
     Ok(())
 }
 
 /// Has the gateway's keys know `secret` as the books do now, if it may be a customer's.
-async fn look_up(gateway: &Gateway, secret: &str) -> Result<(), ApiError> {
+async fn look_up(
+    gateway: &Gateway,
+    secret: &str,
+    connection: Option<&Usage>,
+) -> Result<(), ApiError> {
     if !secret.starts_with(CUSTOMER_PREFIX) {
         return Ok(());
     }
     let _turn = match gateway.api_keys.find(secret) {
         Ok(key) if key.issue.is_none() => return Ok(()),
         Ok(_) => None,
-        // Made-up keys must not crowd purchases out of the books.
-        Err(_) => Some(gateway.strangers.acquire().await),
+        Err(_) if gateway.api_keys.has_made(secret) => None,
+        // Made-up keys must not crowd purchases out of the books. Earlier releases made keys that look like them.
+        Err(_) => {
+            let sender = connection.and_then(Usage::owner);
+            let sender = sender.unwrap_or(Owner::at(Ipv4Addr::UNSPECIFIED.into()));
+            Some(gateway.unknown_keys.take(sender).await)
+        }
     };
     let hash = api_keys::hash(secret);
     let customer = gateway.books.read(move |db| customers::find(db, hash)).await?;

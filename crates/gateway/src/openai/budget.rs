@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
+use tollgate_listener::{ByOwner, Owner};
 use tollgate_protocol::{AnswerId, Credits, PartyKey};
 
 use crate::books::Nonce;
@@ -59,6 +60,8 @@ pub struct Budget {
     holds: Mutex<BTreeMap<Vec<Nonce>, Weak<Hold>>>,
     /// First come, first served. Only its holder asks the judge, and those behind it share the reading.
     line: Arc<tokio::sync::Mutex<()>>,
+    /// Each API key has only its first request in that line, so the keys take turns.
+    lines_of_keys: ByOwner<tokio::sync::Mutex<()>>,
     released: Notify,
     /// By the latest reading of any user's balance.
     is_judge_near: Arc<AtomicBool>,
@@ -152,17 +155,19 @@ impl Budget {
         F: Future<Output = Credits> + Send + 'static,
     {
         let read_balance = Box::new(move || read_balance().boxed());
-        let (ledger, holds, line, released) = Default::default();
-        Arc::new(Self { read_balance, ledger, holds, line, released, is_judge_near })
+        let (ledger, holds, line, lines_of_keys, released) = Default::default();
+        Arc::new(Self { read_balance, ledger, holds, line, lines_of_keys, released, is_judge_near })
     }
 
     /// Waits until the other purchases leave enough. It holds nothing if the balance is under the least needed.
-    pub async fn hold(self: Arc<Self>, purchases: Vec<Nonce>, need: Need) -> Arc<Hold> {
+    pub async fn hold(self: Arc<Self>, key: Owner, purchases: Vec<Nonce>, need: Need) -> Arc<Hold> {
         let mut since = Instant::now();
         // Those in the line may be waiting for the earlier try to end. Or that try may be among them.
         if let Some(shared) = self.of_earlier_try(&purchases, need) {
             return shared;
         }
+        let own_line = self.lines_of_keys.get(key, <_>::default);
+        let _own_turn = own_line.lock().await;
         let _turn = self.line.lock().await;
         if let Some(shared) = self.of_earlier_try(&purchases, need) {
             return shared;
@@ -422,6 +427,22 @@ mod tests {
 
     use super::*;
 
+    const KEY: Owner = Owner::Party(PartyKey([1; 32]));
+
+    #[tokio::test(start_paused = true)]
+    async fn a_key_does_not_wait_for_a_short_balance_behind_all_the_requests_of_another() {
+        let budget = Budget::new(Arc::default(), async || Credits(100));
+        let started = Instant::now();
+        let buy = async |key| {
+            let _hold = budget.clone().hold(key, any(), need(100, 100, 0)).await;
+            sleep(Duration::from_secs(1)).await;
+            started.elapsed().as_secs()
+        };
+        let other = buy(Owner::Party(PartyKey([2; 32])));
+        let (_, waited_s) = tokio::join!(biased; join_all([KEY; 20].map(&buy)), other);
+        assert_eq!(waited_s, 3);
+    }
+
     fn any() -> Vec<Nonce> {
         vec![tollgate_wire::random()]
     }
@@ -436,7 +457,7 @@ mod tests {
         let balance = Credits(10);
         let budget = Budget::new(Arc::default(), move || sleep(2 * TIMEOUT).map(move |()| balance));
         let limit =
-            async |least| budget.clone().hold(any(), need(least, 100, 0)).await.short_balance;
+            async |least| budget.clone().hold(KEY, any(), need(least, 100, 0)).await.short_balance;
         assert_eq!(limit(10).await, Some(balance));
         assert_eq!(limit(11).await, Some(balance));
         assert_eq!(limit(10).await, None);
@@ -454,7 +475,7 @@ mod tests {
             let balance = *read.lock();
             sleep(TIMEOUT / 2).map(move |()| balance)
         });
-        let limit = async || budget.clone().hold(any(), need(1, 100, 0)).await.short_balance;
+        let limit = async || budget.clone().hold(KEY, any(), need(1, 100, 0)).await.short_balance;
         limit().await;
         sleep(100 * BELIEVED_FOR).await;
         *balance.lock() = Credits(7);
@@ -471,7 +492,7 @@ mod tests {
             sleep(takes).map(move |()| balance)
         });
         budget.read(Credits::ZERO).await;
-        budget.hold(any(), need(1, 100, 0)).await.short_balance
+        budget.hold(KEY, any(), need(1, 100, 0)).await.short_balance
     }
 
     #[tokio::test(start_paused = true)]
@@ -511,7 +532,7 @@ mod tests {
         sleep(NEAR).await;
         let start = Instant::now();
         for _ in 0..10 {
-            budget.clone().hold(any(), need(1, 100, 0)).await;
+            budget.clone().hold(KEY, any(), need(1, 100, 0)).await;
         }
         assert_eq!(start.elapsed(), NEAR);
     }
@@ -519,7 +540,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn newcomers_leave_room_to_grow_and_no_credit_is_held_twice() {
         let budget = Budget::new(Arc::default(), async || Credits(100));
-        let hold = || budget.clone().hold(any(), need(1, 10, 40));
+        let hold = || budget.clone().hold(KEY, any(), need(1, 10, 40));
         let [first, second] = [hold().await, hold().await];
         assert!(timeout(10 * BELIEVED_FOR, hold()).await.is_err());
         assert_eq!(first.grow_to(Credits(60)).await, Credits(60));
@@ -531,7 +552,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn two_tries_grow_to_the_whole_balance_and_their_claim_counts_once() {
         let budget = Budget::new(Arc::default(), async || Credits(100));
-        let hold = || budget.clone().hold(vec![[1; 16]], need(1, 10, 0));
+        let hold = || budget.clone().hold(KEY, vec![[1; 16]], need(1, 10, 0));
         let tries = [hold().await, hold().await];
         let id = AnswerId([1; 32]);
         let held = || budget.ledger.lock().held.0;

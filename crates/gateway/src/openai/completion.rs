@@ -125,8 +125,7 @@ impl Completion {
             Err(error) if ticket.is_retry => (model.directory.no_route(lengths), Some(error)),
             Err(error) => return Err(error),
         };
-        servers.other_prompts =
-            other_prompts::of(&gateway, &model.tokenizer, &request, payer.user().key());
+        servers.other_prompts = other_prompts::of(&gateway, &model.tokenizer, &request, &payer.key);
         let shortage = shortage.filter(|_| ticket.is_retry && request.audit && !request.stream);
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let echo = request.echo.then(|| echo_of(&model, &request, &input.prompt));
@@ -456,7 +455,13 @@ async fn route(
     }
     let Quote { servers, audit, least, .. } = pricing.quote_shortest(lengths)?;
     if available < least {
-        return Err(payer.unfunded(least, available));
+        // A part of a limit or of a balance covered the price at which it was set aside. That price has risen since.
+        let is_short = balance.is_some_and(|it| it < least) || payer.share == Some(Credits::ZERO);
+        return Err(if is_short {
+            payer.unfunded(least, available)
+        } else {
+            Unrecorded::Lapsed.into()
+        });
     }
     payer.limit_to(available);
     Ok(servers.within(available - audit))
@@ -511,7 +516,7 @@ async fn buy(
     }
     logged.end(id, &mut result, prompt_tokens).await;
     if let (Some(wanted), Ok(bought)) = (wanted_logprobs, &mut result)
-        && logprobs::keep(&gateway.books, wanted, bought).await.is_err()
+        && logprobs::recover(&gateway.books, wanted, bought).await.is_err()
     {
         result = Err(Failure::Unrecorded(Unrecorded::Unavailable));
     }

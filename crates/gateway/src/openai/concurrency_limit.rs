@@ -1,4 +1,5 @@
 //! The places for requests under way. Half of them are the users' own, so that none can shut another out.
+//! Nor can one of a user's keys shut out the others: see [`Pool::take`].
 //!
 //! A request needs two. One is for its *intake*, until its order goes out. Intake is the gateway's own work, so those
 //! places run out when it is overloaded. The other lasts until the purchase ends, which is mostly a wait for a server.
@@ -10,7 +11,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::time::Instant;
+use tollgate_listener::Owner;
 use tollgate_protocol::PartyKey;
+
+use crate::api_keys::Tenant;
 
 /// The most requests in intake, and the most under way, unless there are over half as many users.
 const INTAKE_PLACES: usize = 1024;
@@ -21,6 +25,8 @@ const OTHER_FILES: usize = 7 << 10;
 /// Beyond those, there is one spare place for so many. Most users are idle, and enough of them would otherwise hold
 /// each busy one to a single request at a time. The spare places' files are taken from the connections.
 const PLACES_PER_SPARE: usize = 8;
+/// A key with fewer places than this may take any that its user can have.
+const FEW_PLACES: usize = 4;
 
 /// An overload has ended once nobody has been refused for this long.
 const CALM: Duration = Duration::from_secs(2);
@@ -56,6 +62,8 @@ struct Pool {
 struct Taken {
     /// Of each user's own places, if any.
     own: BTreeMap<PartyKey, usize>,
+    /// By each key whose user has others.
+    of_key: BTreeMap<Owner, usize>,
     shared: usize,
     all: usize,
 }
@@ -70,6 +78,8 @@ struct PoolPlace {
     taken: Arc<Mutex<Taken>>,
     /// None for a shared place.
     owner: Option<PartyKey>,
+    /// None if its user has only one key.
+    key: Option<Owner>,
 }
 
 impl ConcurrencyLimit {
@@ -88,10 +98,10 @@ impl ConcurrencyLimit {
         }
     }
 
-    /// A place for `user`, who is one of so many `users` just now.
-    pub fn take(&self, user: PartyKey, users: usize) -> Option<Place> {
-        let intake = Some(self.intake.take(user, users)?);
-        Some(Place { intake, _under_way: self.under_way.take(user, users)? })
+    /// A place for `tenant`, whose user is one of so many `users` just now.
+    pub fn take(&self, tenant: Tenant, users: usize) -> Option<Place> {
+        let intake = Some(self.intake.take(tenant, users)?);
+        Some(Place { intake, _under_way: self.under_way.take(tenant, users)? })
     }
 
     /// Notes a refusal, and says how long its client should wait: about as long as the overload has
@@ -112,7 +122,10 @@ impl ConcurrencyLimit {
 }
 
 impl Pool {
-    fn take(&self, user: PartyKey, users: usize) -> Option<PoolPlace> {
+    /// A user may have any number of keys, so none has places of its own. Instead a busy key leaves as many free as it
+    /// has, and the last quarter of what its user can have is for keys that have few.
+    fn take(&self, tenant: Tenant, users: usize) -> Option<PoolPlace> {
+        let user = tenant.user;
         let most = self.with_files.min(self.places);
         let each = (most / 2 / users.max(1)).max(1);
         let reserved = each * users;
@@ -120,14 +133,23 @@ impl Pool {
             self.with_files.saturating_sub(reserved).max(spare_places(self.with_files));
         let shared = (most - reserved.min(most / 2)).min(unreserved);
         let mut taken = self.taken.lock();
-        let is_own = taken.own.get(&user).is_none_or(|&own| own < each)
-            && taken.all - taken.shared < self.with_files;
+        let own_free = each.saturating_sub(taken.own.get(&user).copied().unwrap_or(0));
+        let is_own = own_free > 0 && taken.all - taken.shared < self.with_files;
         if !is_own && taken.shared >= shared {
             return None;
         }
+        let key = tenant.has_neighbours.then_some(tenant.key);
+        if let Some(key) = key {
+            let free = own_free + shared.saturating_sub(taken.shared);
+            let held = taken.of_key.entry(key).or_default();
+            if *held >= FEW_PLACES && free <= (*held).max((each + shared) / 4) {
+                return None;
+            }
+            *held += 1;
+        }
         taken.all += 1;
         *if is_own { taken.own.entry(user).or_default() } else { &mut taken.shared } += 1;
-        Some(PoolPlace { taken: self.taken.clone(), owner: is_own.then_some(user) })
+        Some(PoolPlace { taken: self.taken.clone(), owner: is_own.then_some(user), key })
     }
 }
 
@@ -142,10 +164,19 @@ impl Drop for PoolPlace {
     fn drop(&mut self) {
         let mut taken = self.taken.lock();
         taken.all -= 1;
-        let Some(user) = self.owner else { return taken.shared -= 1 };
-        if let Some(own @ 2..) = taken.own.remove(&user) {
-            taken.own.insert(user, own - 1);
+        if let Some(key) = self.key {
+            count_down(&mut taken.of_key, key);
         }
+        match self.owner {
+            Some(user) => count_down(&mut taken.own, user),
+            None => taken.shared -= 1,
+        }
+    }
+}
+
+fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, of: K) {
+    if let Some(count @ 2..) = counts.remove(&of) {
+        counts.insert(of, count - 1);
     }
 }
 
@@ -153,6 +184,24 @@ impl Drop for PoolPlace {
 mod tests {
     use super::*;
     use crate::disk::few_files;
+
+    /// The only key of a user.
+    fn lone(number: u8) -> Tenant {
+        let user = PartyKey([number; 32]);
+        Tenant { user, key: Owner::Party(user), has_neighbours: false }
+    }
+
+    #[test]
+    fn dozens_of_keys_that_take_all_they_can_leave_places_for_their_users_others() {
+        let key = |number| Tenant { key: lone(number).key, has_neighbours: true, ..lone(0) };
+        let pool = Pool { places: INTAKE_PLACES, with_files: 5000, taken: Arc::default() };
+        let take_all = |number| Vec::from_iter(std::iter::from_fn(|| pool.take(key(number), 1)));
+        let taken = Vec::from_iter((0..66).map(take_all));
+        let counts = Vec::from_iter(taken.iter().map(Vec::len));
+        assert_eq!(counts, [&[512, 256][..], &[FEW_PLACES; 64]].concat());
+        drop(taken);
+        assert!(pool.taken.lock().of_key.is_empty());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn clients_are_told_to_wait_for_about_as_long_as_the_overload_has_lasted() {
@@ -169,7 +218,7 @@ mod tests {
     #[test]
     fn requests_and_connections_leave_a_quarter_of_the_files() {
         if few_files::is_limited() {
-            let user = PartyKey([1; 32]);
+            let user = lone(1);
             let places = ConcurrencyLimit::new();
             let taken = Vec::from_iter(std::iter::from_fn(|| places.take(user, 1)));
             assert_eq!(taken.len(), few_files::LIMIT / 4);
@@ -178,7 +227,7 @@ mod tests {
 
     #[test]
     fn idle_users_do_not_hold_a_busy_one_to_one_request_at_a_time() {
-        let (busy, other) = (PartyKey([1; 32]), PartyKey([2; 32]));
+        let (busy, other) = (lone(1), lone(2));
         for users in [1000, 4999, 5000, 30_000] {
             let pool = Pool { places: INTAKE_PLACES, with_files: 5000, taken: Arc::default() };
             let taken = Vec::from_iter(std::iter::from_fn(|| pool.take(busy, users)));
@@ -193,7 +242,7 @@ mod tests {
             return;
         }
         for count in [50, 56, 64, 200] {
-            let users = (0..count).map(|no| PartyKey([no; 32]));
+            let users = (0..count).map(lone);
             let places = &ConcurrencyLimit::new();
             let take_all =
                 |user| Vec::from_iter(std::iter::from_fn(|| places.take(user, count.into())));

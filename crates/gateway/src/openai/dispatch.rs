@@ -19,7 +19,7 @@ use super::Gateway;
 use super::error::ApiError;
 use super::idempotency::{RequestTurn, Ticket};
 use crate::books::Books;
-use crate::books::keyless::{self, Tenure};
+use crate::books::keyless::{self, Tenure, Unsendable};
 
 /// A request's completions and every unwritten piece of its response share this.
 pub struct Dispatch {
@@ -29,6 +29,8 @@ pub struct Dispatch {
     earlier_bytes: Mutex<Option<usize>>,
     /// Whether the HTTP server has taken a piece of the answers.
     has_begun: AtomicBool,
+    /// Whether it has been done with one.
+    has_dropped_piece: AtomicBool,
     /// Keeps the gateway from ending its process.
     _unsettled: watch::Receiver<()>,
 }
@@ -47,7 +49,7 @@ struct Sending {
 /// The HTTP server drops a piece once it has written it, or just after it has dropped the connection.
 struct Piece {
     bytes: Bytes,
-    _dispatch: Arc<Dispatch>,
+    dispatch: Arc<Dispatch>,
 }
 
 impl Dispatch {
@@ -64,6 +66,7 @@ impl Dispatch {
             connection,
             earlier_bytes: Mutex::default(),
             has_begun: AtomicBool::new(false),
+            has_dropped_piece: AtomicBool::new(false),
             _unsettled: gateway.dispatches.subscribe(),
         })
     }
@@ -78,10 +81,15 @@ impl Dispatch {
         // These come first, since the write goes ahead even if the request is dropped.
         self.sending.marked.lock().clone_from(&tenures);
         *self.sending.tickets.lock() = tickets.to_vec();
-        let lost = self.sending.books.write(move |db| keyless::send(db, &tenures)).await?;
-        match self.connection.as_ref().is_some_and(Usage::has_hung_up) {
-            true => Err(ApiError::hung_up()),
-            false => Ok(lost),
+        match self.sending.books.write(move |db| keyless::send(db, &tenures)).await? {
+            _ if self.has_hung_up() => Err(ApiError::hung_up()),
+            Ok(()) => Ok(Vec::new()),
+            Err(Unsendable::Taken(places)) => {
+                self.sending.marked.lock().clear();
+                self.sending.tickets.lock().clear();
+                Ok(places)
+            }
+            Err(Unsendable::Forgotten) => Err(ApiError::forgotten()),
         }
     }
 
@@ -98,7 +106,7 @@ impl Dispatch {
         }
         let hold = move |bytes| {
             self.has_begun.store(true, Relaxed);
-            Bytes::from_owner(Piece { bytes, _dispatch: self.clone() })
+            Bytes::from_owner(Piece { bytes, dispatch: self.clone() })
         };
         Response::from_parts(head, Body::from_stream(body.into_data_stream().map_ok(hold)))
     }
@@ -108,6 +116,10 @@ impl Dispatch {
         let closed_early = self.connection.as_ref().zip(*self.earlier_bytes.lock());
         self.has_written_nothing()
             || closed_early.is_some_and(|(it, bytes)| it.was_closed_within(bytes))
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.connection.as_ref().is_some_and(Usage::has_hung_up)
     }
 
     /// Whether no byte of the answers has been written, or will be. It must be asked only once the response is dropped.
@@ -133,8 +145,21 @@ impl Drop for Dispatch {
             self.sending.unsend();
         }
         // Otherwise the connection is about to end, which shows whether the response was lost.
-        if !self.connection.as_ref().is_some_and(Usage::has_hung_up) {
+        if !self.has_hung_up() {
             self.sending.tickets.lock().clear();
+        }
+    }
+}
+
+impl Drop for Piece {
+    /// A stream holds its purchases for long. Any other response lets go of them now, which says as much.
+    fn drop(&mut self) {
+        let dispatch = &self.dispatch;
+        if dispatch.has_dropped_piece.swap(true, Relaxed) || dispatch.has_hung_up() {
+            return;
+        }
+        for &tenure in dispatch.sending.marked.lock().iter().filter(|it| it.request.is_stream) {
+            dispatch.sending.books.write_eventually(move |db| keyless::note_written(db, &tenure));
         }
     }
 }

@@ -71,6 +71,20 @@ impl ApiError {
         Self::unavailable("unserved", "the client has closed its connection")
     }
 
+    /// A 503, for a request whose earlier try may have an answer that a stalled gateway has yet to let go of.
+    pub fn in_doubt() -> Self {
+        let message = "another gateway is stalled with an answer that may be this request's; \
+            nothing was ordered, so try again";
+        Self::unavailable("unserved", message)
+    }
+
+    /// A 503, for a sample that is paid for and may have gone to another call.
+    pub fn forgotten() -> Self {
+        let message = "the gateway's books were restored or replaced under this request, so its answer \
+            cannot be sent; it is paid for, and a retry buys another";
+        Self::unavailable("no_usage", message)
+    }
+
     /// A 410, for an answer that is paid for and lacks the log-probabilities that its request wants.
     pub fn logprobs_lost(id: AnswerId) -> Self {
         let message = format!(
@@ -219,9 +233,11 @@ impl From<Unrecorded> for ApiError {
     fn from(why: Unrecorded) -> Self {
         match why {
             Unrecorded::Unavailable => Self::unavailable("no_usage", why),
-            Unrecorded::OverLimit | Unrecorded::LimitHeld => Self::rate_limited(why),
+            Unrecorded::OverLimit | Unrecorded::LimitHeld | Unrecorded::TooShort(_) => {
+                Self::rate_limited(why)
+            }
             Unrecorded::Denied(denial) => denial.into(),
-            Unrecorded::Contested => Self::unavailable("unserved", why),
+            Unrecorded::Contested | Unrecorded::UnderWay(_) => Self::unavailable("unserved", why),
             Unrecorded::Lapsed => Self::unavailable(LAPSED, why),
         }
     }
@@ -230,7 +246,7 @@ impl From<Unrecorded> for ApiError {
 impl From<NoRoute> for ApiError {
     fn from(why: NoRoute) -> Self {
         match why {
-            NoRoute::NoOffers | NoRoute::Retired | NoRoute::AllShunned => {
+            NoRoute::NoOffers | NoRoute::Retired | NoRoute::AllShunned | NoRoute::TooDear => {
                 Self::unavailable("no_servers", why)
             }
             NoRoute::AllExcluded => Self::bad("provider", "unknown_provider", why),

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join_all};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tollgate_protocol::{Credits, Economics, Lengths};
 
 use super::budget::{Hold, Need};
@@ -104,11 +104,10 @@ impl<'a> Pricing<'a> {
         payer: &Payer,
         all: &[(Nonce, Lengths)],
     ) -> Result<Vec<Reservation>, ApiError> {
-        let arrived = Instant::now();
         let mut demands = self.demands(all)?;
         loop {
             let parts = payer.set_aside(&self.gateway.purchase_log, &demands).await?;
-            if parts.is_empty() || arrived.elapsed() > LONGEST_QUEUE_WAIT {
+            if parts.is_empty() || payer.entry.arrived.elapsed() > LONGEST_QUEUE_WAIT {
                 return Ok(parts);
             }
             let asked = std::mem::replace(&mut demands, self.demands(all)?);
@@ -150,10 +149,12 @@ impl<'a> Pricing<'a> {
             if has_waited {
                 budget.read(need.least).await;
             }
-            Ok((budget.hold(purchases, need).await, line.own))
+            Ok((budget.hold(payer.tenant.key, purchases, need).await, line.own))
         };
         let message = "this user's other requests may use the rest of its balance; try again";
-        timeout(LONGEST_QUEUE_WAIT, holding).await.map_err(|_| ApiError::rate_limited(message))?
+        timeout(payer.funding_patience(), holding)
+            .await
+            .map_err(|_| ApiError::rate_limited(message))?
     }
 
     /// A payer for each of these purchases, with its part of the API key's limit and of a short balance.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use tollgate_constraints::Grammar;
-use tollgate_listener::Owner;
 
 use super::Gateway;
 use super::error::ApiError;
@@ -26,7 +25,7 @@ pub async fn prepare(
     let user = &call.api_key.user;
     let read = |grammar| {
         let body = body.clone();
-        gateway.read(Owner::Party(user.key()), move |gateway| {
+        gateway.read(&call.api_key, move |gateway| {
             let mut request = Request::parse(endpoint, &body)?;
             request.preferences.grammar = grammar;
             let is_constrained = request.needs_automaton();

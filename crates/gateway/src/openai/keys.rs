@@ -17,7 +17,7 @@ use super::request::Fields;
 use super::{Gateway, auth, read_body};
 use crate::api_keys::{self, ApiKey};
 use crate::books::customers::{self, Customer, Terms};
-use crate::books::{self, Spender, Sql, unix_s};
+use crate::books::{self, Spender, Sql, rates, unix_s};
 
 /// The end of the year 9999.
 const LATEST_EXPIRY_S: i64 = 253_402_300_799;
@@ -31,8 +31,7 @@ pub async fn count_request(gateway: &Gateway, key: &ApiKey) -> Result<(), ApiErr
         return Ok(());
     };
     let name = key.name.clone();
-    let counting =
-        gateway.books.write_unflushed(move |db| customers::count_request(db, &name, most));
+    let counting = gateway.books.write_unflushed(move |db| rates::count_request(db, &name, most));
     let Some(wait_s) = counting.await? else { return Ok(()) };
     let error = ApiError::rate_limited(format!("this API key may make {most} requests a minute"));
     Err(ApiError { retry_after: Some(Duration::from_secs(wait_s.unsigned_abs())), ..error })
@@ -49,12 +48,15 @@ pub fn check_model(key: &ApiKey, model: &str) -> Result<(), ApiError> {
     })
 }
 
-fn manager(gateway: &Gateway, headers: &HeaderMap) -> Result<Spender, ApiError> {
+/// The request's key, and what the books know it by as a manager.
+fn manager(gateway: &Gateway, headers: &HeaderMap) -> Result<(Arc<ApiKey>, Spender), ApiError> {
     let key = auth::api_key(&gateway.api_keys, headers)?;
     let message =
         "only a key in the gateway's API keys file that has `\"manages\": true` can manage keys";
     let refusal = || ApiError::new(StatusCode::FORBIDDEN, "not_a_manager", message);
-    Ok(Spender { user: key.user.key(), key_name: key.manager.clone().ok_or_else(refusal)? })
+    let manager =
+        Spender { user: key.user.key(), key_name: key.manager.clone().ok_or_else(refusal)? };
+    Ok((key, manager))
 }
 
 pub async fn create(
@@ -62,10 +64,10 @@ pub async fn create(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, ApiError> {
-    let manager = manager(&gateway, &headers)?;
-    let _place = gateway.admit(manager.user)?;
+    let (key, manager) = manager(&gateway, &headers)?;
+    let _place = gateway.admit(&key)?;
     let terms = read_terms(&gateway, &read_body(body).await?)?;
-    let secret = format!("{}{}", auth::CUSTOMER_PREFIX, hex::encode(tollgate_wire::random::<24>()));
+    let secret = api_keys::customer_secret(&manager.key_name, tollgate_wire::random());
     let hash = api_keys::hash(&secret);
     // The time comes first, so that keys are listed as they were made.
     let id = format!("key_{:09x}{}", unix_s(), hex::encode(tollgate_wire::random::<8>()));
@@ -126,8 +128,8 @@ pub async fn list(
     headers: HeaderMap,
     page: Result<Query<Page>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let manager = manager(&gateway, &headers)?;
-    let _place = gateway.admit(manager.user)?;
+    let (key, manager) = manager(&gateway, &headers)?;
+    let _place = gateway.admit(&key)?;
     let Query(Page { after }) =
         page.map_err(|it| ApiError::bad("query", "invalid_value", it.body_text()))?;
     let after = as_id(after)?;
@@ -147,8 +149,9 @@ pub async fn show(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    let (manager, id) = (manager(&gateway, &headers)?, as_id(id)?);
-    let _place = gateway.admit(manager.user)?;
+    let (key, manager) = manager(&gateway, &headers)?;
+    let id = as_id(id)?;
+    let _place = gateway.admit(&key)?;
     gateway
         .books
         .read(move |db| describe_one(db, &manager, &id))
@@ -162,7 +165,8 @@ pub async fn revoke(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    let (manager, id) = (manager(&gateway, &headers)?, as_id(id)?);
+    let (_, manager) = manager(&gateway, &headers)?;
+    let id = as_id(id)?;
     // It takes no place, since the key's own requests may have them all.
     let revoke = move |db: &dyn Sql| {
         Ok(customers::revoke(db, &manager, &id)?.zip(describe_one(db, &manager, &id)?))

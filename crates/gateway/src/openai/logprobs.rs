@@ -19,22 +19,30 @@ const MOST_SKIPPED_BYTES: usize = 64;
 const LOOKS: u32 = 10;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
-/// Saves the log-probabilities of what was `bought` for a retry. If it has none, it gets those that an earlier try saved.
-pub async fn keep(
+/// Gives what was `bought` the log-probabilities that another try has saved, unless it has its own.
+pub async fn recover(
     books: &Books,
     wanted: WantedLogprobs,
     bought: &mut Bought,
 ) -> Result<(), Unavailable> {
     let id = bought.receipt.id;
     if !bought.logprobs.is_empty() {
-        let packed = stored::pack(wanted, &bought.logprobs);
-        // If this fails, only a retry does.
-        _ = books.write_unflushed(move |db| stored::save(db, id, &packed)).await;
         return Ok(());
     }
     for _ in 0..LOOKS {
-        if let Some(packed) = books.read(move |db| stored::read(db, id)).await? {
-            bought.logprobs = stored::unpack(wanted, &packed).unwrap_or_default();
+        let packed = books.read(move |db| stored::read(db, id)).await?;
+        // They may have been saved before any claim, from a server that sent other tokens.
+        let is_of_output = |lists: &stored::Lists| {
+            let tokens = Vec::from_iter(lists.iter().map(|list| list[0].token));
+            if wanted.with_prompt {
+                tokens.ends_with(&bought.output)
+            } else {
+                tokens == bought.output
+            }
+        };
+        if let Some(lists) = packed.and_then(|it| stored::unpack(wanted, &it)).filter(is_of_output)
+        {
+            bought.logprobs = lists;
             break;
         }
         sleep(BETWEEN_LOOKS).await;

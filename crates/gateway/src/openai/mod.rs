@@ -26,6 +26,7 @@ mod other_prompts;
 mod payer;
 mod proofs;
 mod purchasing;
+mod reading;
 mod records;
 mod reply;
 mod request;
@@ -49,10 +50,9 @@ use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde_json::{Value, json};
 use tokio::sync::{Semaphore, watch};
-use tollgate_cancel::Waiter;
 use tollgate_client::Client;
-use tollgate_listener::{FairSemaphore, Owner, Usage};
-use tollgate_protocol::{AnswerId, Identity, PartyKey};
+use tollgate_listener::{FairSemaphore, Usage};
+use tollgate_protocol::AnswerId;
 use tollgate_wire::market::Sellers;
 
 use self::access_log::{Entry, Histograms};
@@ -67,11 +67,12 @@ use self::models::Models;
 use self::payer::Payer;
 pub use self::proofs::proof_texts;
 use self::purchasing::Purchasing;
+use self::reading::Readers;
 use self::reply::{Reply, Section};
 use self::request::Endpoint;
 pub use self::request::read_schema;
 use self::steering_cache::SteeringCache;
-use crate::api_keys::ApiKeys;
+use crate::api_keys::{ApiKey, ApiKeys};
 use crate::books::{Books, Folders, PurchaseLog, Webhook};
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::earlier_files::import_signed_tokens;
@@ -82,6 +83,8 @@ const MAX_BODY_BYTES: usize = 2 << 20;
 const LONGEST_QUEUE_WAIT: Duration = Duration::from_secs(120);
 /// How long a client may hold a place before its body is in.
 const UPLOAD: Duration = Duration::from_secs(30);
+/// How many keys that may be made up are looked for in the books at once.
+const UNKNOWN_KEYS: usize = 8;
 
 /// Hears how each purchase ended. It must not block.
 pub type Observer = Box<dyn Fn(&Result<Bought, Failure>) + Send + Sync>;
@@ -119,8 +122,9 @@ pub struct Gateway {
     steering: SteeringCache,
     audit_timeout: Duration,
     places: ConcurrencyLimit,
-    /// For parsing and tokenising, which can take a core for a second.
-    reading: FairSemaphore,
+    readers: Readers,
+    /// For looking up keys that may be made up.
+    unknown_keys: FairSemaphore,
     /// For the requests that need no API key.
     strangers: Semaphore,
     is_stopping: AtomicBool,
@@ -149,7 +153,8 @@ impl Gateway {
             books,
             budgets: Arc::default(),
             steering: SteeringCache::new(),
-            reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
+            readers: Readers::new(cores),
+            unknown_keys: FairSemaphore::new(UNKNOWN_KEYS / 2, UNKNOWN_KEYS, UNKNOWN_KEYS),
             strangers: Semaphore::new(proofs::STRANGERS),
             collector: <_>::default(),
             is_stopping: AtomicBool::new(false),
@@ -285,34 +290,25 @@ impl Gateway {
     }
 
     /// A place among the requests under way.
-    fn admit(&self, user: PartyKey) -> Result<Place, ApiError> {
+    fn admit(&self, key: &ApiKey) -> Result<Place, ApiError> {
         let full = || ApiError {
             retry_after: Some(self.places.refuse()),
             ..ApiError::unavailable("overloaded", "the gateway is full; try again later")
         };
-        self.places.take(user, self.api_keys.user_count()).ok_or_else(full)
+        if self.books.is_backlogged() {
+            return Err(full());
+        }
+        self.places.take(self.api_keys.tenant(key), self.api_keys.user_count()).ok_or_else(full)
     }
 
-    fn user(&self, headers: &HeaderMap) -> Result<Identity, ApiError> {
-        Ok(auth::api_key(&self.api_keys, headers)?.user.clone())
-    }
-
-    /// Parses or tokenizes on a thread that may block, when it is `owner`'s turn.
+    /// Parses or tokenizes for a request of `key`.
     async fn read<T: Send + 'static>(
         self: &Arc<Self>,
-        owner: Owner,
+        key: &ApiKey,
         work: impl FnOnce(&Self) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let gateway = self.clone();
-        let place = self.reading.take(owner).await;
-        let waiter = Waiter::default();
-        let wanted = waiter.wanted();
-        let read = tokio::task::spawn_blocking(move || {
-            // The work outlasts a client that hangs up by a moment, so it keeps its place.
-            let _place = place;
-            wanted.run(|| work(&gateway))
-        });
-        read.await.map_err(|_| ApiError::stopping())?
+        self.readers.run(self.api_keys.tenant(key), move || work(&gateway)).await
     }
 }
 
@@ -346,9 +342,9 @@ async fn complete(
     let key = auth::api_key(&gateway.api_keys, &headers)?;
     entry.note_key(&key.name);
     // From here on, no number of strangers can evict this connection.
-    let owner = Owner::Party(key.user.key());
-    let connection = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
-    let place = gateway.admit(key.user.key())?;
+    let tenant = gateway.api_keys.tenant(&key);
+    let connection = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(tenant.key));
+    let place = gateway.admit(&key)?;
     gateway.budgets.of(&gateway.client, key.user.key()).expect_request(entry.arrived);
     keys::count_request(&gateway, &key).await?;
     let body = read_body(body).await?;
@@ -356,7 +352,7 @@ async fn complete(
     let (prepared, keyed) = intake::prepare(&gateway, endpoint, &call, &body).await?;
     drop(body);
     keys::check_model(&call.api_key, &prepared.request().model)?;
-    let payer = Payer::new(&call, &headers, &prepared, entry.clone());
+    let payer = Payer::new(&call, tenant, &headers, &prepared, entry.clone());
     let request = prepared.request();
     entry.note_model(&gateway.models.named(&request.model)?.manifest().name);
     // A stream that fails before its first token has no answer, so this reply's id is never shown.
@@ -407,7 +403,7 @@ async fn model(
     Path(name): Path<String>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
-    gateway.user(&headers)?;
+    auth::api_key(&gateway.api_keys, &headers)?;
     Ok(Json(gateway.models.named(&name)?.describe()))
 }
 

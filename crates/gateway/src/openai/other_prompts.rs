@@ -9,15 +9,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use jiff::ToSpan;
-use tollgate_listener::Owner;
 use tollgate_model_import::{ChatPrompt, Conversation, Date, TextError, Tokenizer};
-use tollgate_protocol::{PartyKey, Token};
+use tollgate_protocol::Token;
 use tollgate_wire::Backoff;
 
 use super::Gateway;
 use super::error::ApiError;
 use super::input::{DATE_TOKENS, earlier_prompt, encode_chat};
 use super::request::{Endpoint, Request, day_before_now};
+use crate::api_keys::ApiKey;
 use crate::buyer::OtherPrompts;
 
 /// A claim is older than log time says, by as long as that has stood still. This many days are allowed for.
@@ -28,13 +28,13 @@ pub fn of(
     gateway: &Arc<Gateway>,
     tokenizer: &Arc<Tokenizer>,
     request: &Request,
-    user: PartyKey,
+    key: &Arc<ApiKey>,
 ) -> Option<Arc<dyn OtherPrompts>> {
     let Some(chat) = UndatedChat::of(request, tokenizer) else {
         let prompts = request.earlier_prompts.clone();
         return (!prompts.is_empty()).then(|| Arc::new(OfEarlierReleases(prompts)) as _);
     };
-    Some(Arc::new(OfOtherDays { gateway: gateway.clone(), user, chat }))
+    Some(Arc::new(OfOtherDays { gateway: gateway.clone(), key: key.clone(), chat }))
 }
 
 /// The prompt that `request` had on `day`, if it is a chat that depends on the day.
@@ -42,7 +42,7 @@ pub async fn on_day(
     gateway: &Arc<Gateway>,
     tokenizer: &Arc<Tokenizer>,
     request: &Request,
-    user: PartyKey,
+    key: &Arc<ApiKey>,
     day: Date,
 ) -> Result<Option<Vec<Token>>, ApiError> {
     let Some(chat) = UndatedChat::of(request, tokenizer) else { return Ok(None) };
@@ -52,7 +52,7 @@ pub async fn on_day(
         }
         prompt => Ok(prompt.ok()),
     };
-    gateway.read(Owner::Party(user), encode).await
+    gateway.read(key, encode).await
 }
 
 struct OfEarlierReleases(Vec<Arc<[Token]>>);
@@ -65,7 +65,7 @@ impl OtherPrompts for OfEarlierReleases {
 
 struct OfOtherDays {
     gateway: Arc<Gateway>,
-    user: PartyKey,
+    key: Arc<ApiKey>,
     chat: UndatedChat,
 }
 
@@ -78,7 +78,7 @@ impl OtherPrompts for OfOtherDays {
                 let chat = self.chat.clone();
                 let bought = bought.to_vec();
                 let search = move |_: &_| Ok(chat.was(&bought, age));
-                match self.gateway.read(Owner::Party(self.user), search).await {
+                match self.gateway.read(&self.key, search).await {
                     Ok(Err(TextError::TemplateNotRun(_))) | Err(_) => {}
                     Ok(found) => return found.unwrap_or(false),
                 }

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, OptionFuture, join};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::{AnswerId, Credits, Identity, LogTime, encode};
+use tollgate_protocol::{AnswerId, Credits, Identity, Logprob, WantedLogprobs, encode};
 use tollgate_wire::market::OnUnsent;
 
 use super::access_log::Entry;
@@ -22,21 +22,25 @@ use super::input::Prepared;
 use super::models::Model;
 use super::request::Request;
 use super::{Gateway, LONGEST_QUEUE_WAIT};
-use crate::api_keys::ApiKey;
+use crate::api_keys::{ApiKey, Tenant};
 use crate::books::Nonce;
+use crate::books::orders::Backing;
 use crate::books::{
-    Backing, Claim, Company, Demand, Order, Origin, OverLimit, PurchaseHold, PurchaseLog,
-    Reservation, Spender, Unavailable, unix_s,
+    Claim, Company, Demand, Order, Origin, OverLimit, PurchaseHold, PurchaseLog, Reservation,
+    Spender, Sql, Unavailable, logprobs, unix_s,
 };
-use crate::buyer::{Bought, Buyer, Failure, OrderBook, Unrecorded, audit_price};
+use crate::buyer::{Bought, Buyer, Failure, Intent, OrderBook, Recorded, Unrecorded, audit_price};
 use crate::directory::Conversation;
 
 /// How long a purchase waits for its row to be brought up to date. That goes on without it.
 const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
+/// A request that has waited for its whole allowance still has this long to take funds that are free.
+const LAST_FUNDING: Duration = Duration::from_secs(5);
 
 /// The API key that one purchase is charged to.
 pub struct Payer {
-    key: Arc<ApiKey>,
+    pub key: Arc<ApiKey>,
+    pub tenant: Tenant,
     origin: Origin,
     /// Its request's line in the log.
     pub entry: Arc<Entry>,
@@ -61,7 +65,13 @@ pub struct Payer {
 }
 
 impl Payer {
-    pub fn new(call: &Call, headers: &HeaderMap, prepared: &Prepared, entry: Arc<Entry>) -> Self {
+    pub fn new(
+        call: &Call,
+        tenant: Tenant,
+        headers: &HeaderMap,
+        prepared: &Prepared,
+        entry: Arc<Entry>,
+    ) -> Self {
         let key = call.api_key.clone();
         let request = prepared.request();
         let shape =
@@ -81,6 +91,7 @@ impl Payer {
         let is_plain = prepared.choices() == 1 && request.stop.is_empty();
         Self {
             key,
+            tenant,
             origin,
             entry,
             is_plain,
@@ -99,6 +110,7 @@ impl Payer {
     pub fn again(&self) -> Self {
         Self {
             key: self.key.clone(),
+            tenant: self.tenant,
             origin: self.origin.clone(),
             entry: self.entry.clone(),
             is_plain: self.is_plain,
@@ -124,6 +136,7 @@ impl Payer {
     /// The buyer of `request`'s purchase. Through its ids, any gateway can tell if a key is reused for another shape.
     pub fn buyer(&self, model: &Model, request: &Request, ticket: &Ticket) -> Buyer {
         (model.buyer.with_written_seed(request.written_seed))
+            .with_sender(self.tenant.key)
             .with_cache_salt(self.cache_salt(request.cache_salt))
             .with_shape(self.origin.shape.filter(|_| ticket.has_shape() && !self.is_plain))
     }
@@ -152,6 +165,11 @@ impl Payer {
         ApiError::unfunded(needed, self.key.is_unlimited().then_some(available))
     }
 
+    /// How long its request may still wait for its key's limit or its user's balance. All its waits share one allowance.
+    pub fn funding_patience(&self) -> Duration {
+        LONGEST_QUEUE_WAIT.saturating_sub(self.entry.arrived.elapsed()).max(LAST_FUNDING)
+    }
+
     /// Lowers its share to `credits`.
     pub fn limit_to(&mut self, credits: Credits) {
         self.share = Some(self.share.map_or(credits, |share| share.min(credits)));
@@ -165,7 +183,7 @@ impl Payer {
     ) -> Result<Vec<Reservation>, ApiError> {
         let Some(limit) = self.key.limit else { return Ok(Vec::new()) };
         let reserving = log.reserve((&self.origin.spender, limit), demands);
-        let reserved = timeout(LONGEST_QUEUE_WAIT, reserving).await;
+        let reserved = timeout(self.funding_patience(), reserving).await;
         match reserved.map_err(|_| Unrecorded::OverLimit)?? {
             Ok(reservations) => Ok(reservations),
             Err(OverLimit { left }) => {
@@ -264,7 +282,7 @@ impl LoggedPurchase {
         of_limit.into_iter().chain(in_line).collect()
     }
 
-    async fn record_order(&self, order: Order) -> Result<(), Unrecorded> {
+    async fn record_order(&self, order: Order, intent: Intent) -> Result<u32, Unrecorded> {
         let log = &self.gateway.purchase_log;
         let Payer { key, origin, .. } = &self.payer;
         let refunded = self.ordered.lock().filter(|&last| last != order.id);
@@ -274,11 +292,16 @@ impl LoggedPurchase {
         let limit = self.gateway.api_keys.current_limit(key).await.map_err(Unrecorded::Denied)?;
         let unconfirmed = self.unconfirmed_hold();
         let most_in_line = unconfirmed.and_then(Hold::trifle);
-        let backing = Backing { limit, with_others: self.holds_with_others(), most_in_line };
+        let customer = key.customer_hash();
+        let backing =
+            Backing { customer, limit, with_others: self.holds_with_others(), most_in_line };
         let confirming = unconfirmed.map(|hold| hold.confirm(self.payer.entry.arrived));
-        let (recorded, is_confirmed) =
-            join(log.record(order, origin.clone(), backing), OptionFuture::from(confirming)).await;
-        if recorded == Ok(Ok(())) && is_confirmed == Some(false) {
+        let (recorded, is_confirmed) = join(
+            log.record(order, intent, origin.clone(), backing),
+            OptionFuture::from(confirming),
+        )
+        .await;
+        if matches!(recorded, Ok(Ok(_))) && is_confirmed == Some(false) {
             log.withdraw(order);
             return Err(Unrecorded::Lapsed);
         }
@@ -289,25 +312,43 @@ impl LoggedPurchase {
             self.reservation.lock().take();
             return Err(Unrecorded::LimitHeld);
         }
-        recorded.map_err(|_| Unrecorded::Unavailable)??;
+        let sent_elsewhere = recorded.map_err(|_| Unrecorded::Unavailable)??;
         *self.ordered.lock() = Some(order.id);
-        Ok(())
+        Ok(sent_elsewhere)
     }
 }
 
 impl OrderBook for LoggedPurchase {
-    fn record(
-        &self,
-        id: AnswerId,
-        most: Credits,
-        expires_at: LogTime,
-    ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>> {
+    fn record(&self, intent: Intent) -> BoxFuture<'_, Result<Recorded, Unrecorded>> {
+        let Intent { id, most, expires_at, .. } = intent;
         let epoch = self.gateway.client.epoch().unwrap_or(u64::MAX);
         let order =
             Order { id, nonce: self.nonce, most, expires_at, epoch, tag: tollgate_wire::random() };
         let gateway = self.gateway.clone();
-        let withdraw: OnUnsent = Box::new(move || gateway.purchase_log.withdraw(order));
-        self.record_order(order).map_ok(|()| withdraw).boxed()
+        let on_unsent: OnUnsent = Box::new(move || gateway.purchase_log.withdraw(order));
+        let recording = self.record_order(order, intent);
+        recording.map_ok(|sent_elsewhere| Recorded { sent_elsewhere, on_unsent }).boxed()
+    }
+
+    fn end_visit(&self, intent: Intent, has_failed: bool) {
+        self.gateway.purchase_log.end_visit(intent, has_failed);
+    }
+
+    fn keep_logprobs(
+        &self,
+        id: AnswerId,
+        wanted: WantedLogprobs,
+        lists: &[Vec<Logprob>],
+    ) -> BoxFuture<'static, ()> {
+        let packed = logprobs::pack(wanted, lists);
+        let save = move |db: &dyn Sql| logprobs::save(db, id, &packed);
+        let books = self.gateway.books.clone();
+        Box::pin(async move {
+            // The request then fails too, and its retry needs them.
+            if books.write_unflushed(save.clone()).await.is_err() {
+                books.write_eventually(save);
+            }
+        })
     }
 
     /// An answer is marked only once its first tokens have been saved. Later ones may come after the mark.

@@ -66,7 +66,7 @@ async fn for_buyer(
     key: &ApiKey,
     id: AnswerId,
 ) -> Result<Option<String>, ApiError> {
-    let _place = gateway.admit(key.user.key())?;
+    let _place = gateway.admit(key)?;
     let kept = gateway.books.read(move |db| proofs::find(db, id)).await?;
     let file = match kept {
         Some(KeptProof { buyer, file: Some(file), .. }) if buyer == spender(key) => file,
@@ -198,7 +198,7 @@ pub async fn keep_published(
     key: Arc<ApiKey>,
     view: &AnswerView,
 ) -> Result<(), ApiError> {
-    let _place = gateway.admit(key.user.key())?;
+    let _place = gateway.admit(&key)?;
     let id = view.receipt.id;
     let buyer = spender(&key);
     gateway.books.write(move |db| proofs::want(db, id, &buyer, None)).await?;

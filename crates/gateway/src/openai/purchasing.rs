@@ -28,7 +28,7 @@ const RIVAL_PATIENCE: Duration = Duration::from_secs(5);
 /// Nothing wakes it then.
 const RIVAL_POLL: Duration = Duration::from_millis(500);
 
-/// The most answers that one keyed choice buys in search of one that stands.
+/// How often one choice may begin again, in search of an answer that is funded, stands, and is its own to send.
 const MOST_REPLACED: usize = 16;
 
 /// A request that is about to buy.
@@ -69,7 +69,14 @@ impl Purchasing {
             Vec::from_iter((0..count).map(|index| self.first_ticket(index, keyed.next())));
         let mut tickets = try_join_all(tickets).await?;
         let mut parts = BTreeMap::new();
+        let mut replaced = vec![0; count];
         loop {
+            if replaced.iter().any(|&it| it >= MOST_REPLACED) {
+                let message =
+                    "this request has lost its answer or its funds to others too often; try again";
+                let error = ApiError::unavailable("unserved", message);
+                return Err(choices::with_others_noted(error, parts.len()));
+            }
             self.payer.choices = tickets.iter().map(|ticket| ticket.nonce).collect();
             let mut open = Vec::new();
             for index in (0..count).filter(|index| !parts.contains_key(index)) {
@@ -80,9 +87,15 @@ impl Purchasing {
             for (index, result) in self.buy_round(open, &dispatch).await? {
                 match result {
                     Ok(response) => drop(parts.insert(index, response)),
-                    Err(error) if error.code == LAPSED => self.payer.may_skip_line = false,
+                    Err(error) if error.code == LAPSED => {
+                        self.payer.may_skip_line = false;
+                        replaced[index] += 1;
+                    }
                     Err(error) => match self.pass_over(index, &tickets[index], &error).await? {
-                        Some(next) => tickets[index] = next,
+                        Some(next) => {
+                            tickets[index] = next;
+                            replaced[index] += 1;
+                        }
                         None => failure = failure.or(Some(error)),
                     },
                 }
@@ -98,9 +111,14 @@ impl Purchasing {
                 let parts = parts.into_values().collect();
                 return Ok(dispatch.send(choices::merge(parts, self.prepared.is_stream()).await));
             }
+            if tickets[0].tenure().is_some_and(|it| !it.request.may_buy_after_lost_race()) {
+                let message = "this request's answer has gone to a like request, or been fetched by its id; try again";
+                return Err(ApiError::unavailable("unserved", message));
+            }
             for index in lost {
                 parts.remove(&index);
-                tickets[index] = self.keyless_ticket(index, true).await?;
+                replaced[index] += 1;
+                tickets[index] = self.keyless_ticket(index).await?;
             }
         }
     }
@@ -114,21 +132,16 @@ impl Purchasing {
             Some(ticket) => Some(ticket),
             None => self.call.keyed_ticket(&self.gateway, index).await?,
         };
-        let Some(ticket) = keyed else { return self.keyless_ticket(index, false).await };
+        let Some(ticket) = keyed else { return self.keyless_ticket(index).await };
         let ticket = self.replacement(&ticket).await?.unwrap_or(ticket);
         self.payer.check_reuse(&self.gateway, ticket.nonce).await?;
         Ok(ticket.into())
     }
 
-    async fn keyless_ticket(
-        &self,
-        index: usize,
-        has_lost_race: bool,
-    ) -> Result<Arc<Ticket>, ApiError> {
+    async fn keyless_ticket(&self, index: usize) -> Result<Arc<Ticket>, ApiError> {
         loop {
             let request = self.prepared.request();
-            let ticket =
-                self.call.keyless_ticket(&self.gateway, request, index, has_lost_race).await?;
+            let ticket = self.call.keyless_ticket(&self.gateway, request, index).await?;
             let is_stuck = ticket.tenure().is_some_and(|it| it.is_stuck);
             if !is_stuck || self.records().owner(ticket.nonce).await?.is_some() {
                 return Ok(ticket.into());
@@ -152,7 +165,7 @@ impl Purchasing {
         {
             return Ok(None);
         }
-        self.keyless_ticket(index, false).await.map(Some)
+        self.keyless_ticket(index).await.map(Some)
     }
 
     /// The purchase that replaces a keyed choice whose answer has fallen, or the other choices could never be delivered.
@@ -315,7 +328,7 @@ impl Purchasing {
     }
 
     fn admit(&self) -> Result<Place, ApiError> {
-        self.gateway.admit(self.payer.user().key())
+        self.gateway.admit(&self.payer.key)
     }
 
     fn records(&self) -> RecordsOf<'_> {

@@ -38,7 +38,8 @@ pub async fn first_input(
     let days = times.map(|time| TimeZone::UTC.to_datetime(time).date());
     // A chat gets its date before its template runs, and its record afterwards.
     for day in BTreeSet::from_iter(days.flat_map(|day| [day, day.saturating_sub(1.day())])) {
-        let prompt = other_prompts::on_day(gateway, &model.tokenizer, request, user, day).await?;
+        let prompt =
+            other_prompts::on_day(gateway, &model.tokenizer, request, &payer.key, day).await?;
         let input = prompt.and_then(|it| todays.with_prompt(it, request, model.manifest().context));
         if let Some(input) = input.filter(|input| ids.contains(&id_of(input))) {
             return Ok(input);

@@ -38,7 +38,7 @@ pub async fn answers(
     page: Result<Query<Page>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let key = auth::api_key(&gateway.api_keys, &headers)?;
-    let _place = gateway.admit(key.user.key())?;
+    let _place = gateway.admit(&key)?;
     let bad = |param, message: &str| ApiError::bad(param, "invalid_value", message);
     let Query(Page { limit, after, status }) =
         page.map_err(|error| bad("query", &error.body_text()))?;
@@ -57,6 +57,11 @@ pub async fn answers(
     let has_more = data.len() > limit as usize;
     data.truncate(limit as usize);
     let [first_id, last_id] = [data.first(), data.last()].map(|it| it.map(|it| it.claim.id));
+    let mut data = json!(data);
+    // Anyone who knows a user's public key can ask the judge for its balance.
+    for answer in data.as_array_mut().into_iter().flatten().filter(|_| !key.is_unlimited()) {
+        answer.as_object_mut().and_then(|it| it.remove("user"));
+    }
     Ok(Json(
         json!({"object": "list", "data": data, "first_id": first_id, "last_id": last_id, "has_more": has_more}),
     ))
@@ -67,7 +72,7 @@ pub async fn totals(
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
     let key = auth::api_key(&gateway.api_keys, &headers)?;
-    let _place = gateway.admit(key.user.key())?;
+    let _place = gateway.admit(&key)?;
     let (spent, held) = gateway.purchase_log.spent_and_held(spender(&key)).await?;
     Ok(Json(
         json!({"object": "usage", "key_name": key.name, "spent": spent, "held": held, "limit": key.limit}),
@@ -80,7 +85,7 @@ pub async fn export(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let key = auth::api_key(&gateway.api_keys, &headers)?;
-    let place = gateway.admit(key.user.key())?;
+    let place = gateway.admit(&key)?;
     let pages = stream::try_unfold((None::<AnswerId>, place), move |(after, place)| {
         let (gateway, spender) = (gateway.clone(), spender(&key));
         async move {

@@ -9,13 +9,12 @@ use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tollgate_listener::Owner;
 use tollgate_protocol::Lengths;
 
 use super::error::ApiError;
 use super::input::prompt_tokens;
 use super::request::{self, Endpoint, Request};
-use super::{Gateway, read_body};
+use super::{Gateway, auth, read_body};
 
 type Outcome = Result<Json<Value>, ApiError>;
 
@@ -92,8 +91,8 @@ async fn answer(
     body: Body,
     work: fn(&Gateway, &[u8]) -> Result<Value, ApiError>,
 ) -> Outcome {
-    let user = gateway.user(headers)?.key();
-    let _place = gateway.admit(user)?;
+    let key = auth::api_key(&gateway.api_keys, headers)?;
+    let _place = gateway.admit(&key)?;
     let body = read_body(body).await?;
-    gateway.read(Owner::Party(user), move |gateway| work(gateway, &body)).await.map(Json)
+    gateway.read(&key, move |gateway| work(gateway, &body)).await.map(Json)
 }

@@ -19,7 +19,7 @@ fn unix_s() -> i64 {
     jiff::Timestamp::now().as_second()
 }
 
-async fn call(gateway: &Arc<Gateway>, api_key: &str, route: &str, body: Value) -> (u16, Value) {
+pub async fn call(gateway: &Arc<Gateway>, api_key: &str, route: &str, body: Value) -> (u16, Value) {
     let (method, path) = route.split_once(' ').unwrap();
     let request = Request::builder().method(method).uri(path).header("x-api-key", api_key);
     let request = request.body(Body::from(body.to_string())).unwrap();
@@ -31,7 +31,7 @@ async fn call(gateway: &Arc<Gateway>, api_key: &str, route: &str, body: Value) -
 }
 
 /// The secret of a new key, and its path.
-async fn make(gateway: &Arc<Gateway>, terms: Value) -> (String, String) {
+pub async fn make(gateway: &Arc<Gateway>, terms: Value) -> (String, String) {
     let (status, made) = call(gateway, "boss", "POST /v1/keys", terms).await;
     assert_eq!(status, 200, "{made}");
     (made["key"].as_str().unwrap().to_owned(), format!("/v1/keys/{}", made["id"].as_str().unwrap()))

@@ -692,7 +692,15 @@ impl StopStrings for Unruled {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_runs_far_past_a_stop_string_is_rated_as_failed() {
     let square = Square::open().await;
-    let server = square.plain_server("deaf").await;
+    // Its order does not have the string. So it is at fault only once it has had a permit, and 2 s to act on that.
+    let server = square.rogue("deaf", async |mut deal| {
+        deal.send(deal.says(&deal.truth[..2]));
+        deal.permitted_len().await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        deal.sell_from(2).await;
+        std::future::pending().await
+    });
+    let server = server.await;
     let (user, ratings) = (square.party(PLENTY).await, Arc::default());
     for max_tokens in [OUTPUT_LEN, LONG] {
         let stop = Unruled(Spelling(square.truth()[..1].to_vec()));

@@ -228,11 +228,42 @@ async fn a_marked_retry_pays_once_though_its_first_try_is_still_under_way() {
     let first = spawn_buying(&gateway, Some(0));
     let ordered = sales.recv().await.unwrap();
     let retry = spawn_buying(&gateway, Some(1));
+    let early = tokio::time::timeout(std::time::Duration::from_secs(2), sales.recv()).await;
+    assert!(early.is_err(), "the retry has ordered beside its first try");
+    first.abort();
     let ordered_again = sales.recv().await.unwrap();
     assert_eq!(ordered_again.nonce, ordered.nonce, "the retry is another purchase");
-    first.abort();
     ordered_again.go.send(()).unwrap();
     retry.await.unwrap();
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
+}
+
+/// A peer has taken the first request's gateway for dead, and so has freed its purchase.
+async fn free_held_purchases(gateway: &Gateway) {
+    let free = |db: &dyn Sql| {
+        db.execute("DELETE FROM keyless_holders", params![])?;
+        db.execute("UPDATE keyless SET gateway = 0", params![])
+    };
+    gateway.books().write(free).await.unwrap();
+}
+
+/// The winner may be its own retry, so a second answer might be read by nobody.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_sdks_try_that_has_lost_its_sample_to_a_like_request_is_refused_and_buys_no_other() {
+    let (square, user, mut sales) = slow_market().await;
+    let gateway = start(&square, &user).await;
+    let asked = gateway.clone();
+    let first = tokio::spawn(async move { send(&asked, Some(0), &SAMPLED).await.status() });
+    let ordered = sales.recv().await.unwrap();
+    free_held_purchases(&gateway).await;
+    let retry = spawn_buying(&gateway, Some(1));
+    sales.recv().await.unwrap().go.send(()).unwrap();
+    retry.await.unwrap();
+    ordered.go.send(()).unwrap();
+    tokio::select! {
+        status = first => assert_eq!(status.unwrap(), 503),
+        _ = sales.recv() => panic!("it has ordered another answer"),
+    }
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
 }
 
@@ -241,8 +272,9 @@ async fn a_marked_retry_pays_once_though_its_first_try_is_still_under_way() {
 async fn of_two_requests_that_hold_one_sample_the_later_to_send_buys_anew() {
     let (square, user, mut sales) = slow_market().await;
     let gateway = start(&square, &user).await;
-    let first = spawn_buying(&gateway, Some(0));
+    let first = spawn_buying(&gateway, None);
     let ordered = sales.recv().await.unwrap();
+    free_held_purchases(&gateway).await;
     let retry = spawn_buying(&gateway, Some(1));
     let joined = sales.recv().await.unwrap();
     assert_eq!(joined.nonce, ordered.nonce);

@@ -4,27 +4,17 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use tollgate_gateway::buyer::{Failure, Listing, OrderBook, Unrecorded};
-use tollgate_protocol::{AnswerId, Credits, LogTime, Tariff};
-use tollgate_wire::market::OnUnsent;
+use tollgate_gateway::buyer::{Failure, Intent, Listing, OrderBook, Recorded, Unrecorded};
+use tollgate_protocol::{Credits, Tariff};
 
 use crate::square::{PLENTY, PRICE, Square, TARIFF, purchase};
 
 struct Limit(Credits);
 
 impl OrderBook for Limit {
-    fn record(
-        &self,
-        _: AnswerId,
-        most: Credits,
-        _: LogTime,
-    ) -> BoxFuture<'_, Result<OnUnsent, Unrecorded>> {
-        ready(if most <= self.0 {
-            Ok(Box::new(|| {}) as OnUnsent)
-        } else {
-            Err(Unrecorded::OverLimit)
-        })
-        .boxed()
+    fn record(&self, intent: Intent) -> BoxFuture<'_, Result<Recorded, Unrecorded>> {
+        let recorded = Recorded { sent_elsewhere: 0, on_unsent: Box::new(|| {}) };
+        ready(if intent.most <= self.0 { Ok(recorded) } else { Err(Unrecorded::OverLimit) }).boxed()
     }
 }
 

@@ -11,8 +11,8 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    CertifiedReceipt, Decline, Delivery, EndPermit, Filing, LogTime, Manifest, Offer, Order,
-    PlacedOrder, Refusal, Signed, SignedTokens, StopRule, Task, Token,
+    CHUNK_TOKENS, CertifiedReceipt, Decline, Delivery, EndPermit, Filing, LogTime, Manifest, Offer,
+    Order, PlacedOrder, Refusal, Signed, SignedTokens, StopRule, Task, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -85,6 +85,43 @@ impl Square {
     }
 }
 
+/// The orders that have reached servers which do nothing by themselves.
+pub struct Counter {
+    keep: tokio::sync::mpsc::UnboundedSender<Deal>,
+    deals: tokio::sync::mpsc::UnboundedReceiver<Deal>,
+}
+
+impl Counter {
+    /// Lists a server under each of `names`.
+    pub async fn open(square: &Square, names: &[&str]) -> Self {
+        let (keep, deals) = tokio::sync::mpsc::unbounded_channel();
+        let counter = Self { keep, deals };
+        for name in names {
+            let keep = counter.keep.clone();
+            let script = move |deal| {
+                _ = keep.send(deal);
+                std::future::pending()
+            };
+            square.rogue(name, script).await;
+        }
+        counter
+    }
+
+    /// Waits for the next order.
+    pub async fn next(&mut self) -> Deal {
+        self.deals.recv().await.unwrap()
+    }
+
+    /// Does `work`, and fails if an order comes meanwhile.
+    pub async fn with_no_order<T>(&mut self, work: impl Future<Output = T>) -> T {
+        tokio::select! {
+            biased;
+            _ = self.deals.recv() => panic!("another order has gone out"),
+            done = work => done,
+        }
+    }
+}
+
 impl<F, Sent> Seller for Rogue<F>
 where
     F: Fn(Deal) -> Sent + Send + Sync,
@@ -144,6 +181,25 @@ impl Deal {
         let (cluster, cache_root) = (self.party.client().cluster(), engine.commit(&run).cache_root);
         Filing::new(cluster, &self.order, &self.manifest, &self.prompt, output, cache_root)
             .with_stop_rule(self.stop_rule.as_deref())
+    }
+
+    /// Sends a message while the script goes on. Its buyer may have left.
+    pub fn send(&self, delivery: Delivery) {
+        _ = self.sender.unbounded_send(delivery);
+    }
+
+    /// Claims the truth, and sends it from the token at `start` on, with the receipt.
+    pub async fn sell_from(&self, start: usize) {
+        let starts = (start as u32..).step_by(CHUNK_TOKENS as usize);
+        for (start, tokens) in starts.zip(self.truth[start..].chunks(CHUNK_TOKENS as usize)) {
+            self.send(Delivery::Excerpt(self.excerpt(start, tokens)));
+        }
+        self.send(Delivery::Receipt(self.claim(&self.truth).await.unwrap()));
+    }
+
+    /// Waits for a permit to end, and gives the length that it allows.
+    pub async fn permitted_len(&mut self) -> u32 {
+        self.permit.wait_for(Option::is_some).await.unwrap().as_ref().unwrap().body.least
     }
 
     /// Sends `output`, and claims as much of it as the buyer then asks for.

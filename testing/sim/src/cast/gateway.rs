@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tollgate_client::Client;
+use tollgate_gateway::books::Books;
 use tollgate_gateway::buyer::Failure::{Challenged, Contradicted, Overturned};
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Purchase};
 use tollgate_protocol::{AuditStatus, CachedPrefix, Lengths, Token};
@@ -34,14 +35,25 @@ impl Actor {
             tokio::spawn(self.clone().redeem(client.clone()));
         }
         for errand in 0..scenario.errands.len() {
-            tokio::spawn(self.clone().run_errand(client.clone(), buyer.clone(), errand));
+            tokio::spawn(self.clone().run_errand(
+                client.clone(),
+                buyer.clone(),
+                books.clone(),
+                errand,
+            ));
         }
     }
 
-    async fn run_errand(self, client: Client, buyer: Buyer, number: usize) {
+    async fn run_errand(self, client: Client, buyer: Buyer, books: Books, number: usize) {
         let (world, errand) = (&self.world, &self.world.scenario.errands[number]);
         let opened_at_ms = self.milestones.lock().opened_at_ms.expect("the market is open");
         sleep_ms((opened_at_ms + errand.at_ms).saturating_sub(world.now_ms())).await;
+
+        if let Some(Shortening::Race { hangs_up_after_ms }) = errand.shortening {
+            self.race((&client, &buyer, books), number, hangs_up_after_ms).await;
+            self.milestones.lock().errands.insert(number, true);
+            return;
+        }
 
         let (stream, reader) = self.read_stream();
         // A retry is the same request.

@@ -7,6 +7,7 @@ mod cashier;
 mod challengers;
 mod consents;
 mod crowd;
+mod customer;
 mod flooders;
 mod freeloader;
 mod gateway;
@@ -56,6 +57,9 @@ pub struct Milestones {
     pub errands: std::collections::BTreeMap<usize, bool>,
     /// Whether each was first asked for as a stream.
     pub streams: std::collections::BTreeMap<usize, bool>,
+    /// What the judge has taken for each answer of a hostile customer.
+    pub customers_prices:
+        std::collections::BTreeMap<tollgate_protocol::AnswerId, tollgate_protocol::Credits>,
     /// Whether the reader of any stream has had a token.
     pub has_streamed: bool,
     /// The operator's backup, from when it is time to lose the disks until they are lost.

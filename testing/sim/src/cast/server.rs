@@ -10,7 +10,7 @@ use tollgate_protocol::{Identity, Side, Task};
 use tollgate_server::{Config, Finished, Job, Limits, Next, Progress, Provider, Runner, Server};
 
 use super::{Actor, sleep_ms};
-use crate::checks::Promise;
+use crate::checks::{Promise, require};
 use crate::scenario::{MODEL, STAKE};
 use crate::world::{Drive, Node, World};
 
@@ -79,8 +79,16 @@ impl Runner for Dripper {
             self.0.history.lock().story.count("orders that found a server full");
             return false;
         }
+        let has_customer = self.0.scenario.customer_limit.is_some();
+        if has_customer {
+            // Only one run of a purchase can be paid, and a server holds any other against its payer.
+            let history = &mut *self.0.history.lock();
+            let is_first = history.run_nonces.insert(order.nonce);
+            require!(history.story, Conservation, is_first, "{:x?} is run twice", order.nonce);
+        }
         let token_ms = self.0.rng.choose(&[0, 20, 100]);
-        let tokens_at_once = if self.0.scenario.shortages.is_some() { 32 } else { 1 };
+        let tokens_at_once =
+            if self.0.scenario.shortages.is_some() && !has_customer { 32 } else { 1 };
         tokio::spawn(async move {
             let engine = &Engine::single_threaded(MODEL.clone());
             let truth = |task: &Task| Assignment { engine, task, prompt: &prompt }.truth();

@@ -29,6 +29,8 @@ pub struct History {
     cut_offs: [Vec<(LogTime, u64)>; Node::COUNT],
     /// The errands that were called off, each with the reason that its buyer was given.
     pub refunds_told: BTreeMap<usize, String>,
+    /// The purchases that the server has begun to run, if a hostile customer makes some.
+    pub run_nonces: BTreeSet<[u8; 16]>,
     /// The operator's register of the redemptions that it has paid. No restore touches it.
     pub paid_out: Vec<Redeemed>,
     /// In order.
@@ -113,6 +115,7 @@ impl History {
             cut_off_ms: [0; Node::COUNT],
             cut_offs: Default::default(),
             refunds_told: BTreeMap::new(),
+            run_nonces: BTreeSet::new(),
             paid_out: vec![],
             amendments: vec![],
             reopened_epoch: 0,

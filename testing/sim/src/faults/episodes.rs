@@ -194,6 +194,7 @@ impl Nemesis {
             | Kind::Audits
             | Kind::Steered
             | Kind::Shortened
+            | Kind::Customers
             | Kind::Forgeries => (&EPISODES[..], [1500, 3000, 6000]),
             Kind::Standby if scenario.party_machine.is_none() => {
                 (&EPISODES[..], [3000, 6000, 12_000])

@@ -43,8 +43,6 @@ impl Fate {
 
 pub struct Call {
     pub fingerprint: Fingerprint,
-    /// Whether other calls may have the same body.
-    pub is_shared: bool,
     pub is_text_fixed: bool,
     pub counts_retries: bool,
     is_stream: bool,
@@ -70,29 +68,19 @@ impl Call {
             ]);
         }
         let counts_retries = !rng.one_in(4);
-        Self {
-            fingerprint,
-            is_shared,
-            is_text_fixed,
-            counts_retries,
-            is_stream,
-            is_lossy,
-            tries: 0,
-        }
+        Self { fingerprint, is_text_fixed, counts_retries, is_stream, is_lossy, tries: 0 }
     }
 
     pub fn next_try(&mut self, rng: &SharedRng, gateway: GatewayId) -> (Fate, Request) {
         use Fate::*;
         let mut fates = vec![Delivered];
         if self.tries < FAULTY_TRIES {
-            fates.extend([NeverArrives, HungUp, Unreceived, DiskFails, Refunded]);
-            fates.extend((self.is_lossy || !self.is_shared).then_some(Overtaken));
+            fates.extend([NeverArrives, HungUp, Unreceived, DiskFails, Refunded, Overtaken]);
+            fates.extend(self.counts_retries.then_some(StrandedAndClosed));
             if self.is_lossy {
                 fates.extend([Lost, Lost, Fetched]);
                 fates.extend(self.is_stream.then_some(Closed));
-                fates.extend(
-                    [Stranded, StrandedAndClosed].into_iter().filter(|_| self.counts_retries),
-                );
+                fates.extend(self.counts_retries.then_some(Stranded));
             }
         }
         let request = Request {

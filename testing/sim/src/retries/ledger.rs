@@ -110,21 +110,6 @@ impl Ledger {
         }
     }
 
-    /// A try has ended whose connection was still open when its retry came. That retry pays again if the try
-    /// `has_responded` with a sample, or if other calls could have made the try.
-    pub fn note_stranded(&mut self, call: &Call, has_responded: bool) {
-        if call.is_shared || has_responded && !call.is_text_fixed {
-            self.excuse(call.fingerprint);
-        }
-    }
-
-    /// A gateway is paused before it has seen a client's close. Only a marked retry can join that try's purchase.
-    pub fn note_unseen_close(&mut self, call: &Call) {
-        if !call.counts_retries {
-            self.excuse(call.fingerprint);
-        }
-    }
-
     /// Restored books offer none of the earlier purchases.
     pub fn note_restore(&mut self) {
         self.ordered.values().for_each(|&body| *self.excuses.entry(body).or_default() += 1);

@@ -178,17 +178,13 @@ impl Run {
     fn handle(&mut self, event: Event) {
         let wakes_ms = event.attempt().map_or(0, |it| self.gateways[it.gateway].paused_until_ms);
         match event {
-            _ if wakes_ms > self.record.now_ms => {
-                if let Event::End(Try { call, fate: Fate::Overtaken, .. }, _) = event {
-                    self.ledger.note_unseen_close(&self.calls[call]);
-                }
-                self.plan_at(wakes_ms, event);
-            }
+            _ if wakes_ms > self.record.now_ms => self.plan_at(wakes_ms, event),
             Event::Send { call, gateway } => self.send(call, gateway),
             Event::Search(attempt) => self.search(attempt),
             Event::End(attempt, tenure) => self.end(attempt, tenure),
             Event::Kill(gateway) => self.kill(gateway),
             Event::Pause(gateway) => {
+                self.record.tell(format_args!("gateway {gateway} is paused"));
                 self.record.count("pauses of a gateway");
                 self.gateways[gateway].paused_until_ms =
                     self.record.now_ms + self.rng.within(1..=20_000);
@@ -210,8 +206,9 @@ impl Run {
     fn send(&mut self, number: usize, gateway: usize) {
         let (fate, request) =
             self.calls[number].next_try(&self.rng, self.gateways[gateway].books.gateway());
+        let body = u32::from_be_bytes(*request.fingerprint.first_chunk().expect("it is longer"));
         self.record.tell(format_args!(
-            "call {number}, try {:?}, at {gateway}: {fate:?}",
+            "call {number} of body {body:08x}, try {:?}, at {gateway}: {fate:?}",
             request.retry_count
         ));
         if fate == Fate::NeverArrives {
@@ -249,6 +246,7 @@ impl Run {
                 attempt.search.has_asked = true;
             }
             Finding::Wait(awaited) => attempt.search.awaited = Some(awaited),
+            Finding::InDoubt => return self.retry(attempt.call),
         }
         self.plan(250, Event::Search(attempt));
     }
@@ -264,7 +262,7 @@ impl Run {
         self.gateways[attempt.gateway].write(|_| Ok(()));
         self.ledger.note_order(&mut self.record, attempt.call, &tenure, !self.rng.one_in(4));
         let Try { call, gateway, fate, .. } = attempt;
-        if fate.is_given_up_at_once() && !attempt.search.has_lost_race {
+        if fate.is_given_up_at_once() {
             let peer = (gateway + 1) % GATEWAYS;
             self.plan(100, Event::Send { call, gateway: peer });
         }
@@ -276,16 +274,14 @@ impl Run {
         self.plan(within_ms, Event::End(attempt, tenure));
     }
 
-    fn end(&mut self, mut attempt: Try, mut tenure: Tenure) {
+    fn end(&mut self, mut attempt: Try, tenure: Tenure) {
         let Try { call, fate, gateway: at, .. } = attempt;
         let gateway = &self.gateways[at];
         let nonce = tenure.nonce;
+        self.record.tell(format_args!("call {call} ends try {:?}", attempt.request.retry_count));
         let mut is_over = fate.is_given_up_at_once();
         match fate {
-            Fate::HungUp => {}
-            Fate::Overtaken | Fate::StrandedAndClosed => {
-                self.ledger.note_stranded(&self.calls[call], false)
-            }
+            Fate::HungUp | Fate::Overtaken | Fate::StrandedAndClosed => {}
             Fate::Fetched => {
                 gateway.write(move |db| keyless::note_fetch_of(db, nonce));
                 self.ledger.note_fetch(&mut self.record, call, &tenure);
@@ -299,19 +295,16 @@ impl Run {
                 self.ledger.note_refund(&mut self.record, nonce);
             }
             _ => {
-                if fate == Fate::Stranded && !attempt.search.has_lost_race {
-                    self.ledger.note_stranded(&self.calls[call], true);
-                }
-                let Some(has_arrived) = self.respond(&attempt, tenure) else {
-                    self.record.count("lost races");
+                let has_arrived = self.respond(&attempt, tenure);
+                self.record.count_many("lost races", has_arrived.is_none().into());
+                if has_arrived.is_none() && tenure.request.may_buy_after_lost_race() {
                     self.gateways[at]
                         .write_unflushed(move |db| keyless::release(db, &tenure, true));
-                    attempt.search = Search { has_lost_race: true, ..Search::default() };
+                    attempt.search = Search::default();
                     attempt.arrived_ms = self.record.now_ms;
                     return self.plan(1, Event::Search(attempt));
-                };
-                is_over |= has_arrived;
-                tenure.has_closed = fate == Fate::Closed;
+                }
+                is_over |= has_arrived == Some(true);
             }
         }
         self.gateways[at].write_unflushed(move |db| keyless::release(db, &tenure, true));
@@ -328,8 +321,8 @@ impl Run {
         if fate == Fate::DiskFails {
             self.memory.fail_next(self.rng.choose(&[Fault::Refuse, Fault::LoseAcknowledgement]));
         }
-        let lost = gateway.write(move |db| keyless::send(db, &[tenure]));
-        if lost.is_some_and(|lost| !lost.is_empty()) {
+        let marked = gateway.write(move |db| keyless::send(db, &[tenure]));
+        if marked.is_some_and(|it| it.is_err()) {
             return None;
         }
         if matches!(fate, Fate::DiskFails | Fate::Unreceived) {
@@ -347,7 +340,7 @@ impl Run {
             gateway
                 .write_unflushed(move |db| keyless::note_standing(db, nonce, Standing::Paid, true));
         }
-        if fate == Fate::Lost {
+        if matches!(fate, Fate::Lost | Fate::Stranded) {
             self.ledger.note_loss(&mut self.record, &self.calls[call]);
         }
         Some(fate != Fate::Lost)
@@ -360,11 +353,9 @@ impl Run {
         let is_there = |event: &Event| event.attempt().is_some_and(|it| it.gateway == gateway);
         for (_, event) in Vec::from_iter(self.events.extract_if(.., |_, event| is_there(event))) {
             let attempt = event.attempt().expect("it is a try");
-            let has_ordered = matches!(event, Event::End(..)) || attempt.search.has_lost_race;
+            let has_ordered = matches!(event, Event::End(..));
             if !(attempt.fate.is_given_up_at_once() && has_ordered) {
                 self.retry(attempt.call);
-            } else {
-                self.ledger.note_stranded(&self.calls[attempt.call], false);
             }
         }
     }

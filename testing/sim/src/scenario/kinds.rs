@@ -69,6 +69,9 @@ pub enum Kind {
     /// Users send batches to a server that is short of trust, memory, stake, speed or places. Nothing
     /// fails but the lead changes, and every purchase must be served. Only when asked for.
     Batches,
+    /// A customer races requests under one nonce at two servers, and hangs up when it likes. It must pay for all that it
+    /// reads, within its limit, and its payer's other purchases must be served. Only when asked for.
+    Customers,
     /// In a market under faults, the cheater has the keys of two replicas. Only when asked for.
     Forgeries,
     /// All five disks are lost, and the judge is restored from a backup while its parties run on.
@@ -135,7 +138,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 29] = [
+    const ALL: [Self; 30] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -151,6 +154,7 @@ impl Kind {
         Self::Steered,
         Self::Shortened,
         Self::Batches,
+        Self::Customers,
         Self::Forgeries,
         Self::Restores,
         Self::Clock,
@@ -200,7 +204,7 @@ impl FromStr for Kind {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
-             reads, retries, steered, shortened, batches, forgeries, restores, clock, leaders, crowd, \
+             reads, retries, steered, shortened, batches, customers, forgeries, restores, clock, leaders, crowd, \
              vouches, salvages, tokens, consents, rematches, calls, backlogs, transfers, amendments, orphans and finality",
         )
     }

@@ -5,6 +5,7 @@ mod auditing;
 mod batches;
 mod consents;
 mod crowd;
+mod customers;
 mod flood;
 mod kinds;
 mod scheme;
@@ -85,6 +86,8 @@ pub struct Scenario {
     pub attack: Option<Attack>,
     pub standby: Option<Standby>,
     pub shortages: Option<Shortages>,
+    /// What a hostile customer may spend, in a run that has one.
+    pub customer_limit: Option<Credits>,
     pub auditing: Option<Auditing>,
     /// When an honest server with no standby is lost for good, from when the market is open.
     pub server_lost_at_ms: Option<u64>,
@@ -120,26 +123,29 @@ pub struct Errand {
 }
 
 impl Scenario {
+    /// None unless `kind` is laid over another.
+    fn overlaid(seed: u64, kind: Kind) -> Option<Self> {
+        let over = |base, change: fn(&mut Self, &SharedRng), label| {
+            let mut scenario = Self::draw(seed, base);
+            change(&mut scenario, &SharedRng::new(seed, label));
+            scenario
+        };
+        Some(match kind {
+            Kind::Audits | Kind::Amendments => Self::with_audits(seed, kind),
+            Kind::Steered => over(Auditing::base(seed), Self::steer_orders, "steering"),
+            Kind::Forgeries => Self { has_thief: true, ..Self::draw(seed, Kind::Faults) },
+            Kind::Transfers => {
+                let base = [Kind::Faults, Kind::Restores][seed as usize % 2];
+                over(base, Self::add_transfers, "transfers")
+            }
+            Kind::Customers => over(Kind::Batches, Self::add_a_hostile_customer, "customer"),
+            Kind::Shortened => over(Kind::Faults, Self::shorten_orders, "shortening"),
+            _ => return None,
+        })
+    }
+
     pub fn draw(seed: u64, kind: Kind) -> Self {
-        if matches!(kind, Kind::Audits | Kind::Amendments) {
-            return Self::with_audits(seed, kind);
-        }
-        if kind == Kind::Steered {
-            let mut scenario = Self::draw(seed, Auditing::base(seed));
-            scenario.steer_orders(&SharedRng::new(seed, "steering"));
-            return scenario;
-        }
-        if kind == Kind::Forgeries {
-            return Self { has_thief: true, ..Self::draw(seed, Kind::Faults) };
-        }
-        if kind == Kind::Transfers {
-            let mut scenario = Self::draw(seed, [Kind::Faults, Kind::Restores][seed as usize % 2]);
-            scenario.add_transfers(&SharedRng::new(seed, "transfers"));
-            return scenario;
-        }
-        if kind == Kind::Shortened {
-            let mut scenario = Self::draw(seed, Kind::Faults);
-            scenario.shorten_orders(&SharedRng::new(seed, "shortening"));
+        if let Some(scenario) = Self::overlaid(seed, kind) {
             return scenario;
         }
         let rng = SharedRng::new(seed, "scenario");
@@ -185,6 +191,7 @@ impl Scenario {
             attack: None,
             standby: None,
             shortages: None,
+            customer_limit: None,
             auditing: None,
             server_lost_at_ms: None,
             accomplices: vec![],
@@ -205,7 +212,7 @@ impl Scenario {
             Kind::Clock => scenario.watch_the_clock(),
             Kind::Leaders => scenario.try_the_leader(),
             Kind::Crowd => scenario.gather_a_crowd(&rng),
-            Kind::Vouches | Kind::Salvages => {}
+            Kind::Vouches | Kind::Salvages | Kind::Customers => {}
             Kind::Tokens => scenario.endanger_tokens(&rng),
             Kind::Reads => scenario.allow_for_slow_reads(),
             Kind::Deadlines => scenario.tighten_deadlines(&rng),

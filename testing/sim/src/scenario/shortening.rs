@@ -17,11 +17,20 @@ pub enum Shortening {
     HangUp,
     /// It wants tokens for nothing, or the collateral of the server that signed them.
     Fraud,
+    /// It streams beside other requests with its nonce, and may hang up so long after its first tokens.
+    Race { hangs_up_after_ms: Option<u64> },
 }
 
 /// The tokens of the simulated model whose text holds a stop string.
 #[derive(Debug)]
-struct StopTokens(Vec<Token>);
+pub struct StopTokens(Vec<Token>);
+
+impl StopTokens {
+    pub fn draw(vocabulary: u32, rng: &SharedRng) -> Arc<dyn StopStrings> {
+        let token = |_| rng.within(0..=u64::from(vocabulary) - 1) as Token;
+        Arc::new(Self((0..12).map(token).collect()))
+    }
+}
 
 impl StopStrings for StopTokens {
     fn rule(&self) -> Option<Arc<StopRule>> {
@@ -48,9 +57,8 @@ impl Scenario {
             errand.shortening = Some(shortening);
             errand.purchase.max_tokens = LONGEST.output;
             if shortening == Shortening::Stop {
-                let token = |_| rng.within(0..=u64::from(self.manifest.vocabulary) - 1) as Token;
-                let stops = StopTokens((0..12).map(token).collect());
-                errand.purchase.early_end.stop_strings = Some(Arc::new(stops));
+                let stops = StopTokens::draw(self.manifest.vocabulary, rng);
+                errand.purchase.early_end.stop_strings = Some(stops);
             }
         }
     }

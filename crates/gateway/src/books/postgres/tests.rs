@@ -141,12 +141,13 @@ fn job_of_requests(
         return Ok(match keyless::take(db, &request, &search, nonce)? {
             Finding::Taken(tenure) => format!("{:?}", held.push_mut(tenure)),
             Finding::AskJudge(nonces) => format!("{:?}", sorted(nonces)),
-            Finding::Wait(_) => "wait".into(),
+            Finding::Wait(_) | Finding::InDoubt => "wait".into(),
         });
     };
     match kind {
         3 => return Ok(format!("{:?}", keyless::send(db, &[tenure])?)),
         4 => return Ok(keyless::close(db, &tenure)?.to_string()),
+        5 if yes => keyless::note_written(db, &tenure).and(keyless::void(db, tenure.nonce))?,
         5 => keyless::unsend(db, &tenure)?,
         6 => keyless::note_standing(db, tenure.nonce, Standing::Paid, yes)
             .and(keyless::note_stuck(db, tenure.nonce))?,

@@ -3,7 +3,7 @@
 use tollgate_protocol::{AnswerId, CertifiedReceipt, Logprob, OutputKey, Task, Token};
 
 use super::progress::Visit;
-use super::{Buying, Claim, Event, Request, State};
+use super::{Action, Buying, Claim, Event, Request, State};
 use crate::buyer::{Bought, Failure};
 
 pub struct ClaimCheck {
@@ -51,6 +51,10 @@ impl Buying<'_> {
         logprobs: Vec<Vec<Logprob>>,
         cached_tokens: u32,
     ) -> State {
+        // The answer is paid for, whether or not this try comes to deliver it.
+        if !logprobs.is_empty() {
+            self.act(Action::KeepLogprobs(logprobs.clone()));
+        }
         let bought = Bought {
             server: visit.listing.server,
             output,

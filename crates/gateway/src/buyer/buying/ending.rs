@@ -4,7 +4,7 @@ use tollgate_protocol::{AnswerId, Lengths};
 
 use super::claim::Occasion;
 use super::{Action, Buying, Event, Request, State};
-use crate::buyer::{Bought, Failure};
+use crate::buyer::{Bought, Failure, Unrecorded};
 
 /// A purchase from before an upgrade, or from another day, may have the same nonce and another id.
 pub enum Search {
@@ -26,14 +26,14 @@ impl Buying<'_> {
         let must_close = self.needs_closing() && !self.orders.left_running.is_empty();
         if must_close {
             self.permit_those_left_running();
-            self.limit.closing = Some(self.streamed_len().max(1));
+            self.limit.closing = Some(self.sent_len().max(1));
         }
         must_close
     }
 
     fn permit_those_left_running(&mut self) {
         for (listing, order) in std::mem::take(&mut self.orders.left_running) {
-            self.act(Action::Permit { listing, order: order.into(), least: self.streamed_len() });
+            self.act(Action::Permit { listing, order: order.into(), least: self.sent_len() });
         }
     }
 
@@ -43,7 +43,9 @@ impl Buying<'_> {
         if self.now.has_hung_up {
             self.permit_those_left_running();
         }
-        let may_be_untold = failure == Failure::Unserved || self.orders.last_expiry.is_none();
+        let may_be_untold =
+            matches!(failure, Failure::Unserved | Failure::Unrecorded(Unrecorded::Contested))
+                || self.orders.last_expiry.is_none();
         match failure {
             Failure::Spent { by } => self.recall(failure, Some(by)),
             _ if self.plan.is_retry && may_be_untold => {

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use tollgate_protocol::{
-    AccountView, AnswerId, CertifiedReceipt, Credits, Delivery, Economics, Lengths, LogTime, Order,
-    PartyKey, Receipt, Signed, SignedTokens, Task, Token,
+    AccountView, AnswerId, CertifiedReceipt, Credits, Delivery, Economics, Lengths, LogTime,
+    Logprob, Order, PartyKey, Receipt, Signed, SignedTokens, Task, Token,
 };
 
 use crate::buyer::{Bought, Failure, Listing, Service};
@@ -49,6 +49,8 @@ pub enum Action {
     Place { listing: Listing, order: Box<Order>, is_fresh: bool },
     /// Keep these tokens as evidence against their signer.
     Keep(Signed<SignedTokens>),
+    /// Keep these log-probabilities for a retry.
+    KeepLogprobs(Vec<Vec<Logprob>>),
     /// Give the reader these tokens.
     Stream(Vec<Token>),
     /// Permit the server to end the run of `order` once it has `least` tokens.
@@ -76,12 +78,14 @@ pub enum Request {
     CountAuditors,
     /// [`Event::Server`].
     ChooseServer { tried: Vec<PartyKey> },
+    /// Ask the route for the server that another try is at: [`Event::Server`].
+    FollowServer(PartyKey),
     /// Read the user's balance: [`Event::Balance`].
     ReadBalance,
     /// Wait until the judge serves, and perhaps until the buyer has examined the claims that are due: [`Event::JudgeReady`].
     AwaitJudge { must_keep_up: bool },
-    /// Record that the answer may cost up to `most`, if it is claimed in time: [`Event::Recorded`].
-    Record { most: Credits, expires_at: LogTime },
+    /// Record an order, which may cost up to `most`: [`Event::Recorded`].
+    Record { order: Box<Order>, most: Credits },
     /// Hold up to this much of the balance in all: [`Event::Held`].
     HoldCredits(Credits),
     /// Wait for the server until this deadline: [`Event::Delivered`], [`Event::LinkLost`], [`Event::HungUp`] or
@@ -133,7 +137,10 @@ pub enum Event {
     JudgeReady {
         audit_terms: Option<Economics>,
     },
-    Recorded,
+    /// Other tries may have streamed so many tokens.
+    Recorded {
+        sent_elsewhere: u32,
+    },
     Held(Credits),
     /// All the messages that have come from the server.
     Delivered(Vec<Delivery>),

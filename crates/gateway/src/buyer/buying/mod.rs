@@ -51,6 +51,8 @@ pub struct Buying<'a> {
     orders: Orders,
     /// What has gone down the purchase's stream, and cannot be taken back.
     streamed: Vec<Token>,
+    /// The most tokens that other tries may have streamed, as of this one's last order.
+    sent_elsewhere: u32,
 }
 
 /// What the purchase is waiting for.
@@ -93,6 +95,7 @@ impl<'a> Buying<'a> {
             rounds: Rounds::new(now.moment.real),
             orders: Orders::default(),
             streamed: Vec::new(),
+            sent_elsewhere: 0,
             plan,
         };
         buying.state = match buying.plan.is_retry {
@@ -164,5 +167,10 @@ impl<'a> Buying<'a> {
 
     fn streamed_len(&self) -> u32 {
         self.streamed.len() as u32
+    }
+
+    /// The most tokens that any reader may have had. The answer must not end sooner, or they would be free.
+    fn sent_len(&self) -> u32 {
+        self.streamed_len().max(self.sent_elsewhere)
     }
 }

@@ -36,6 +36,8 @@ pub enum Step {
     CheckingPrice(Failure),
     /// The server says that it can back no more than it has sent.
     CheckingStake(Failure),
+    /// The server says that it could not back the order even if it were idle.
+    CheckingSize(Failure),
 }
 
 pub struct Sale {

@@ -6,7 +6,9 @@ use tollgate_protocol::{CHUNK_TOKENS, Decline, PartyKey};
 
 use super::claim::Occasion;
 use super::{Action, Buying, Request, State};
-use crate::buyer::outcome::{PAUSE, is_crowded, least_pause, rank, retry_after};
+use crate::buyer::outcome::{
+    PAUSE, awaits_other_purchase, is_crowded, least_pause, rank, retry_after,
+};
 use crate::buyer::{Failure, Unrecorded};
 
 /// How often a retry that waits asks the judge whether another try has bought its answer.
@@ -47,6 +49,12 @@ impl Rounds {
         }
     }
 
+    pub fn begin_visit(&mut self, server: PartyKey) {
+        self.tried.push(server);
+        // The next record says anew whether another try is in the way.
+        self.failures.retain(|it| !matches!(it, Failure::Unrecorded(Unrecorded::UnderWay(_))));
+    }
+
     fn clear(&mut self) {
         self.tried.clear();
         self.failures.clear();
@@ -56,7 +64,7 @@ impl Rounds {
 pub enum Pause {
     /// For a place at the front of the queue.
     InQueue,
-    /// For other orders to free a server, or a spending limit.
+    /// For other orders to free a server or a spending limit, or for another try's claim.
     ForRoom,
     /// For a server that is away, or is busy for some other reason.
     BackingOff,
@@ -83,10 +91,20 @@ impl Buying<'_> {
     pub(super) fn move_on(&mut self, failure: Failure, is_relisted: bool) -> State {
         match failure {
             Failure::Declined(_) if is_relisted => _ = self.rounds.tried.pop(),
+            Failure::Unrecorded(Unrecorded::UnderWay(server)) => {
+                self.rounds.tried.pop();
+                self.rounds.failures.push(failure);
+                return match server.filter(|it| !self.rounds.tried.contains(it)) {
+                    Some(server) => self.ask(Request::FollowServer(server), State::ChoosingServer),
+                    None => self.end_round(),
+                };
+            }
             // A cheaper server's order may fit the spending limit.
             Failure::Declined(_)
             | Failure::Unserved
-            | Failure::Unrecorded(Unrecorded::OverLimit | Unrecorded::LimitHeld) => {
+            | Failure::Unrecorded(
+                Unrecorded::OverLimit | Unrecorded::LimitHeld | Unrecorded::TooShort(_),
+            ) => {
                 self.rounds.failures.push(failure);
             }
             _ => return self.fail(failure),
@@ -118,8 +136,8 @@ impl Buying<'_> {
                     Request::JoinQueue { arrived: rounds.arrived, must_look: self.plan.is_retry };
                 return self.ask(request, State::Pausing(Pause::InQueue));
             }
-        } else if rounds.failures.contains(&Failure::Unrecorded(Unrecorded::LimitHeld)) {
-            // The user's other API keys share its line, and are not held to this limit.
+        } else if rounds.failures.iter().any(awaits_other_purchase) {
+            // Those behind it in the line need not wait for that.
             self.leave_queue();
         } else {
             return self.back_off();

@@ -92,15 +92,16 @@ impl Buying<'_> {
 
     /// How long the answer is by now. An earlier server may have come further than this one.
     fn made(&self, sale: &Sale) -> u32 {
-        self.streamed_len().max(sale.received.output.len() as u32)
+        self.sent_len().max(sale.received.output.len() as u32)
     }
 
     /// Sends any permit that is due, and takes the server's next message.
     fn take_next(&mut self, mut visit: Box<Visit>, mut sale: Box<Sale>) -> State {
         let Sale { shortening, received, .. } = &mut *sale;
         // A sale that the order has joined may have a higher limit than the order itself.
-        let limit = Some(self.limit.current()).filter(|&it| it < self.plan.task.max_tokens);
-        let streamed = self.streamed.len();
+        let limit = self.limit.current().max(self.sent_elsewhere);
+        let limit = Some(limit).filter(|&it| it < self.plan.task.max_tokens);
+        let streamed = self.sent_len() as usize;
         if let Some(least) = shortening.poll_permit(&received.output, streamed, limit, self.now) {
             let listing = visit.listing.clone();
             self.act(Action::Permit { listing, order: sale.order.clone(), least });
@@ -151,6 +152,7 @@ impl Buying<'_> {
                 return self.check_receipt(visit, receipt, sale.received.output, logprobs, cached);
             }
             Delivery::Declined(decline) => {
+                self.salvage_logprobs(&mut sale);
                 self.rounds.furthest = self.rounds.furthest.max(sale.received.output.len());
                 return match self.is_too_late(&sale, &decline) {
                     true => self.end_visit(visit, Err(Failure::Unserved)),
@@ -209,12 +211,10 @@ impl Buying<'_> {
             && first.verify(cluster).is_ok()
     }
 
-    /// The order has joined a sale that began with `first`. A closing order follows that run to its end.
+    /// The order has joined a sale that began with `first`, whose run may have passed this order's limit already.
     fn join(&self, sale: &mut Sale, first: Order) {
         sale.received.has_joined = true;
-        if self.limit.closing.is_some() {
-            sale.received.limit = sale.received.limit.max(first.task.max_tokens);
-        }
+        sale.received.limit = sale.received.limit.max(first.task.max_tokens);
         *sale.order = first;
         sale.shortening.ask_again();
     }
@@ -234,8 +234,19 @@ impl Buying<'_> {
         }
     }
 
+    /// The sale is ending with no receipt. Its server may have claimed all the same, and the judge has only the tokens.
+    pub(super) fn salvage_logprobs(&mut self, sale: &mut Sale) {
+        let lists = sale.received.take_logprobs(&self.plan);
+        if !lists.is_empty()
+            && sale.shortening.has_ended(&sale.received.output, self.limit.current())
+        {
+            self.act(Action::KeepLogprobs(lists));
+        }
+    }
+
     /// The server has hung up, fallen silent or sent something unsound.
-    fn break_off(&mut self, visit: Box<Visit>, sale: Sale) -> State {
+    fn break_off(&mut self, visit: Box<Visit>, mut sale: Sale) -> State {
+        self.salvage_logprobs(&mut sale);
         self.orders.left_running.push((visit.listing.clone(), *sale.order));
         self.end_visit(visit, Err(Failure::Unserved))
     }

@@ -10,7 +10,7 @@ use crate::buyer::{StopScanner, StopStrings, Surplus};
 
 /// How many unwanted tokens a server may send before it has run on.
 const EXCUSED_TOKENS: usize = 64;
-/// A server cannot foresee a hang-up. It has this long to hear of one, and the tokens that come meanwhile are excused.
+/// A server cannot foresee a permit. It has this long to hear of one, and the tokens that come meanwhile are excused.
 pub const NOTICE: Duration = Duration::from_secs(2);
 
 /// What can end a request's text before its length limit.
@@ -78,7 +78,7 @@ pub struct Shortening {
     surplus: FirstFind,
     /// The lowest length that the server has been asked to end at.
     asked: u32,
-    /// When the reader left, or the output passed the last credit.
+    /// When the output was first long enough for a permit to end it.
     unwanted_since: Option<Instant>,
     /// The length beyond which tokens are held against the server.
     wanted_len: usize,
@@ -109,7 +109,7 @@ impl Shortening {
     }
 
     /// The least length of a new permit, if the `output` so far calls for one. The user has had `streamed` tokens,
-    /// which may be more if an earlier server sent them. Its credits may have `funded` no more than so many.
+    /// which may be more if an earlier server or another try sent them. Its credits may have `funded` no more than so many.
     pub fn poll_permit(
         &mut self,
         output: &[Token],
@@ -121,14 +121,17 @@ impl Shortening {
         let hang_up = now.has_hung_up.then_some(streamed.max(1));
         let hang_up = hang_up.or(self.surplus.length_in(output).map(|first| first.max(streamed)));
         let last_credit = funded.map(|funded| funded as usize);
-        let is_unwanted = hang_up.is_some() || last_credit.is_some_and(|it| output.len() > it);
-        let now = now.moment.real;
-        let is_overdue = is_unwanted && now >= *self.unwanted_since.get_or_insert(now) + NOTICE;
-        self.wanted_len = stop.unwrap_or(if is_overdue { self.wanted_len } else { output.len() });
-
-        // A rule that is at its limits may miss a stop string.
+        // An order's rule has only the first few stop strings, and the judge refuses a claim that runs past one of
+        // those. The server cannot foresee any other.
         let missed_stop = stop.filter(|&stop| output.len() > stop);
-        let least = [missed_stop, hang_up, last_credit].into_iter().flatten().min()? as u32;
+        let least = [missed_stop, hang_up, last_credit].into_iter().flatten().min();
+        let is_unwanted = least.is_some_and(|it| output.len() >= it);
+        let now = now.moment.real;
+        if !is_unwanted || now < *self.unwanted_since.get_or_insert(now) + NOTICE {
+            self.wanted_len = output.len();
+        }
+
+        let least = least? as u32;
         if least >= self.asked || is_whole(&self.task, output) {
             return None;
         }

@@ -160,7 +160,10 @@ impl Script {
     fn orders(&mut self, server: char, tokens: u32, then: &str) {
         self.on(offer(server), "AwaitJudge");
         self.on(Event::JudgeReady { audit_terms: None }, &format!("Record {tokens}"));
-        self.on(Event::Recorded, &format!("Order {tokens} from {server}, {then}"));
+        self.on(
+            Event::Recorded { sent_elsewhere: 0 },
+            &format!("Order {tokens} from {server}, {then}"),
+        );
     }
 
     /// A purchase whose reader has had two tokens from server `a`.
@@ -274,4 +277,46 @@ fn a_run_that_gives_way_is_queued_however_late_but_an_order_that_was_only_held_u
         it.on(Event::Claim(None), "ChooseServer");
         it.on(Event::Server(None), expected);
     }
+}
+
+/// A stop string that is the token 2, and that no order's rule has.
+#[derive(Debug)]
+struct UnruledStop;
+
+impl crate::buyer::StopStrings for UnruledStop {
+    fn rule(&self) -> Option<std::sync::Arc<tollgate_protocol::StopRule>> {
+        None
+    }
+
+    fn scanner(&self) -> crate::buyer::StopScanner {
+        Box::new(|token| token == 2)
+    }
+}
+
+#[test]
+fn a_server_has_the_usual_notice_of_a_stop_string_that_its_order_does_not_have() {
+    for (late_ms, rating) in [(1900, "Sold"), (2100, "Failed")] {
+        let mut long = Plan { is_streamed: false, ..plan() };
+        long.task.max_tokens = 999;
+        long.text_end.stop_strings = Some(std::sync::Arc::new(UnruledStop));
+        let output = Vec::from_iter(1..=200);
+        let mut it = Script::start(long, "ChooseServer");
+        it.orders('a', 999, "Listen");
+        it.on(sends('a', 0, &output[..3]), "Permit a at 2, Listen");
+        it.now.moment = it.now.moment.after(late_ms);
+        it.on(sends('a', 3, &output[3..]), "Listen");
+        it.on(receipt('a', &output), &format!("Rate {rating}, Bought {output:?}"));
+    }
+}
+
+#[test]
+fn a_closing_order_is_for_all_the_tokens_that_any_try_has_streamed() {
+    let mut it = Script::in_mid_stream();
+    it.now.has_hung_up = true;
+    it.on(Event::LinkLost, "Rate Failed, Examine");
+    it.on(Event::Claim(None), "Permit a at 2, ChooseServer");
+    it.on(offer('b'), "AwaitJudge");
+    it.on(Event::JudgeReady { audit_terms: None }, "Record 2");
+    it.on(Event::Failed(Failure::Unrecorded(crate::buyer::Unrecorded::TooShort(5))), "Record 5");
+    it.on(Event::Recorded { sent_elsewhere: 5 }, "Order 5 from b, Permit b at 5, Listen");
 }

@@ -1,30 +1,54 @@
 //! One server's part in a round: recording its order, checking its reason for declining, and rating it.
 
+use std::time::Duration;
+
 use tollgate_protocol::{AccountView, BusyCause, Credits, Decline, Economics, Fund, Refusal};
 
 use super::claim::Occasion;
 use super::progress::{Step, Visit};
 use super::{Action, Buying, Event, Request, State};
 use crate::buyer::outcome::service;
-use crate::buyer::{Bought, Failure, Listing, Service};
+use crate::buyer::{Bought, Failure, Listing, Service, Unrecorded};
 
 /// How far ahead of its output a server sets stake aside, for a run with no stated limit.
 const BACKED_AHEAD_TOKENS: u32 = 512;
+/// A decline that comes later has wasted the purchase's time, however true it is.
+const AT_ONCE: Duration = Duration::from_secs(2);
 
 impl Buying<'_> {
     pub(super) fn visit(&mut self, listing: Listing) -> State {
-        self.rounds.tried.push(listing.server);
+        self.rounds.begin_visit(listing.server);
         self.limit.reset_if_cheaper(listing.tariff);
         let began = self.now.moment.real;
         let visit = Visit { listing, began, audit_terms: None, made: 0, has_run_on: false };
         self.prepare_order(visit.into())
     }
 
-    pub(super) fn handle_visit(&mut self, visit: Box<Visit>, step: Step, event: Event) -> State {
+    pub(super) fn handle_visit(
+        &mut self,
+        visit: Box<Visit>,
+        mut step: Step,
+        event: Event,
+    ) -> State {
+        if let (Step::Selling(sale, _), Event::Failed(_) | Event::ClaimIsStale) =
+            (&mut step, &event)
+        {
+            self.salvage_logprobs(sale);
+        }
         match (step, event) {
-            (Step::CheckingPrice(_) | Step::CheckingStake(_), Event::Failed(judge_away)) => {
+            (
+                Step::CheckingPrice(_) | Step::CheckingStake(_) | Step::CheckingSize(_),
+                Event::Failed(judge_away),
+            ) => {
                 self.rate(&visit, Service::Excused);
                 self.fail(judge_away)
+            }
+            (_, Event::Failed(Failure::Unrecorded(Unrecorded::TooShort(sent))))
+                if self.limit.closing.is_some() =>
+            {
+                self.sent_elsewhere = sent;
+                self.limit.closing = Some(sent);
+                self.record_order(visit)
             }
             (_, Event::Failed(failure)) => self.end_visit(visit, Err(failure)),
             (_, Event::ClaimIsStale) => self.end_visit(visit, Err(Failure::Unserved)),
@@ -35,7 +59,8 @@ impl Buying<'_> {
             (Step::AwaitingJudge, Event::JudgeReady { audit_terms }) => {
                 self.record_order(Visit { audit_terms, ..*visit }.into())
             }
-            (Step::Recording(order, ordered_at), Event::Recorded) => {
+            (Step::Recording(order, ordered_at), Event::Recorded { sent_elsewhere }) => {
+                self.sent_elsewhere = self.sent_elsewhere.max(sent_elsewhere);
                 self.begin_sale(visit, order, ordered_at)
             }
             (Step::Selling(sale, step), event) => self.handle_sale(visit, sale, step, event),
@@ -64,6 +89,11 @@ impl Buying<'_> {
                 self.rate(&visit, if is_true { Service::Excused } else { Service::Failed });
                 self.doubt(failure, false)
             }
+            (Step::CheckingSize(failure), Event::Stake(stake)) => {
+                let is_true = stake.is_some_and(|it| self.has_outgrown(&visit, &it.0, it.1));
+                self.rate(&visit, if is_true { Service::Excused } else { Service::Declined });
+                self.move_on(failure, false)
+            }
             (_, event) => event.is_unexpected(),
         }
     }
@@ -88,7 +118,7 @@ impl Buying<'_> {
         let order =
             self.plan.order(&visit.listing, visit.audit_terms, limit, now.log, self.now.epoch);
         let most = self.plan.cost(order.tariff, visit.audit_terms).of(limit);
-        let request = Request::Record { most, expires_at: order.expires_at };
+        let request = Request::Record { order: order.clone().into(), most };
         self.ask(request, State::Visiting(visit, Step::Recording(order.into(), now)))
     }
 
@@ -109,6 +139,12 @@ impl Buying<'_> {
             }
             Decline::TooLarge(_) if visit.made > 0 && self.plan.fits_balance => {
                 (Request::ReadStake(server), Step::CheckingStake(Failure::Declined(decline)))
+            }
+            // Anyone can ask for too much, which must not count against a server that says so at once.
+            Decline::TooLarge(_)
+                if visit.made == 0 && self.now.moment.real - visit.began < AT_ONCE =>
+            {
+                (Request::ReadStake(server), Step::CheckingSize(Failure::Declined(decline)))
             }
             _ => return self.end_visit(visit, Err(Failure::Declined(decline))),
         };
@@ -141,7 +177,10 @@ impl Buying<'_> {
     /// Whether a server's `account` shows that it could back no more. On its word alone it could end any answer where
     /// it liked, and be paid.
     fn has_outgrown(&self, visit: &Visit, account: &AccountView, terms: Economics) -> bool {
-        let ahead = self.limit.current().min(visit.made + BACKED_AHEAD_TOKENS);
+        let ahead = match self.plan.fits_balance {
+            true => self.limit.current().min(visit.made + BACKED_AHEAD_TOKENS),
+            false => self.limit.current(),
+        };
         let cost = self.plan.cost(visit.listing.tariff, self.plan.is_audited.then_some(terms));
         !cost.is_backed(ahead, account, &self.plan.genesis.settings, terms)
     }

@@ -28,7 +28,7 @@ use super::records::RecordsOf;
 use super::request::{Endpoint, Request};
 use crate::api_keys::ApiKey;
 use crate::books::keyless::{self, Finding, Fingerprint, Search, Standing};
-use crate::books::{Books, Nonce, Sql, leases, logprobs};
+use crate::books::{Books, Nonce, Sql, leases, logprobs, rates, visits};
 
 /// OpenAI's and Anthropic's SDKs say in this header how many tries came before.
 const RETRY_COUNT: &str = "x-stainless-retry-count";
@@ -57,9 +57,12 @@ impl Idempotency {
                     _ = books.write_unflushed(move |db| leases::renew_often(db, gateway)).await;
                 }
                 if pruned_at.elapsed() > PRUNED_EVERY {
-                    _ = books
-                        .write_unflushed(|db| keyless::prune(db).and(logprobs::prune(db)))
-                        .await;
+                    let prune = |db: &dyn Sql| {
+                        [keyless::prune, visits::prune, logprobs::prune, rates::prune]
+                            .iter()
+                            .try_for_each(|it| it(db))
+                    };
+                    _ = books.write_unflushed(prune).await;
                     pruned_at = Instant::now();
                 }
                 sleep(RENEWED_EVERY).await;
@@ -137,7 +140,6 @@ impl Call {
         gateway: &Gateway,
         request: &Request,
         choice: usize,
-        has_lost_race: bool,
     ) -> Result<Ticket, ApiError> {
         let request = keyless::Request {
             fingerprint: self.fingerprint(choice),
@@ -147,7 +149,7 @@ impl Call {
             is_text_fixed: request.seed.is_some() || request.temperature_q16 == 0,
             is_stream: request.stream,
         };
-        let mut search = Search { has_lost_race, ..Search::default() };
+        let mut search = Search::default();
         let began = Instant::now();
         let mut pause = PEER_POLLS[0];
         loop {
@@ -164,6 +166,7 @@ impl Call {
                     sleep(pause).await;
                     pause = PEER_POLLS[1].min(2 * pause);
                 }
+                Finding::InDoubt => return Err(ApiError::in_doubt()),
             }
         }
     }

@@ -33,7 +33,6 @@ struct Held {
     books: Books,
     tenure: Tenure,
     may_be_ordered: AtomicBool,
-    has_closed: AtomicBool,
     /// Has the gateway renew its lease often.
     _holding: Arc<()>,
 }
@@ -60,13 +59,7 @@ impl Ticket {
             nonce: tenure.nonce,
             is_retry: tenure.is_resumed,
             is_inherited: false,
-            held: Some(Held {
-                books,
-                tenure,
-                has_closed: false.into(),
-                may_be_ordered: tenure.is_resumed.into(),
-                _holding,
-            }),
+            held: Some(Held { books, tenure, may_be_ordered: tenure.is_resumed.into(), _holding }),
         };
         let task =
             tokio::spawn(async { taking.await.inspect_err(undo).map(|finding| finding.map(hold)) });
@@ -111,17 +104,13 @@ impl Ticket {
 
     /// See [`keyless::close`]. If the books fail, the run ends, and a retry finds that the answer may be short.
     pub async fn close(&self) -> bool {
-        let Some(&Held { ref books, tenure, ref has_closed, .. }) = self.held.as_ref() else {
-            return false;
-        };
+        let Some(&Held { ref books, tenure, .. }) = self.held.as_ref() else { return false };
         let closing = books.write_unflushed(move |db| keyless::close(db, &tenure));
         // Only a fixed text is ever sent to two requests.
         if !tenure.request.is_text_fixed {
             return true;
         }
-        let may_end = timeout(CLOSE_TIMEOUT, closing).await.unwrap_or(Ok(true));
-        has_closed.store(may_end.is_ok(), Relaxed);
-        may_end.unwrap_or(true)
+        timeout(CLOSE_TIMEOUT, closing).await != Ok(Ok(false))
     }
 
     /// See [`keyless::note_stuck`].
@@ -141,8 +130,7 @@ impl Ticket {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        let mut tenure = self.tenure;
-        tenure.has_closed = *self.has_closed.get_mut();
+        let tenure = self.tenure;
         let may_be_ordered = *self.may_be_ordered.get_mut();
         self.books.write_eventually(move |db| keyless::release(db, &tenure, may_be_ordered));
     }

@@ -11,6 +11,7 @@ use crate::openai::error::ApiError;
 const SERVERS: &str = "a list of servers' names or keys";
 /// Each is looked for among all the servers.
 const MOST_IGNORED: usize = 128;
+const MOST_NAMED: usize = 1024;
 
 /// The servers that may be used, and which to try first. `order` allows others, unless fallbacks are off.
 pub fn servers(fields: &mut Fields) -> Result<(Option<Vec<String>>, Ranking), ApiError> {
@@ -18,10 +19,15 @@ pub fn servers(fields: &mut Fields) -> Result<(Option<Vec<String>>, Ranking), Ap
     let only: Option<Vec<String>> = provider.take_filled("only", SERVERS)?;
     let order: Option<Vec<String>> = provider.take_filled("order", SERVERS)?;
     let ignored: Vec<String> = provider.take_filled("ignore", SERVERS)?.unwrap_or_default();
-    if ignored.len() > MOST_IGNORED {
-        return Err(
-            provider.invalid("ignore", &format!("a list of at most {MOST_IGNORED} servers"))
-        );
+    let count = |list: &Option<Vec<_>>| list.as_ref().map_or(0, Vec::len);
+    for (name, count, most) in [
+        ("only", count(&only), MOST_NAMED),
+        ("order", count(&order), MOST_NAMED),
+        ("ignore", ignored.len(), MOST_IGNORED),
+    ] {
+        if count > most {
+            return Err(provider.invalid(name, &format!("a list of at most {most} servers")));
+        }
     }
     let sort = sort(&mut provider)?;
     let has_fallbacks = provider.take("allow_fallbacks", "true or false")?.unwrap_or(true);
