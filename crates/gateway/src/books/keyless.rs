@@ -247,7 +247,7 @@ fn evict(db: &dyn Sql, fingerprint: Fingerprint, gateway: GatewayId, may_wake: b
 /// The best two that nobody holds and no client can have seen, each with whether it is paid for.
 ///
 /// A marked retry that `has_other_hope` leaves those of clients that do not mark their retries. None of those is its
-/// own, and such a client could only buy anew.
+/// own, and such a client could only buy anew. For the same reason, each kind of client prefers those of its own kind.
 fn free_purchases(
     db: &dyn Sql,
     request: &Request,
@@ -257,8 +257,8 @@ fn free_purchases(
         "SELECT nonce, standing = ?5 FROM keyless
          WHERE fingerprint = ?1 AND gateway = ?2 AND sendings = 0 AND touched_s > ?3 AND NOT (is_closed AND ?4)
              AND NOT (retry_count IS NULL AND ?6)
-         ORDER BY standing DESC, touched_s DESC LIMIT 2",
-        params![request.fingerprint, NOBODY, db.now_s() - OFFERED_FOR_S, request.is_stream, Standing::Paid as i64, has_other_hope],
+         ORDER BY (retry_count IS NULL) = ?7 DESC, standing DESC, touched_s DESC LIMIT 2",
+        params![request.fingerprint, NOBODY, db.now_s() - OFFERED_FOR_S, request.is_stream, Standing::Paid as i64, has_other_hope, request.retry_count.is_none()],
         |row| Ok((row.get(0)?, row.get(1)?)),
     )
 }

@@ -143,8 +143,12 @@ async fn a_sample_is_sent_for_good_though_the_power_fails_as_its_first_byte_is_w
     let in_the_socket = send(&first, None, &SAMPLED).await;
     assert_eq!(in_the_socket.status(), 200);
     memory.cut_power();
-    let end_lease = |db: &dyn Sql| tollgate_gateway::books::leases::end(db, 1);
-    first.books().write(end_lease).await.unwrap();
+    // This process goes on renewing the first gateway's lease, so its rows pass to one that has none.
+    let kill = |db: &dyn Sql| {
+        db.execute("UPDATE keyless SET gateway = 9", params![])?;
+        db.execute("UPDATE keyless_holders SET gateway = 9", params![])
+    };
+    first.books().write(kill).await.unwrap();
     let next = start_on(&square, &user, memory.books(2)).await;
     buy(&next, None, &SAMPLED).await;
     assert_eq!(
