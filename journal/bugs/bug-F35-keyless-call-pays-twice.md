@@ -18,7 +18,7 @@
 
 **Cause.** A marked retry joined an earlier try only if there was just one.
 
-**Fix.** The retry of a sample joins none. It waits until a like purchase comes free, or all that were under way when it came have been sent. I took the simulator's excuses out first, and it then refused four of my designs:
+**Fix.** The retry of a sample joins none. It waits until a like purchase comes free, or all that were under way when it came have been sent. I took the simulator's excuses out first, and it then refused five of my designs:
 
 | Design | Seed | What paid again |
 |---|---|---|
@@ -26,12 +26,13 @@
 | The same, with that mended | 5 | Nine like calls paid for ten. By reading: calls swap purchases, so a retry's own may be held under a higher count, and it can take the one that an unmarked client will come back for |
 | Wait for every like purchase, whatever its count, but still join an only one | 34 | The retry won the race against its own stranded try, which then bought anew for nobody |
 | Never join a sample | 8 | A later retry took the freed purchase, and left its own behind. The one that waited took that for a newer call's |
+| Wait on after such a swap | 175 | An SDK's try took the answer of a client with no retry count, though its own was free, and was stranded with it. Each kind of client now prefers its own kind's |
 
 So joining was a wrong guess from the start: it makes a race, and the loser cannot know whether it has a client. For the same reason an SDK's try that loses a race, which now takes a pause, gets a 503 and buys nothing. Only a fixed text is still joined, since both may send it.
 
 **Cost.** An SDK's retry whose first try never arrived waits for the like calls that are under way, so it can take about twice as long. Calls with different bodies, and first tries, wait for nothing.
 
-**Tests.** `like_calls_pay_once_each_though_their_retries_overtake_them`, `an_sdks_try_that_has_lost_its_sample`, and the simulator's `retries`. That now draws overtaking for every call, and a stranded try for every SDK's. It excuses only an answer that has gone out, and a restore.
+**Tests.** `like_calls_pay_once_each_though_their_retries_overtake_them`, `an_sdks_try_that_has_lost_its_sample`, and the simulator's `retries`. That now draws overtaking for every call, and a stranded try for every SDK's. It excuses only an answer that has gone out, and a restore. The last design held on seeds 0 to 501.
 
 **What is left.** A request with no retry count is a second call if the first one's connection is open, since two such calls send the same bytes. A try that a proxy keeps open, and that orders only after its retry has, also looks like a call of its own.
 
@@ -47,4 +48,6 @@ So joining was a wrong guess from the start: it makes a race, and the loser cann
 
 **Test.** `a_retry_with_no_key_pays_once_though_the_last_gateway_is_stuck_with_its_purchase`, which is back with the assertions that it had at `89623a48`.
 
-Both scripts of F35 pass.
+Both scripts of F35 passed, on a build that had the second design. A pause of over 30 s, and a kill, are [still open](bug-Q3-Q4-paused-or-dead.md).
+
+The new tests pass with these fixes. They were not run without them.

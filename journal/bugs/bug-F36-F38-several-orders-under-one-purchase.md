@@ -19,3 +19,5 @@
 - One body on both sides of midnight, which has two ids.
 
 **The simulator's `customers`** races two to five requests under each of several nonces, at the real server and judge, through the real buyer and that transaction. They differ in servers, prompt, limit, share and stop strings, and hang up at drawn moments. It requires that the claim covers every token that was sent, that the limit holds, that no purchase is run twice, and that the payer's other purchases are served. It has no HTTP, no audits and no keyless rows: the real gateway draws its own random numbers and blocks on threads, so a seed would not replay it.
+
+The new tests pass with these fixes. They were not run without them.

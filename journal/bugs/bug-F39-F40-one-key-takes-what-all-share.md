@@ -43,6 +43,8 @@ A customer's first request at a gateway waited in one line with every made-up ke
 
 ## Q14: a rate across a minute's end
 
-Requests were counted by the clock's minute. The books now keep a count for each second of the last minute. A request counts for 60 to 61 s, so a client at exactly its rate can get a rare 429. Test: `no_sixty_seconds_have_more_requests_than_the_rate`.
+Requests were counted by the clock's minute. The books now keep a count for each second of the last minute. A request counts for 60 to 61 s, so a client at exactly its rate can get a rare 429. Test: `no_sixty_seconds_have_more_requests_than_the_rate`. The other half of Q14, on names, is [open](bug-Q14-names-never-come-free.md).
 
 The scripts of F39 and F40 pass.
+
+The new tests pass with these fixes. They were not run without them.

@@ -15,3 +15,16 @@
 **Cost.** At the upgrade, some conversations among servers with unlike tariffs move once. A seller with cheap prompts and dear outputs wins conversations by that fixed ratio, whatever theirs is.
 
 The scripts of F41, F42 and F43 pass.
+
+## Older bugs that stay open
+
+I read the entries of these again, and tried nothing new. Each still has its expected failure.
+
+| Id | Why |
+|---|---|
+| [N2](bug-N2-last-credits.md), [B161](bug-B161-B162-retries-across-midnight.md) | Both need gateways with different books to know of each other's orders, and the judge sees an order only with its claim |
+| [N10](bug-N10-balance-spent-elsewhere.md) | A true 402 needs a round trip to a far judge before every first token |
+| [B127](bug-B127-offers-aim-a-gateway.md) | An address must be dialled to learn whose it is |
+| [C8](bug-C8-gateway-places.md) | A slow server with stake sends what a crowded honest one does. Places by key do not change that |
+
+The new tests pass with these fixes. They were not run without them.

@@ -1,6 +1,6 @@
 # Retries with no key: an answer goes out once
 
-Current. It replaces [sdk-retries](sdk-retries.md).
+Current. It replaces [sdk-retries](sdk-retries.md). Since [F35](../bugs/bug-F35-keyless-call-pays-twice.md), the retry of a sample waits for an earlier try, and no longer joins it.
 
 ## The problem
 
