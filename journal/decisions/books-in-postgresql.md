@@ -1,6 +1,6 @@
 # The books in PostgreSQL
 
-Current. Gateways on several hosts could share no limit, and a lost disk lost the books. With `--database`, the same jobs of SQL run on PostgreSQL.
+Current, but for [moves](books-have-one-home.md) and [lost writes](books-that-lose-writes.md). Gateways on several hosts could share no limit, and a lost disk lost the books. With `--database`, the same jobs of SQL run on PostgreSQL.
 
 **One lock.** Each job assumes that it runs alone. There were three ways to keep that true.
 

@@ -11,11 +11,13 @@
 //! | `cast` | each role, wired to those |
 //! | `faults` | what goes wrong, and when |
 //! | `checks` | what parties saw, held against each [`Promise`] |
+//! | `books` | a run of its own kind: the gateways' workers over books that fail |
 //! | `retries` | a run of its own kind: clients with no `Idempotency-Key` against the gateways' books |
 //! | `run`, `campaign` | one run, and many |
 //!
 //! Left out are gRPC and TLS, the real log and state files, and the server's batching threads.
 
+mod books;
 mod campaign;
 mod cast;
 mod checks;

@@ -75,6 +75,13 @@ fn every_acknowledged_token_is_read_back_through_refills_in_a_row_and_flipped_bi
 }
 
 #[test]
+fn no_write_to_the_books_is_lost_repeated_or_failed_by_another() {
+    let events =
+        ["failed commits", "full queues", "power cuts", "restores of the books", "shared commits"];
+    assert_holds_through(&conduct(Kind::Books, 300, cores()), &events);
+}
+
+#[test]
 fn no_sample_reaches_two_calls_and_a_call_pays_again_only_after_a_response_went_out() {
     let events = [
         "closed streams",

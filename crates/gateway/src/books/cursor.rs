@@ -72,10 +72,15 @@ pub fn note_gap(db: &dyn Sql, epoch: u64) -> Result<()> {
     let cursor = read(db)?;
     let epoch = Some(signed(epoch));
     write(db, Cursor { epoch, needs_lap: true, ..cursor })?;
-    if cursor.epoch.is_none() {
-        db.execute("UPDATE purchases SET epoch = ?1 WHERE epoch IS NULL", params![epoch])?;
+    if cursor.epoch == epoch {
+        return Ok(());
     }
-    if cursor.epoch == epoch { Ok(()) } else { doubt_all(db) }
+    // An earlier release's rows have no epoch. They were here in the last one.
+    db.execute(
+        "UPDATE purchases SET epoch = ?1 WHERE epoch IS NULL",
+        params![cursor.epoch.or(epoch)],
+    )?;
+    doubt_all(db)
 }
 
 /// Any row may differ from what the judge has.
@@ -142,13 +147,13 @@ impl Cursor {
 }
 
 /// Deletes some of the answers before the last `kept`, if the judge can no longer change them. They still count as spent.
-pub fn prune(db: &dyn Sql, kept: i64) -> Result<()> {
+/// Says whether there were any.
+pub fn prune(db: &dyn Sql, kept: i64) -> Result<bool> {
     let cursor = read(db)?;
     if cursor.review_below.is_some() || super::home::seal::is_copy_under_way(db)? {
-        return Ok(());
+        return Ok(false);
     }
-    match rows::prune(db, kept, cursor.closed_below)? {
-        None => Ok(()),
-        latest => write(db, Cursor { pruned_until_s: cursor.pruned_until_s.max(latest), ..cursor }),
-    }
+    let Some(latest) = rows::prune(db, kept, cursor.closed_below)? else { return Ok(false) };
+    write(db, Cursor { pruned_until_s: cursor.pruned_until_s.max(Some(latest)), ..cursor })
+        .map(|()| true)
 }

@@ -38,6 +38,8 @@ const LONGEST_PAUSE_S: i64 = 300;
 const UNKNOWN_LIFETIME_MS: u64 = 3_600_000;
 /// Older answers are deleted, once they are closed.
 const ANSWERS_KEPT: i64 = 5_000_000;
+/// So many jobs delete more answers than a gateway sells in a second.
+const PRUNINGS_PER_SECOND: u32 = 4;
 
 /// Marks the rows of the answers that are refunded or overturned.
 pub async fn listen(log: Arc<Shared>) {
@@ -149,19 +151,24 @@ async fn review(log: &Shared, cursor: Cursor) -> Result<(), Unavailable> {
 /// Renews the lease and the holds, and prunes the log, or else finds out when a faulty one can be written again.
 pub async fn upkeep(log: Arc<Shared>) {
     let prune = |db: &dyn Sql| {
-        cursor::prune(db, ANSWERS_KEPT)?;
         proofs::prune(db)?;
-        customers::prune_days(db)
+        customers::prune_days(db)?;
+        cursor::prune(db, ANSWERS_KEPT)
     };
     loop {
         sleep(SECOND).await;
         let gateway = log.db.gateway();
         drop(log.db.write_unflushed(move |db| leases::renew(db, gateway)));
         _ = log.holds.renew().await;
-        _ = match log.db.health() {
-            Ok(()) => log.db.write(prune).await,
-            Err(_) => log.db.write(rows::probe).await,
-        };
+        if log.db.health().is_err() {
+            _ = log.db.write(rows::probe).await;
+            continue;
+        }
+        for _ in 0..PRUNINGS_PER_SECOND {
+            if log.db.write(prune).await != Ok(true) {
+                break;
+            }
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime, PartyKey};
 use super::{Result, Row, Sql, params};
 
 /// The most rows that one job looks at for pruning, so that it holds up no purchase.
-const PRUNED_AT_ONCE: u32 = 4096;
+const PRUNED_AT_ONCE: u32 = 1024;
 
 /// What all the tries at one purchase share.
 pub type Nonce = [u8; 16];

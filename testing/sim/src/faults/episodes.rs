@@ -179,7 +179,7 @@ impl Nemesis {
             Kind::Siege => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Links => (&[HALF_BREAK][..], [1500, 3000, 6000]),
             Kind::Hangs => (&HANGS[..], [1500, 3000, 6000]),
-            Kind::Retries => unreachable!("such a run has no market"),
+            Kind::Books | Kind::Retries => unreachable!("such a run has no market"),
             Kind::Leaders => (&LEADERS[..], [500, 1000, 2000]),
             Kind::Crowd => (&IN_A_CROWD[..], [6000, 12_000, 24_000]),
             Kind::Clock => (&OBSTACLES[..], [500, 1000, 2000]),

@@ -63,6 +63,9 @@ struct Machine {
 
 /// Plays out `seed`, up to the first broken promise.
 pub fn simulate(seed: u64, kind: Kind) -> RunRecord {
+    if kind == Kind::Books {
+        return crate::books::simulate(seed);
+    }
     if kind == Kind::Retries {
         return crate::retries::simulate(seed);
     }

@@ -56,6 +56,8 @@ pub enum Kind {
     /// For twice as long, a replica's disk hangs, or all calls to it, or parties' large batches to some
     /// replicas. Only when asked for.
     Hangs,
+    /// Two gateways' writes to their books stall, fail, lose their replies and are undone. Only when asked for.
+    Books,
     /// Some replicas are slow over every query, or all of them over transcripts. Only when asked for.
     Reads,
     /// Clients with no key retry at two gateways, through kills and lost responses. Only when asked for.
@@ -138,7 +140,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 30] = [
+    const ALL: [Self; 31] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -149,6 +151,7 @@ impl Kind {
         Self::Finality,
         Self::Links,
         Self::Hangs,
+        Self::Books,
         Self::Reads,
         Self::Retries,
         Self::Steered,
@@ -203,7 +206,7 @@ impl FromStr for Kind {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
         kind.ok_or(
-            "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
+            "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, books, \
              reads, retries, steered, shortened, batches, customers, forgeries, restores, clock, leaders, crowd, \
              vouches, salvages, tokens, consents, rematches, calls, backlogs, transfers, amendments, orphans and finality",
         )

@@ -207,7 +207,7 @@ impl Scenario {
         match kind {
             Kind::Faults | Kind::Audits | Kind::Steered | Kind::Shortened | Kind::Forgeries => {}
             Kind::Links | Kind::Hangs | Kind::Restores | Kind::Retries | Kind::Transfers => {}
-            Kind::Amendments => {}
+            Kind::Amendments | Kind::Books => {}
             Kind::Batches => scenario.send_batches(&rng),
             Kind::Clock => scenario.watch_the_clock(),
             Kind::Leaders => scenario.try_the_leader(),

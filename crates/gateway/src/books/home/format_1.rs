@@ -9,10 +9,11 @@ use anyhow::{Context, anyhow};
 use rusqlite::Connection;
 use rusqlite::types::Value;
 
+use crate::books::worker::Store;
 use crate::books::{Param, Result, Sql, cursor, params, sqlite};
 
-/// So many statements are sent to a database before one is waited for.
-const SENT_AT_ONCE: usize = 1000;
+/// The most answers in one transaction.
+const PAGE: i64 = 1000;
 
 /// A file of format 1, and the result of opening it.
 pub type Earlier = (PathBuf, Result<Connection>);
@@ -25,14 +26,13 @@ pub fn open_all(folder: Option<&Path>, market: &str) -> Result<Vec<Earlier>> {
     Ok(paths.into_iter().map(|path| (path.clone(), sqlite::open_format_1(&path))).collect())
 }
 
-/// Adds to `db` what it has not yet taken from each file.
-pub fn take_over(db: &dyn Sql, files: &[Earlier]) -> Result<()> {
+/// Adds to the `store` what it has not yet taken from each file.
+pub fn take_over(store: &mut impl Store, files: &[Earlier]) -> Result<()> {
     for (path, old) in files {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        let select = "SELECT last_serial, last_order_s FROM imports WHERE file = ?1";
-        let taken = db.row(select, params![&*name], |row| Ok((row.get(0)?, row.get(1)?)))?;
+        let taken = store.read(|db| imported(db, &name))?;
         let taking = match old {
-            Ok(old) => merge(db, &*old.unchecked_transaction()?, &name, taken),
+            Ok(old) => merge(store, &*old.unchecked_transaction()?, &name, taken),
             Err(error) if taken.is_none() => Err(anyhow!("{error:#}")),
             Err(error) => {
                 let cause = error.root_cause();
@@ -43,6 +43,12 @@ pub fn take_over(db: &dyn Sql, files: &[Earlier]) -> Result<()> {
         taking.with_context(|| format!("cannot take over {}", path.display()))?;
     }
     Ok(())
+}
+
+/// The last answer and the time of the last order that have been taken from a file of this `name`.
+fn imported(db: &dyn Sql, name: &str) -> Result<Option<(i64, i64)>> {
+    let select = "SELECT last_serial, last_order_s FROM imports WHERE file = ?1";
+    db.row(select, params![name], |row| Ok((row.get(0)?, row.get(1)?)))
 }
 
 /// The oldest first. A file that is empty was never used.
@@ -77,18 +83,36 @@ fn has_taken(db: &dyn Sql, old: &dyn Sql, last_serial: i64) -> Result<bool> {
 }
 
 /// An answer that is in several files counts once. Each is checked against the judge afterwards.
-fn merge(db: &dyn Sql, old: &Connection, name: &str, taken: Option<(i64, i64)>) -> Result<()> {
-    let taken = match taken {
-        Some((last_serial, _)) if !has_taken(db, old, last_serial)? => None,
-        taken => taken,
+fn merge(
+    store: &mut impl Store,
+    old: &Connection,
+    name: &str,
+    noted: Option<(i64, i64)>,
+) -> Result<()> {
+    let taken = match noted {
+        Some((last_serial, _)) if !store.read(|db| has_taken(db, old, last_serial))? => None,
+        noted => noted,
     };
-    let (last_serial, last_order_s) = taken.unwrap_or_default();
+    let first = old
+        .query_row("SELECT ifnull(min(serial), 0) FROM answers", [], |row| row.get::<_, i64>(0))?;
+    let last = old.query_row("SELECT ifnull(max(serial), 0) FROM answers", [], |row| row.get(0))?;
+    for after in (taken.unwrap_or_default().0.max(first - 1)..last).step_by(PAGE as usize) {
+        store.write(true, |db| copy_answers(db, old, after))?;
+    }
+    // A peer may have taken the file meanwhile.
+    let end = |db: &dyn Sql| {
+        if imported(db, name)? == noted { copy_rest(db, old, name, taken) } else { Ok(()) }
+    };
+    store.write(true, end).map(drop)
+}
+
+fn copy_answers(db: &dyn Sql, old: &Connection, after: i64) -> Result<()> {
     let answers = copy(
         old,
         "SELECT id, user, key_name, request_id, created_s, model, number, server, prompt_tokens,
              completion_tokens, price, refunded, overturned, iif(refunded, 0, price)
-         FROM answers WHERE serial > ? ORDER BY serial",
-        [last_serial],
+         FROM answers WHERE serial > ?1 AND serial <= ?1 + ?2 ORDER BY serial",
+        [after, PAGE],
         db,
         "INSERT INTO purchases (id, user, key_name, request_id, created_s, model, number, server,
              prompt_tokens, completion_tokens, price, refunded, overturned, reserved, cost, serial)
@@ -96,6 +120,11 @@ fn merge(db: &dyn Sql, old: &Connection, name: &str, taken: Option<(i64, i64)>) 
              (SELECT coalesce(max(serial), 0) + 1 FROM purchases))
          ON CONFLICT (id) DO NOTHING",
     )?;
+    if answers > 0 { cursor::doubt_all(db) } else { Ok(()) }
+}
+
+fn copy_rest(db: &dyn Sql, old: &Connection, name: &str, taken: Option<(i64, i64)>) -> Result<()> {
+    let (last_serial, last_order_s) = taken.unwrap_or_default();
     copy(
         old,
         "SELECT id, user, key_name, request_id, created_s, model FROM orders WHERE created_s > ?",
@@ -131,8 +160,8 @@ fn merge(db: &dyn Sql, old: &Connection, name: &str, taken: Option<(i64, i64)>) 
         db,
         "INSERT INTO imports VALUES (?1, ?2, ?3) ON CONFLICT (file)
          DO UPDATE SET last_serial = greatest(imports.last_serial, excluded.last_serial), last_order_s = excluded.last_order_s",
-    )?;
-    if answers > 0 { cursor::doubt_all(db) } else { Ok(()) }
+    )
+    .map(drop)
 }
 
 /// Runs `insert` on each row that `select` gives, and says how many there were.
@@ -152,9 +181,6 @@ fn copy(
         let values = values.collect::<Result<Vec<_>, _>>()?;
         to.execute(insert, &Vec::from_iter(values.iter().map(|it| it as &dyn Param)))?;
         count += 1;
-        if count % SENT_AT_ONCE == 0 {
-            to.query("SELECT 1", &[])?;
-        }
     }
     Ok(count)
 }

@@ -23,14 +23,12 @@ use crate::books::{Param, Result, Row, Sql, params, proofs, rows};
 /// Runs one step on the target.
 pub type Step<'a> = &'a mut dyn FnMut(&dyn Fn(&dyn Sql) -> Result<()>) -> Result<()>;
 
-/// What a move carries. The rest tells of one place's gateways, commits and moves.
-const CARRIED: [&str; 13] = [
-    "purchases",
+/// What a move carries: the tables that are copied in pages by their `id`, and the others. The rest tells of one place's
+/// gateways, commits and moves.
+const LARGE_TABLES: [&str; 4] = ["purchases", "requests", "logprobs", "proofs"];
+const SMALL_TABLES: [&str; 9] = [
     "spending",
     "days",
-    "requests",
-    "logprobs",
-    "proofs",
     "other_proofs",
     "signed_tokens",
     "customers",
@@ -77,12 +75,24 @@ pub struct Ending {
     old_until_s: Option<i64>,
 }
 
-/// Empties books that are to be replaced.
-pub fn clear(db: &dyn Sql) -> Result<()> {
-    CARRIED.iter().try_for_each(|table| db.execute(&format!("DELETE FROM {table}"), params![]))?;
+/// Deletes some rows of books that are to be replaced, and says whether there may be more.
+///
+/// It takes many transactions, as the copy does. Each purchase updates its key's total, and in PostgreSQL each update of
+/// a row walks all those that its transaction has made.
+pub fn clear_some(db: &dyn Sql) -> Result<bool> {
+    SMALL_TABLES
+        .iter()
+        .try_for_each(|table| db.execute(&format!("DELETE FROM {table}"), params![]))?;
+    let mut has_more = false;
+    for table in LARGE_TABLES {
+        let delete = format!(
+            "DELETE FROM {table} WHERE id IN (SELECT id FROM {table} LIMIT 5000) RETURNING 1"
+        );
+        has_more |= db.exists(&delete, params![])?;
+    }
     db.execute("DELETE FROM history", params![])?;
     db.execute("INSERT INTO history (epoch) VALUES (NULL)", params![])?;
-    seal::stop_awaiting(db, None)
+    seal::stop_awaiting(db, None).map(|()| has_more)
 }
 
 impl Merge {

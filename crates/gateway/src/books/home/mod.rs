@@ -192,10 +192,7 @@ impl<S: Store> Home<S> {
         }
         let earlier =
             format_1::open_all(folders.earlier.as_deref(), &sqlite::market(self.cluster))?;
-        if !earlier.is_empty() {
-            self.store.write(true, |db| format_1::take_over(db, &earlier))?;
-        }
-        Ok(())
+        format_1::take_over(&mut self.store, &earlier)
     }
 }
 

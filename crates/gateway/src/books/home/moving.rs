@@ -1,7 +1,5 @@
 //! The steps of a move. Each is one transaction, and a move that is made again goes on from the last of them.
 
-use std::cell::RefCell;
-
 use anyhow::{Context, bail, ensure};
 
 use super::lineage;
@@ -95,7 +93,22 @@ impl Target {
             // The target was on its way back to the source, and has lost nothing by that.
             return self.write(to, seal::lift);
         }
-        if has_all_of_target { self.replace(from, to) } else { self.add(from, to) }
+        while has_all_of_target && self.write(to, |db| self.clear_some(db))? {}
+        let source = from.place();
+        let of_source = from.read(lineage::read)?;
+        let merge = self.write(to, |db| {
+            seal::begin_copy(db, self.id, &source)?;
+            let shared_until_s = lineage::shared_until_s(&of_source, &lineage::read(db)?);
+            Ok(Merge {
+                id: self.id,
+                shared_until_s: shared_until_s.filter(|_| !has_all_of_target),
+                pruned_until_s: cursor::read(db)?.pruned_until_s,
+            })
+        })?;
+        let ending =
+            merge.copy(from, self.arrival.last_serial, &mut |step| self.write(to, step))?;
+        self.stop_opposite_move(from)?;
+        self.write(to, |db| self.end(db, &ending))
     }
 
     /// Of two moves that cross, at most one may lift a seal. Says whether the source has all that the target has.
@@ -113,37 +126,16 @@ impl Target {
         from.write(true, stop)?.0.context(OVERTAKEN)
     }
 
-    /// No gateway uses a sealed target, so this is one transaction.
-    fn replace(&self, from: &mut impl Store, to: &mut impl Store) -> Result<()> {
-        let merge = Merge { id: self.id, shared_until_s: None, pruned_until_s: None };
-        let from = RefCell::new(from);
-        self.write(to, |db| {
-            merge::clear(db)?;
-            // A statement with a result keeps those without from piling up.
-            let mut step = |step: &dyn Fn(&dyn Sql) -> Result<()>| {
-                step(db).and_then(|()| seal::read(db).map(drop))
-            };
-            let ending = merge.copy(&mut **from.borrow_mut(), None, &mut step)?;
-            self.end(db, &ending)
-        })
-    }
-
-    fn add(&self, from: &mut impl Store, to: &mut impl Store) -> Result<()> {
-        let source = from.place();
-        let of_source = from.read(lineage::read)?;
-        let merge = self.write(to, |db| {
-            seal::begin_copy(db, self.id, &source)?;
-            let shared_until_s = lineage::shared_until_s(&of_source, &lineage::read(db)?);
-            Ok(Merge {
-                id: self.id,
-                shared_until_s,
-                pruned_until_s: cursor::read(db)?.pruned_until_s,
-            })
-        })?;
-        let ending =
-            merge.copy(from, self.arrival.last_serial, &mut |step| self.write(to, step))?;
-        self.stop_opposite_move(from)?;
-        self.write(to, |db| self.end(db, &ending))
+    /// Takes a step towards emptying the target, unless the copy has begun. Says whether there is more to delete.
+    fn clear_some(&self, db: &dyn Sql) -> Result<bool> {
+        if seal::arrival(db, self.id)?.is_some_and(|it| it.last_serial.is_some()) {
+            return Ok(false);
+        }
+        let has_more = merge::clear_some(db)?;
+        if !has_more {
+            seal::note_copied(db, self.id, i64::MIN)?;
+        }
+        Ok(has_more)
     }
 
     fn end(&self, db: &dyn Sql, ending: &Ending) -> Result<()> {

@@ -165,12 +165,8 @@ impl Postgres {
         if self.purpose == Purpose::Selling {
             session.ensure_unicode()?;
         }
-        if format(&session)? == Some(schema::FORMAT) {
-            // It need not wait for the lock of a move that is filling sealed books.
-            self.purpose.ensure_allowed(&session)?;
-            if self.reported.is_none() {
-                going_back::wait_for_witness(&session)?;
-            }
+        if self.reported.is_none() && format(&session)? == Some(schema::FORMAT) {
+            going_back::wait_for_witness(&session)?;
         }
         let Some(found) = self.locked(&session, "", || self.enter(&session))? else {
             let refusal = "they lack purchases that this gateway has made, as after a restore or a failover to a \

@@ -78,8 +78,6 @@ impl Store for Sqlite {
             {
                 return Ok(in_doubt.take());
             }
-            // The first look keeps it from waiting for the lock of a move that is filling sealed books.
-            purpose.ensure_allowed(&file.db)?;
             in_doubt = Some(
                 file.commit(must_flush, |db| purpose.ensure_allowed(db).and_then(|()| work(db)))?,
             );

@@ -189,7 +189,7 @@ impl Run {
                 "UPDATE history SET closed_below = ?1, review_below = NULL",
                 params![closed_below],
             )?;
-            cursor::prune(db, 1)
+            cursor::prune(db, 1).map(drop)
         });
     }
 
@@ -240,7 +240,7 @@ impl Run {
         let mut ends = (&source, &target);
         loop {
             let writes =
-                if self.random.random() { self.random.random_range(2..12) } else { u32::MAX };
+                if self.random.random() { self.random.random_range(2..16) } else { u32::MAX };
             match move_with_writes(ends.0, ends.1, self.cluster, writes) {
                 Ok(_) => break,
                 Err(error) => assert!(format!("{error:#}").contains("it has died"), "{error:#}"),
