@@ -52,9 +52,6 @@ fn seal_source(from: &mut impl Store, to: &mut impl Store) -> Result<MoveId> {
         );
     }
     let undone = target_seal.and_then(|it| it.id);
-    if let Some(awaited) = from.read(|db| seal::awaited_apart_from(db, undone))? {
-        bail!("{source} has only a part of the books in {awaited}; first make that move again");
-    }
     if let Some(seal) = from.read(seal::read)? {
         if !to.read(|db| seal::is_answered(db, &seal))? {
             return Err(stale(&source, &seal));
@@ -62,6 +59,8 @@ fn seal_source(from: &mut impl Store, to: &mut impl Store) -> Result<MoveId> {
         if let Some(id) = seal.id {
             return Ok(id);
         }
+    } else if let Some(awaited) = from.read(|db| seal::awaited_apart_from(db, undone))? {
+        bail!("{source} has only a part of the books in {awaited}; first make that move again");
     }
     let new = leases::new_id();
     to.write(true, |db| seal::expect(db, new))?;
@@ -108,7 +107,7 @@ impl Target {
         let ending =
             merge.copy(from, self.arrival.last_serial, &mut |step| self.write(to, step))?;
         self.stop_opposite_move(from)?;
-        self.write(to, |db| self.end(db, &ending))
+        self.write(to, |db| self.end(db, &ending, &source))
     }
 
     /// Of two moves that cross, at most one may lift a seal. Says whether the source has all that the target has.
@@ -138,9 +137,9 @@ impl Target {
         Ok(has_more)
     }
 
-    fn end(&self, db: &dyn Sql, ending: &Ending) -> Result<()> {
+    fn end(&self, db: &dyn Sql, ending: &Ending, source: &str) -> Result<()> {
         ending.apply(db)?;
-        seal::complete(db, self.id)?;
+        seal::complete(db, self.id, source)?;
         if let Some(seal) = &self.seal {
             seal.id.map(|undone| seal::stop_awaiting(db, Some(undone))).transpose()?;
             seal::lift(db)?;

@@ -37,7 +37,8 @@ pub fn ensure_open(db: &dyn Sql) -> Result<()> {
         None => Ok(()),
         Some((place, false)) => bail!(moved_to(&place)),
         Some((source, true)) => bail!(
-            "they are still being moved here from {source}. If that was cut short, make the same move again"
+            "they are still being moved here from {source}. If that was cut short, make the same move again. If that \
+             place is lost, `tollgate books reopen` goes on with the part that has come"
         ),
     }
 }
@@ -120,8 +121,10 @@ pub fn stop_awaiting(db: &dyn Sql, id: Option<MoveId>) -> Result<()> {
     db.execute(update, params![id])
 }
 
-pub fn complete(db: &dyn Sql, id: MoveId) -> Result<()> {
-    stop_awaiting(db, Some(id))?;
+/// All has come from `source`. That also ends the wait for an earlier move from there, which was given up.
+pub fn complete(db: &dyn Sql, id: MoveId, source: &str) -> Result<()> {
+    let end_waits = "UPDATE arrivals SET begun_s = NULL, awaited_from = NULL WHERE move = ?1 OR awaited_from = ?2";
+    db.execute(end_waits, params![id, source])?;
     db.execute("UPDATE arrivals SET is_complete = true WHERE move = ?1", params![id])
 }
 

@@ -5,6 +5,7 @@
 //! | A gateway misses its own last commit | Any loss, but only to a gateway that has kept running |
 //! | The server or the tables are other ones | A restore from a dump |
 //! | The server is on another timeline | A restore to a point in time, or a failover |
+//! | It has been started from another base backup, if the account may see that | The same, and it counts as a timeline |
 //!
 //! A failover to a synchronous replica loses nothing. Every gateway writes each second, so one that finds its last
 //! commit on the new timeline is a *witness* to that. With no witness, the books count as having gone back.
@@ -37,13 +38,26 @@ struct Server {
     went_back_ms: i64,
 }
 
-const PRESENT: &str = "SELECT system_identifier || ' ' || 'purchases'::regclass::oid AS identity,
-    substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8) AS timeline FROM pg_control_system()";
+/// The statement that gives the server's identity and its timeline.
+fn present(db: &dyn Sql) -> Result<String> {
+    let may_see_files =
+        "SELECT 1 WHERE has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE')";
+    // A server gives that name to the label of the base backup that it has started from.
+    let backup = match db.exists(may_see_files, params![])? {
+        true => "extract(epoch FROM (pg_stat_file('backup_label.old', true)).modification)",
+        false => "''",
+    };
+    Ok(format!(
+        "SELECT system_identifier || ' ' || 'purchases'::regclass::oid AS identity,
+            concat(substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8), {backup}) AS timeline FROM pg_control_system()"
+    ))
+}
 
 fn compare(db: &dyn Sql) -> Result<Server> {
     let select = format!(
         "SELECT coalesce(server.identity != present.identity, false), coalesce(server.timeline != present.timeline, false),
-            went_back_ms FROM server, ({PRESENT}) AS present"
+            went_back_ms FROM server, ({}) AS present",
+        present(db)?
     );
     let server = db.row(&select, params![], |row| {
         Ok(Server {
@@ -79,12 +93,18 @@ pub fn check(session: &Session, reported: Option<LastCommit>, found: i64) -> Res
             None => server.is_on_other_timeline && reported.is_none(),
         };
     if has_gone_back {
-        tracing::warn!(
-            "the database has been restored, copied or replaced. Limits count only the purchases in it"
-        );
-        schema::upon_copy(session)?;
-        session.execute("UPDATE server SET went_back_ms = ?1", params![session.now_ms()])?;
+        note(session)?;
     }
-    session.execute(&format!("UPDATE server SET (identity, timeline) = ({PRESENT})"), params![])?;
+    let update = format!("UPDATE server SET (identity, timeline) = ({})", present(session)?);
+    session.execute(&update, params![])?;
     Ok(lost.is_none())
+}
+
+/// The database has gone back.
+pub fn note(session: &Session) -> Result<()> {
+    tracing::warn!(
+        "the database has been restored, copied or replaced. Limits count only the purchases in it"
+    );
+    schema::upon_copy(session)?;
+    session.execute("UPDATE server SET went_back_ms = ?1", params![session.now_ms()])
 }

@@ -44,6 +44,11 @@ const OWN_TABLES: &str = "
         IF EXISTS (SELECT 1 FROM seal) THEN RAISE EXCEPTION 'they have been moved'; END IF;
     END $$;";
 
+/// `pg_restore --clean` of a dump of format 3 leaves these behind, though they tell of later books.
+const DROP_LATER_TABLES: &str = "
+    DROP TABLE IF EXISTS last_commits, server, days, seal, arrivals, other_proofs, owed_writes;
+    DROP FUNCTION IF EXISTS fail_if_sealed";
+
 /// Ends the session that holds the lock `?1`, if the database has waited a second for that session's gateway.
 const END_STUCK_HOLDER: &str =
     "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
@@ -221,6 +226,8 @@ impl Postgres {
         if is_new {
             session.send_script(format!("CREATE SCHEMA IF NOT EXISTS tollgate_{market}"));
         }
+        let is_restored = has_table(db, "server")?;
+        session.send_script(DROP_LATER_TABLES.into());
         for (table, column, kind) in schema::ADDED_COLUMNS {
             let add = format!("ALTER TABLE IF EXISTS {table} ADD IF NOT EXISTS {column} {kind}");
             session.send_script(dialect::tables(&add));
@@ -229,6 +236,9 @@ impl Postgres {
         session.send_script(OWN_TABLES.into());
         db.execute("DELETE FROM format", params![])?;
         db.execute("INSERT INTO format VALUES (?1)", params![schema::FORMAT])?;
+        if is_restored {
+            going_back::note(session)?;
+        }
         match is_new {
             true => db.execute(
                 "INSERT INTO identity VALUES (?1, ?2, 0)",
@@ -321,11 +331,15 @@ impl Store for Postgres {
     }
 }
 
+/// It asks the catalogue, since a session's cache of names can miss tables that another has made meanwhile.
+fn has_table(db: &dyn Sql, name: &str) -> Result<bool> {
+    let find = "SELECT 1 FROM pg_tables WHERE schemaname = current_setting('search_path') AND tablename = ?1";
+    db.exists(find, params![name])
+}
+
 /// None if there are no books.
 fn format(db: &dyn Sql) -> Result<Option<i64>> {
-    // A session's cache of names can miss tables that another has made while it waited for the lock.
-    let find = "SELECT 1 FROM pg_tables WHERE schemaname = current_setting('search_path') AND tablename = 'format'";
-    if !db.exists(find, params![])? {
+    if !has_table(db, "format")? {
         return Ok(None);
     }
     Ok(Some(db.row("SELECT format FROM format", params![], |row| row.get(0))?.unwrap_or(0)))

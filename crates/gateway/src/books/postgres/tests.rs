@@ -353,8 +353,17 @@ fn a_database_of_format_3_keeps_its_purchases_and_periods() {
         dialect::tables(include_str!("../format_3.sql"))
     ));
     crate::books::tests::fill_format_3(&earlier).and_then(|()| earlier.commit()).unwrap();
+    run_tool(&server, &format!("pg_dump -Fc -f dump -d {}", server.url()));
     gateway.write(true, crate::books::tests::check_format_3).unwrap();
     assert!(earlier.query("SELECT 1 FROM commits", &[]).is_err(), "an earlier gateway can commit");
+
+    // This fails to drop the schema, which has later tables, and restores all the rest.
+    drop((earlier, gateway));
+    server
+        .command(&format!("pg_restore --clean --if-exists -d {} dump", server.url()))
+        .output()
+        .unwrap();
+    gateway_at(&server.url()).write(true, crate::books::tests::check_format_3).unwrap();
 }
 
 #[test]
@@ -589,4 +598,25 @@ fn a_pooler_that_shares_a_session_is_refused_by_name() {
     let refusal = gateway_at(&url).read(|_| Ok(())).unwrap_err().to_string();
     assert!(refusal.contains("pooler"), "{refusal}");
     assert!(!gateway_at(&server.url()).has_books().unwrap());
+}
+
+#[test]
+fn a_gateway_that_starts_after_a_base_backup_has_been_put_back_offers_none_of_its_answers() {
+    let Some(mut server) = PostgresServer::start() else { return };
+    let mut gateway = gateway_at(&server.url());
+    offer_an_answer(&mut gateway, 1);
+    gateway.close();
+    run_tool(&server, &format!("pg_basebackup -D backup -c fast -N -d {}", server.url()));
+    server.crash();
+    server.run("");
+    assert_eq!(
+        gateway_at(&server.url()).read(keyless::unsent).unwrap(),
+        1,
+        "a crash loses nothing"
+    );
+    server.crash();
+    run_tool(&server, "mv data lost");
+    run_tool(&server, "mv backup data");
+    server.run("");
+    assert_eq!(gateway_at(&server.url()).read(keyless::unsent).unwrap(), 0);
 }

@@ -265,3 +265,16 @@ fn two_proofs_of_one_answer_are_both_kept_and_for_the_longer_time() {
     };
     gateway(&folder(&dirs[1])).read(check).unwrap();
 }
+
+#[test]
+fn a_move_that_was_given_up_does_not_hold_its_target_back_after_the_next() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [from, to] = dirs.each_ref().map(folder);
+    sell(&mut gateway(&from), 1).unwrap();
+    move_with_writes(&from, &to, CLUSTER, 5).unwrap_err();
+    assert_refused(spent(&mut gateway(&to)), "still being moved");
+    reopen(&from, CLUSTER).unwrap();
+    sell(&mut gateway(&from), 2).unwrap();
+    transfer(&from, &to, CLUSTER).unwrap();
+    assert_eq!(spent(&mut gateway(&to)).unwrap(), 20);
+}
