@@ -7,10 +7,12 @@
 
 use tollgate_protocol::{AnswerId, AnswerNo, PartyKey};
 
-use super::{Result, Row, Spender, Sql, params, rows};
+use super::{Param, Result, Row, Spender, Sql, params, rows};
 
 /// How long a proof is left to the gateway that has taken it on.
 const LEASE_S: i64 = 15;
+/// How many proofs one statement takes on, since each costs a round trip to a database.
+const NAMED_AT_ONCE: usize = 32;
 /// The most rows that one job deletes, so that a shorter `--keep-proofs` holds up no purchase.
 const PRUNED_AT_ONCE: u32 = 2000;
 
@@ -30,29 +32,42 @@ pub fn want(db: &dyn Sql, id: AnswerId, buyer: &Spender, kept_for_s: Option<i64>
     db.execute(upsert, params![id.0, buyer.user.0, buyer.key_name, kept_until_s])
 }
 
-/// What a gateway needs to make a proof: the user's key, and the model of this name.
-pub type Needs = (PartyKey, String);
-
-/// The proofs that are due, each with its purchase. The planner must not look for those among all purchases.
-const DUE: &str = "SELECT id, user, fetch_at_s,
-        (SELECT CASE WHEN serial IS NOT NULL THEN model END FROM purchases WHERE purchases.id = proofs.id) AS model
-    FROM proofs WHERE fetch_at_s <= ?1";
-
-/// What the proofs need that are due, and whose answers have been claimed.
-pub fn needs_due(db: &dyn Sql) -> Result<Vec<Needs>> {
-    let select = format!("SELECT DISTINCT user, model FROM ({DUE}) AS due WHERE model IS NOT NULL");
-    db.rows(&select, params![db.now_s()], |row| Ok((PartyKey(row.get(0)?), row.get(1)?)))
+/// A proof that is to be fetched, with what a gateway needs for that.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Due {
+    pub id: AnswerId,
+    pub user: PartyKey,
+    /// The name under which it was bought.
+    pub model: String,
 }
 
-/// Takes on up to `most` of those, with these needs.
-pub fn take_due(db: &dyn Sql, (user, model): &Needs, most: u32) -> Result<Vec<AnswerId>> {
+/// The proofs that no gateway has taken on, and whose answers have been claimed. Those that have waited longest come first.
+pub fn due(db: &dyn Sql) -> Result<Vec<Due>> {
+    // With a join, the planner could look for them among all purchases.
+    let select = "SELECT id, user,
+            (SELECT CASE WHEN serial IS NOT NULL THEN model END FROM purchases WHERE purchases.id = proofs.id)
+        FROM proofs WHERE fetch_at_s <= ?1 ORDER BY fetch_at_s";
+    let read = |row: &Row| {
+        let (id, user) = (AnswerId(row.get(0)?), PartyKey(row.get(1)?));
+        Ok(row.get::<Option<String>>(2)?.map(|model| Due { id, user, model }))
+    };
+    Ok(db.rows(select, params![db.now_s()], read)?.into_iter().flatten().collect())
+}
+
+/// Takes on the proofs of these answers, and gives those that were still due.
+pub fn take(db: &dyn Sql, ids: &[AnswerId]) -> Result<Vec<AnswerId>> {
+    let places = Vec::from_iter((3..3 + NAMED_AT_ONCE).map(|it| format!("?{it}"))).join(", ");
     let update = format!(
-        "UPDATE proofs SET fetch_at_s = ?2 WHERE id IN (
-            SELECT id FROM ({DUE}) AS due WHERE user = ?3 AND model = ?4 ORDER BY fetch_at_s LIMIT ?5
-        ) RETURNING id"
+        "UPDATE proofs SET fetch_at_s = ?2 WHERE id IN ({places}) AND +fetch_at_s <= ?1 RETURNING id"
     );
-    let values = params![db.now_s(), db.now_s() + LEASE_S, user.0, model, most];
-    db.rows(&update, values, |row| Ok(AnswerId(row.get(0)?)))
+    let times = [db.now_s(), db.now_s() + LEASE_S];
+    let mut taken = Vec::new();
+    for ids in ids.chunks(NAMED_AT_ONCE) {
+        let mut values = Vec::from_iter(times.iter().map(|it| it as &dyn Param));
+        values.extend(ids.iter().cycle().take(NAMED_AT_ONCE).map(|id| &id.0 as &dyn Param));
+        taken.extend(db.rows(&update, &values, |row| Ok(AnswerId(row.get(0)?)))?);
+    }
+    Ok(taken)
 }
 
 /// Every file that is kept for answer `id`, whichever claim it is of.

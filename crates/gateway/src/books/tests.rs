@@ -377,15 +377,16 @@ fn a_proof_is_fetched_by_one_gateway_once_it_is_claimed_and_kept_for_its_time_or
             order(db, byte);
             proofs::want(db, id(byte), &ann(), Some(100))?;
         }
-        let take_due = || proofs::take_due(db, &(USER, "m".into()), 9);
+        let take_due =
+            || proofs::take(db, &Vec::from_iter(proofs::due(db)?.iter().map(|it| it.id)));
         assert_eq!(take_due()?, []);
         rows::set_claim(db, &claim(1))?;
         rows::set_claim(db, &claim(2))?;
-        assert_eq!(proofs::needs_due(db)?, [(USER, "m".to_owned())]);
-        for needs in [(USER, "other".into()), (PartyKey([9; 32]), "m".into())] {
-            assert_eq!(proofs::take_due(db, &needs, 9)?, [], "it could not make those");
-        }
-        assert_eq!([take_due()?.len(), take_due()?.len()], [2, 0]);
+        let needs = |byte| proofs::Due { id: id(byte), user: USER, model: "m".into() };
+        assert_eq!(proofs::due(db)?, [1, 2].map(needs));
+        assert_eq!(proofs::take(db, &[id(2)])?, [id(2)], "a gateway takes only what it can make");
+        assert_eq!(proofs::take(db, &[id(1), id(2)])?, [id(1)]);
+        assert_eq!(take_due()?, []);
         let save = |of: Claim, file| proofs::save(db, of.id, (of.number, of.server), Some(file));
         let undone = Claim { server: PartyKey([3; 32]), ..claim(1) };
         rows::set_claim(db, &undone)?;

@@ -1,6 +1,6 @@
 //! `GET /v1/answers/ID/proof`, and fetching the proofs that the books are to keep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,12 +20,12 @@ use super::error::ApiError;
 use super::payer::spender;
 use super::{Gateway, auth};
 use crate::api_keys::ApiKey;
-use crate::books::proofs::{self, KeptProof};
-use crate::books::{Sql, keyless};
+use crate::books::keyless;
+use crate::books::proofs::{self, Due, KeptProof};
 
 /// How many requests for published proofs are served at once. They need no API key, and each may read the judge.
 pub const STRANGERS: usize = 8;
-const TAKEN_AT_ONCE: u32 = 256;
+const TAKEN_AT_ONCE: usize = 256;
 const FETCHED_AT_ONCE: usize = 32;
 const POLL: Duration = Duration::from_secs(1);
 /// How long a stop waits for proofs.
@@ -154,7 +154,7 @@ pub struct Collector(Mutex<BTreeMap<String, bool>>);
 /// Fetches each proof that the books want and this gateway can make, for as long as it lives.
 pub async fn collect(gateway: Weak<Gateway>) {
     while let Some(gateway) = gateway.upgrade() {
-        while fetch_due(&gateway).await {}
+        fetch_due(&gateway).await;
         drop(gateway);
         sleep(POLL).await;
     }
@@ -162,33 +162,38 @@ pub async fn collect(gateway: Weak<Gateway>) {
 
 /// Fetches the last proofs of a gateway that stops. The judge may have dropped their tokens by its next start.
 pub async fn collect_rest(gateway: &Gateway) {
-    if timeout(LAST_ROUNDS, async { while fetch_due(gateway).await {} }).await.is_err() {
+    if timeout(LAST_ROUNDS, fetch_due(gateway)).await.is_err() {
         tracing::warn!(
             "some proofs are yet to be kept; start a gateway on these books within the judge's retention"
         );
     }
 }
 
-/// Fetches some of the proofs that are due, and says whether there are more.
-async fn fetch_due(gateway: &Gateway) -> bool {
+/// Fetches the proofs that are due, of the users and the models that this gateway has.
+async fn fetch_due(gateway: &Gateway) {
     let mut offered = gateway.collector.0.lock().await;
-    let mut has_more = false;
-    for needs in gateway.books.read(proofs::needs_due).await.unwrap_or_default() {
-        let user = gateway.api_keys.users().into_iter().find(|user| user.key() == needs.0);
-        if !offered.contains_key(&needs.1)
-            && let Ok(is_offered) = offers(gateway, &needs.1).await
-        {
-            offered.insert(needs.1.clone(), is_offered);
-        }
-        let Some(user) = user.filter(|_| offered.get(&needs.1) == Some(&true)) else { continue };
-        let take = move |db: &dyn Sql| proofs::take_due(db, &needs, TAKEN_AT_ONCE);
-        let due = gateway.books.write_unflushed(take).await.unwrap_or_default();
-        has_more |= due.len() == TAKEN_AT_ONCE as usize;
-        // One that fails is due again when its lease ends.
-        let keep = async |id| _ = keep(gateway, id, &user).await;
-        stream::iter(due).for_each_concurrent(FETCHED_AT_ONCE, keep).await;
+    let due = gateway.books.read(proofs::due).await.unwrap_or_default();
+    if due.is_empty() {
+        return;
     }
-    has_more
+    for model in BTreeSet::from_iter(due.iter().map(|it| it.model.clone())) {
+        if !offered.contains_key(&model)
+            && let Ok(is_offered) = offers(gateway, &model).await
+        {
+            offered.insert(model, is_offered);
+        }
+    }
+    let users = BTreeMap::from_iter(gateway.api_keys.users().into_iter().map(|it| (it.key(), it)));
+    let can_make = |it: &Due| users.contains_key(&it.user) && offered.get(&it.model) == Some(&true);
+    let own = Vec::from_iter(due.into_iter().filter(can_make).map(|it| (it.id, it.user)));
+    for batch in own.chunks(TAKEN_AT_ONCE) {
+        let buyers = BTreeMap::from_iter(batch.iter().copied());
+        let ids = Vec::from_iter(buyers.keys().copied());
+        let taken = gateway.books.write_unflushed(move |db| proofs::take(db, &ids)).await;
+        // One that fails is due again when its lease ends.
+        let keep = async |id: AnswerId| _ = keep(gateway, id, &users[&buyers[&id]]).await;
+        stream::iter(taken.unwrap_or_default()).for_each_concurrent(FETCHED_AT_ONCE, keep).await;
+    }
 }
 
 /// Has the proof of an answer that `key` has published kept for good. It is in the books when this succeeds, unless only

@@ -63,7 +63,7 @@ fn seal_source(from: &mut impl Store, to: &mut impl Store) -> Result<MoveId> {
         bail!("{source} has only a part of the books in {awaited}; first make that move again");
     }
     let new = leases::new_id();
-    to.write(true, |db| seal::expect(db, new))?;
+    to.write(true, |db| seal::expect(db, new, &source))?;
     let set = |db: &dyn Sql| {
         if seal::arrival(db, new)?.is_some() {
             return Ok(None);
@@ -96,7 +96,7 @@ impl Target {
         let source = from.place();
         let of_source = from.read(lineage::read)?;
         let merge = self.write(to, |db| {
-            seal::begin_copy(db, self.id, &source)?;
+            seal::begin_copy(db, self.id)?;
             let shared_until_s = lineage::shared_until_s(&of_source, &lineage::read(db)?);
             Ok(Merge {
                 id: self.id,

@@ -85,8 +85,14 @@ pub fn arrival(db: &dyn Sql, id: MoveId) -> Result<Option<Arrival>> {
     })
 }
 
-pub fn expect(db: &dyn Sql, id: MoveId) -> Result<()> {
-    db.execute("INSERT INTO arrivals (move) VALUES (?1)", params![id])
+/// Books are to come from `source`. A target that nobody has used would lift every limit if a gateway began on it before
+/// they all have, so it is held back.
+pub fn expect(db: &dyn Sql, id: MoveId, source: &str) -> Result<()> {
+    let insert = "INSERT INTO arrivals (move, awaited_from) VALUES (?1, CASE WHEN NOT (
+            EXISTS (SELECT 1 FROM spending) OR EXISTS (SELECT 1 FROM customers) OR EXISTS (SELECT 1 FROM seal)
+            OR EXISTS (SELECT 1 FROM gateways WHERE renewed_s >= ?2)
+        ) THEN ?3 END)";
+    db.execute(insert, params![id, db.now_s() - leases::LEASE_S, source])
 }
 
 /// The move has sealed nothing, and never will.
@@ -99,14 +105,9 @@ pub fn interrupt(db: &dyn Sql, id: MoveId) -> Result<()> {
     db.execute("UPDATE arrivals SET turn = turn + 1 WHERE move = ?1", params![id])
 }
 
-/// Rows are about to come from `source`. Books that nobody has used would lift every limit if a gateway began on a part
-/// of those, so they are held back.
-pub fn begin_copy(db: &dyn Sql, id: MoveId, source: &str) -> Result<()> {
-    let update = "UPDATE arrivals SET begun_s = ?2, awaited_from = CASE WHEN NOT (
-            EXISTS (SELECT 1 FROM spending) OR EXISTS (SELECT 1 FROM customers) OR EXISTS (SELECT 1 FROM seal)
-            OR EXISTS (SELECT 1 FROM gateways WHERE renewed_s >= ?2 - ?4)
-        ) THEN ?3 END WHERE move = ?1 AND begun_s IS NULL";
-    db.execute(update, params![id, db.now_s(), source, leases::LEASE_S])
+pub fn begin_copy(db: &dyn Sql, id: MoveId) -> Result<()> {
+    let update = "UPDATE arrivals SET begun_s = coalesce(begun_s, ?2) WHERE move = ?1";
+    db.execute(update, params![id, db.now_s()])
 }
 
 pub fn note_copied(db: &dyn Sql, id: MoveId, last_serial: i64) -> Result<()> {

@@ -187,6 +187,10 @@ impl Postgres {
     /// the books have lost one that it has reported.
     fn enter(&self, session: &Session) -> Result<Option<i64>> {
         let db: &dyn Sql = session;
+        // Empty tables would be in the way of a restore, and their triggers would count its rows twice.
+        if self.reported.is_some() && format(db)?.is_none() {
+            return Ok(None);
+        }
         self.make_tables(session)?;
         let last = "SELECT number FROM last_commits WHERE gateway = ?1";
         let last = db.row(last, params![self.gateway], |row| row.get(0))?.unwrap_or(0);

@@ -101,8 +101,8 @@ fn job_on_purchases(db: &dyn Sql, random: &mut ChaCha8Rng) -> Result<String> {
         sorted(rows::looks_due(db, db.now_s(), 300, 9)?),
         Vec::from_iter(rows::below_entry(db, i64::MAX, 9)?.into_iter().map(|it| it.1)),
         rows::first_number_from(db, AnswerNo(2))?,
-        proofs::needs_due(db)?,
-        sorted(proofs::take_due(db, &(USER, "m".into()), 9)?),
+        sorted(proofs::due(db)?),
+        sorted(proofs::take(db, &[id(byte), id(1)])?),
         sorted(rows::with_news(db, 9)?),
         proofs::unkept(db)?,
     );
@@ -619,4 +619,17 @@ fn a_gateway_that_starts_after_a_base_backup_has_been_put_back_offers_none_of_it
     run_tool(&server, "mv backup data");
     server.run("");
     assert_eq!(gateway_at(&server.url()).read(keyless::unsent).unwrap(), 0);
+}
+
+#[test]
+fn a_gateway_that_finds_its_database_empty_leaves_it_so_for_a_restore() {
+    let Some(server) = PostgresServer::start() else { return };
+    let mut gateway = gateway_at(&server.url());
+    offer_an_answer(&mut gateway, 1);
+    let lose = format!("DROP SCHEMA tollgate_{} CASCADE", gateway.market);
+    gateway.open_session().unwrap().query(&lose, &[]).unwrap();
+    gateway.session = None;
+    let refusal = gateway.read(keyless::unsent).unwrap_err().to_string();
+    assert!(refusal.contains("they lack purchases"), "{refusal}");
+    assert!(!gateway.has_books().unwrap());
 }

@@ -184,7 +184,7 @@ fn no_gateway_begins_on_a_copy_of_moved_books_or_on_a_part_of_arriving_ones() {
     let dir = tempfile::tempdir().unwrap();
     let [default, home, named] = ["default", "home", "named"].map(|it| dir.path().join(it));
     sell(&mut gateway(&folder(&default)), 1).unwrap();
-    move_with_writes(&folder(&default), &folder(&home), CLUSTER, 5).unwrap_err();
+    move_with_writes(&folder(&default), &folder(&home), CLUSTER, 2).unwrap_err();
     assert_refused(spent(&mut gateway(&folder(&home))), "still being moved");
     for (former, why) in [(default, "have been moved to"), (home, "still being moved")] {
         let folders = Folders { data: named.clone(), former: vec![former], ..Folders::default() };
