@@ -644,3 +644,14 @@ fn books_of_format_3_keep_their_purchases_and_periods() {
     schema::create(&db).unwrap();
     check_format_3(&db).unwrap();
 }
+
+/// A proof is made from the judge's tokens, about a second after its sale.
+#[test]
+#[should_panic(expected = "a kill can lose a proof")]
+fn a_proof_that_is_wanted_is_in_the_books_once_its_sale_is() {
+    let db = empty();
+    order(&db, 1);
+    proofs::want(&db, id(1), &ann(), Some(100)).unwrap();
+    rows::set_claim(&db, &claim(1)).unwrap();
+    assert_eq!(proofs::unkept(&db).unwrap(), 0, "a kill can lose a proof");
+}

@@ -8,7 +8,7 @@
 //! | It has been started from another base backup, if the account may see that | The same, and it counts as a timeline |
 //!
 //! A failover to a synchronous replica loses nothing. Every gateway writes each second, so one that finds its last
-//! commit on the new timeline is a *witness* to that. With no witness, the books count as having gone back.
+//! commit on the new timeline is a *witness* to that, unless its peers went on without it. With no witness, the books count as having gone back.
 
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,8 @@ use crate::books::{Sql, leases, params, schema};
 const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
 /// A gateway that was silent for longer before a failover is not waited for.
 const WITNESS_SILENCE_S: i64 = 60 * leases::LEASE_S;
+/// A gateway whose last commit is older than a peer's by more than this was paused or cut off, and is no witness.
+const WITNESS_LAG_S: i64 = 2;
 
 /// A commit that a gateway has reported.
 #[derive(Clone, Copy)]
@@ -90,7 +92,7 @@ pub fn check(session: &Session, reported: Option<LastCommit>, found: i64) -> Res
     let has_gone_back = server.is_other
         || match lost {
             Some(lost) => server.is_on_other_timeline || server.went_back_ms < lost.made_ms,
-            None => server.is_on_other_timeline && reported.is_none(),
+            None => server.is_on_other_timeline && !is_witness(session, reported)?,
         };
     if has_gone_back {
         note(session)?;
@@ -98,6 +100,13 @@ pub fn check(session: &Session, reported: Option<LastCommit>, found: i64) -> Res
     let update = format!("UPDATE server SET (identity, timeline) = ({})", present(session)?);
     session.execute(&update, params![])?;
     Ok(lost.is_none())
+}
+
+/// Whether a gateway that has found its `last` commit was writing for as long as the books show that any was.
+fn is_witness(db: &dyn Sql, last: Option<LastCommit>) -> Result<bool> {
+    let Some(last) = last else { return Ok(false) };
+    let later = "SELECT 1 FROM last_commits WHERE made_s > ?1";
+    Ok(!db.exists(later, params![last.made_ms / 1000 + WITNESS_LAG_S])?)
 }
 
 /// The database has gone back.

@@ -313,8 +313,10 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
     }
     let stale = in_folder(folders[0].path()).read(|_| Ok(())).unwrap_err().to_string();
     assert!(stale.contains("have been moved to"), "{stale}");
-    fn check(mut store: impl Store) {
-        assert_eq!(books_in(&mut store), (vec![13, 12, 3, 2], 60));
+    /// Checks books in which so many `later` answers have been sold, and sells the next.
+    fn check(mut store: impl Store, later: u8) {
+        let ids = (21..21 + later).rev().chain([13, 12, 3, 2]).collect();
+        assert_eq!(books_in(&mut store), (ids, 60 + 10 * u64::from(later)));
         let rest = |db: &dyn Sql| {
             let kept =
                 [1, 11].map(|byte| proofs::find(db, id(byte)).unwrap().unwrap().file.unwrap());
@@ -329,15 +331,14 @@ fn books_from_two_folders_add_up_in_a_database_however_often_they_are_moved_ther
             store.read(rest).unwrap(),
             (2, 2, Some(vec![11]), ["proof"; 2].map(String::from))
         );
+        store.write(true, |db| sale(db, 21 + later)).unwrap();
+        assert_eq!(books_in(&mut store).0[0], 21 + later);
     }
-    check(in_folder(folders[2].path()));
+    check(in_folder(folders[2].path()), 0);
     transfer(&third, &first, CLUSTER).unwrap();
-    check(in_folder(folders[0].path()));
+    check(in_folder(folders[0].path()), 1);
     transfer(&first, &database, CLUSTER).unwrap();
-    check(gateway_at(&server.url()));
-    let mut store = gateway_at(&server.url());
-    store.write(true, |db| sale(db, 21)).unwrap();
-    assert_eq!(books_in(&mut store).0[0], 21);
+    check(gateway_at(&server.url()), 2);
 }
 
 #[test]
@@ -632,4 +633,42 @@ fn a_gateway_that_finds_its_database_empty_leaves_it_so_for_a_restore() {
     let refusal = gateway.read(keyless::unsent).unwrap_err().to_string();
     assert!(refusal.contains("they lack purchases"), "{refusal}");
     assert!(!gateway.has_books().unwrap());
+}
+
+/// One gateway stands still. A peer writes until `lag_s` later, and then sends an answer. The database is recovered to
+/// before that sending. Says whether the first gateway then offers the answer.
+fn is_sent_answer_offered_after_a_recovery(lag_s: i64) -> Option<bool> {
+    let mut server = PostgresServer::start()?;
+    let (mut paused, mut peer) = (gateway_at(&server.url()), gateway_at(&server.url()));
+    offer_an_answer(&mut peer, 1);
+    paused.write(true, |_| Ok(())).unwrap();
+    let made_s = paused.reported.unwrap().made_ms / 1000 + lag_s;
+    let date =
+        format!("UPDATE last_commits SET made_s = {made_s} WHERE gateway = {}", peer.gateway);
+    peer.open_session().unwrap().query(&date, &[]).unwrap();
+    run_tool(&server, &format!("pg_basebackup -D backup -c fast -N -d {}", server.url()));
+    peer.write(true, keyless::forget_all).unwrap();
+    server.crash();
+    ["mv data lost", "mv backup data", "touch data/standby.signal"]
+        .into_iter()
+        .for_each(|it| run_tool(&server, it));
+    server.run("");
+    run_tool(&server, "pg_ctl promote -t 300 -D data");
+    Some(paused.read(keyless::unsent).unwrap() > 0)
+}
+
+#[test]
+fn a_gateway_that_its_peers_have_outrun_vouches_for_no_new_timeline() {
+    assert_ne!(is_sent_answer_offered_after_a_recovery(5), Some(true));
+}
+
+/// The books are then just as after a failover that has lost nothing.
+#[test]
+#[should_panic(expected = "a paused gateway hides a recovery")]
+fn a_gateway_that_was_paused_just_as_a_backup_was_taken_vouches_for_no_recovery_to_that() {
+    assert_eq!(
+        is_sent_answer_offered_after_a_recovery(0),
+        Some(false),
+        "a paused gateway hides a recovery"
+    );
 }

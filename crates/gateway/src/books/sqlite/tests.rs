@@ -672,3 +672,25 @@ fn a_power_cut_that_keeps_the_notes_time_and_loses_its_data_makes_no_copy() {
     }
     assert_eq!(location.store().read(keyless::unsent).unwrap(), 1);
 }
+
+/// The files are then those of a gateway that was killed at the snapshot, whose retries are promised that answer.
+#[test]
+#[should_panic(expected = "a rolled-back disk offers an answer that has been sent")]
+fn a_disk_that_is_rolled_back_offers_no_answer_that_has_been_sent_since() {
+    let (_folder, location) = location();
+    let mut store = location.store();
+    store.write(true, |db| keyless::import(db, [1; 32], [1; 16], false)).unwrap();
+    // A snapshot keeps the note's inode and times, as a rename does.
+    let note = location.generations().beside("progress");
+    let paths = [location.path(), generations::log_of(&location.path())];
+    let snapshot = paths.each_ref().map(|path| fs::read(path).unwrap());
+    fs::rename(&note, note.with_extension("snapshot")).unwrap();
+    store.write(true, keyless::forget_all).unwrap();
+    drop(store);
+    paths.iter().zip(snapshot).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    fs::remove_file(location.path().with_extension("sqlite-shm")).unwrap();
+    fs::rename(note.with_extension("snapshot"), &note).unwrap();
+    let offered = location.store().read(keyless::unsent).unwrap();
+    let has_births = note.metadata().unwrap().created().is_ok();
+    assert!(has_births && offered == 0, "a rolled-back disk offers an answer that has been sent");
+}
