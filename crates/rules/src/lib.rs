@@ -55,7 +55,7 @@ pub use crate::disputes::import::{
 use crate::paging::DisputeCache;
 pub use crate::paging::{FORMAT, GENESIS, GRACE, Observer, check_genesis};
 pub use crate::prices::quote::{Quote, audit_price, seat_bond};
-pub use crate::prices::tariff::{default_tariff, least_tariff};
+pub use crate::prices::tariff::{default_tariff, least_tariff, pays_for_a_replay};
 pub use crate::query::{AssertionCopy, NextMove};
 pub use crate::rows::{
     FIRST_GAMES, FIRST_TOKENS, MAX_KEY_BYTES, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table,

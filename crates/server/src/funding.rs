@@ -6,7 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Credits, Decline, Delivery, PurchaseView, Refusal};
+use tollgate_protocol::{Credits, Decline, Delivery, Overview, PurchaseView, Refusal};
+use tollgate_rules::pays_for_a_replay;
 
 use crate::advance::{Advance, Sponsor};
 use crate::holdings::{AdvancedTrust, Credit, Deal, JUDGE_PATIENCE, NO_JUDGE, ROOM_AHEAD, ask};
@@ -180,7 +181,7 @@ impl<'a> Funding<'a> {
         let (mut credit, purchase) = Credit::open(self.deal, self.trust.as_ref()).await?;
         self.check_nonce(purchase, &mut credit).await?;
         if self.deal.order.body.audit {
-            self.check_staffing().await?;
+            self.check_audit().await?;
         }
         *self.credit.lock().await = Some(credit);
         self.confirm();
@@ -206,14 +207,21 @@ impl<'a> Funding<'a> {
         Err(Refusal::Superseded { by }.into())
     }
 
-    /// With no seat, an ordered audit would hold the collateral for a week and cost its buyer nothing.
-    async fn check_staffing(&self) -> Result<(), Decline> {
-        let Deal { shared, order, .. } = self.deal;
-        let staffing = ask(&shared.customer_queries, shared.config.client.staffing()).await?;
-        if staffing.iter().any(|it| it.model == order.body.model && it.seats > 0) {
-            return Ok(());
+    /// With no seat, an ordered audit would hold the collateral for a week and cost its buyer nothing. And the judge
+    /// would refuse the claim of an order that does not allow the audit's price, which would make the answer free.
+    async fn check_audit(&self) -> Result<(), Decline> {
+        let (shared, order) = (self.deal.shared, &self.deal.order.body);
+        let client = &shared.config.client;
+        let reads = async { tokio::join!(client.staffing(), client.overview()) };
+        let (staffing, Overview { terms, .. }) = ask(&shared.customer_queries, reads).await?;
+        if !staffing.iter().any(|it| it.model == order.model && it.seats > 0) {
+            return Err(Decline::no_auditor());
         }
-        Err(Decline::no_auditor())
+        let allows_price = match order.replay_price {
+            Some(most) => most >= terms.replay_per_work_s,
+            None => pays_for_a_replay(order.tariff, terms, &shared.config.manifest),
+        };
+        if allows_price { Ok(()) } else { Err(Refusal::Expired.into()) }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::{AnswerId, BusyCause, Decline};
+use tollgate_protocol::{AnswerId, BusyCause, Decline, Refusal};
 
 use super::{Bought, Failure, Service, Unrecorded};
 
@@ -27,6 +27,7 @@ pub fn service(result: &Result<Bought, Failure>, has_streamed: bool) -> Service 
             Decline::Busy { .. }
             | Decline::Capped { .. }
             | Decline::Expiring { .. }
+            | Decline::Refused(Refusal::Expired)
             | Decline::TooLarge(_),
         )) if !has_streamed => Service::Declined,
         Err(_) => Service::Failed,
@@ -52,7 +53,11 @@ pub fn awaits_other_purchase(failure: &Failure) -> bool {
 
 pub fn retry_after(failure: &Failure) -> Option<Duration> {
     match failure {
-        Failure::Unserved | Failure::Declined(Decline::Expiring { .. }) => Some(PAUSE),
+        // The next round signs a new order, at the present time and price of a replay.
+        Failure::Unserved
+        | Failure::Declined(Decline::Expiring { .. } | Decline::Refused(Refusal::Expired)) => {
+            Some(PAUSE)
+        }
         Failure::Declined(decline) => decline.retry_after().map(|wait| wait.max(PAUSE / 10)),
         _ => None,
     }

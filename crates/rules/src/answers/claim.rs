@@ -6,7 +6,7 @@
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
     AnswerNo, Claim, ClaimSummary, Credits, Economics, Effect, Event, Expiry, Fund, Lengths,
-    Manifest, OrderHeader, PayloadFacts, PayloadId, Refusal, Side, Speed, Status, Work,
+    Manifest, OrderHeader, PayloadFacts, PayloadId, Refusal, Side, Status, Work,
 };
 
 use crate::accounts::ledger::Sells;
@@ -14,7 +14,7 @@ use crate::answers::answer::{Answer, Flags, Sealed};
 use crate::audit::stage::{Cause, Commission, Undrawn};
 use crate::rows::numbers::AccountNo;
 use crate::state::State;
-use crate::{Quote, audit_price, least_tariff};
+use crate::{Quote, audit_price, pays_for_a_replay};
 
 impl State {
     pub fn claim(&mut self, signer: Option<AccountNo>, claim: &Claim) -> Result<Effect, Refusal> {
@@ -117,12 +117,11 @@ impl State {
         order: &OrderHeader,
         manifest: &Manifest,
     ) -> Result<Economics, Refusal> {
-        let least = || least_tariff(terms, manifest, Speed::new(u64::MAX));
         match order.replay_price {
             Some(most) if self.head.terms.honours_replay_price(most, self.head.now) => {
                 Ok(Economics { replay_per_work_s: terms.replay_per_work_s.min(most), ..terms })
             }
-            None if order.tariff.covers(least()) => Ok(terms),
+            None if pays_for_a_replay(order.tariff, terms, manifest) => Ok(terms),
             // The buyer signs a new order, as for any that has come too late.
             Some(_) | None => Err(Refusal::Expired),
         }

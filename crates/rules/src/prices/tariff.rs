@@ -28,6 +28,11 @@ pub fn least_tariff(terms: Economics, manifest: &Manifest, speed: Speed) -> Tari
     at_rate(for_time.max(terms.replay_per_work_s.0.into()), manifest)
 }
 
+/// Whether an order that states no price of a replay may have an audit under these `terms`.
+pub fn pays_for_a_replay(tariff: Tariff, terms: Economics, manifest: &Manifest) -> bool {
+    tariff.covers(at_rate(terms.replay_per_work_s.0.into(), manifest))
+}
+
 /// Attention is counted as for the average token of a run that fills half the context.
 fn at_rate(per_work_s: u128, manifest: &Manifest) -> Tariff {
     let floor = manifest.floor;
