@@ -1,6 +1,6 @@
 # N24: cheating that costs nothing (partly open)
 
-The fine is now [locked through the retention](bug-F47-fines-escape.md), and the expected failure below passes. The waste of advances stays, and no test shows it.
+The fine is now [locked through the retention](bug-F47-fines-escape.md), and the expected failure below passes. The waste of advances stays: gateway `a_sponsor_cannot_have_a_run_started_for_a_key_with_no_account` is expected to fail.
 
 **Found by** reading, in the designs of [late contradictions](../decisions/late-contradictions.md) and of [advances](../decisions/one-trip.md).
 

@@ -1,6 +1,6 @@
 # N9: what is left of X45 (partly open)
 
-[A speed for each claim](../decisions/a-speed-for-each-claim.md) has since fixed what "What stays open" describes, and its expected failure passes. One thing is left: a server that measures itself too slow for an order can refuse it in mid-output. No test shows that.
+[A speed for each claim](../decisions/a-speed-for-each-claim.md) has since fixed what "What stays open" describes, and its expected failure passes. One thing is left: a server that measures itself too slow for an order can refuse it in mid-output. The gateway's `a_chat_with_no_limit_ends_with_a_receipt_though_its_server_is_slow_late` shows that, and is expected to fail.
 
 **Found by** the work on [X45](bug-X45-idle-and-full.md) and on [long batches](../decisions/speed-of-long-batches.md).
 

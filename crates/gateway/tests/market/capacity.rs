@@ -140,3 +140,23 @@ async fn on_a_slower_machine_a_server_lowers_its_speed_or_else_sells_nothing() {
     let slowed = Full::Slowed { declared: Speed::new(declared), measured: Speed::new(49) };
     assert_eq!((declared, fill(&square, &server, &listing).await), (50, (0, slowed)));
 }
+
+/// The cap has room for one replay of the document, and one replay would defend both turns.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "each turn counts as a whole replay")]
+async fn the_turns_of_a_conversation_count_once_against_the_cap() {
+    let square = capped_square().await;
+    let (user, listing) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
+    let turn = |question| Purchase {
+        prompt: [vec![1; 2000], vec![question]].concat(),
+        ..purchase(&user, &[&listing])
+    };
+    square.buyer.buy(turn(2)).await.unwrap();
+    let second = square.buyer.buy(turn(3)).await;
+    let is_full = matches!(
+        second,
+        Err(Failure::Declined(Decline::Busy { cause: BusyCause::Speed | BusyCause::Sales, .. }))
+    );
+    assert!(!is_full, "each turn counts as a whole replay");
+    second.unwrap();
+}

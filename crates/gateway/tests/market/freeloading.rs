@@ -306,3 +306,12 @@ async fn a_new_user_of_a_wary_server_can_default_on_one_order_and_gets_no_other(
     let wait = victim.decline(&user, |_| {}).await.retry_after();
     assert!(wait.is_some_and(|it| it.as_secs() > 60), "it must wait {wait:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a run was started")]
+async fn a_sponsor_cannot_have_a_run_started_for_a_key_with_no_account() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let end = last(victim.fresh_order(&new_identity(), |_| {})).await;
+    assert!(matches!(end, Delivery::Declined(Decline::Unfunded { .. })));
+    assert!(futures::FutureExt::now_or_never(victim.runs.next()).is_none(), "a run was started");
+}

@@ -130,7 +130,7 @@ async fn an_order_waits_for_a_full_runner_and_is_not_declined() {
     assert!(matches!(sold, (5, Delivery::Receipt(_))), "{sold:?}");
 }
 
-async fn with_no_limit(square: &Square, listing: &Listing) -> Purchase {
+pub async fn with_no_limit(square: &Square, listing: &Listing) -> Purchase {
     let mut purchase = purchase(&square.party(PLENTY).await, &[listing]);
     purchase.max_tokens = square.manifest.context - PROMPT.len() as u32;
     purchase.early_end.fits_balance = true;

@@ -1,12 +1,13 @@
 //! An idle server serves an order, or refuses it for good.
 
 use futures::StreamExt;
-use tollgate_gateway::buyer::Listing;
+use tollgate_gateway::buyer::{Failure, Listing};
 use tollgate_player_runtime::{ReplayRates, Speeds};
 use tollgate_protocol::{BusyCause, Decline, Delivery, GameParams, Lack, Lengths, Side, Speed};
 use tollgate_server::Server;
 
 use crate::accepted::order;
+use crate::growth::with_no_limit;
 use crate::square::{PLENTY, PROMPT, Square};
 
 const LONG: u32 = 4000;
@@ -117,4 +118,19 @@ async fn a_restarted_server_sells_the_slow_orders_that_it_sold_before() {
         }
         server.stop_renewing();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is refused in mid-output")]
+async fn a_chat_with_no_limit_ends_with_a_receipt_though_its_server_is_slow_late_in_an_answer() {
+    let params = GameParams { horizon_ms: 400, response_window_ms: 1000, ..GameParams::default() };
+    let square = Square::open_with(params).await;
+    let (_, listing) = server(&square, "server", MOST, speeds(MOST)).await;
+    let (stream, mut sent) = tokio::sync::mpsc::unbounded_channel();
+    let mut purchase = with_no_limit(&square, &listing).await;
+    purchase.stream = Some(stream);
+    let result = square.buyer.buy(purchase).await;
+    let is_refused = result == Err(Failure::Declined(Decline::TooLarge(Lack::Speed)));
+    assert!(!(is_refused && sent.try_recv().is_ok()), "it is refused in mid-output");
+    result.unwrap();
 }
