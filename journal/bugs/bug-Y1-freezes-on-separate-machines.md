@@ -18,4 +18,4 @@ The workload `full-ports` begins with 4,000 clients that connect at once. In one
 **Why it is open.** [The fleet](../runs/proof-at-scale.md#the-fleet) still freezes when two replicas are killed in the storm: for 7.6 and 11.2 s with two cores for a replica, and for 6.5 s with four. The reasons were mostly `follower_lag` and `queued_moves`.
 Before the storm the pace was 0.97 to 1.00, and after it 0.94 or more.
 
-**The cause that was found.** A dispute whose challengers stand still for a tenth of a window is [sent to every watcher](../runs/proof-at-scale.md#what-binds), and not only to those who have challenged it. That made up to 9.7 million events. No test on one machine shows it.
+**The cause that was found.** A dispute whose challengers stand still for a tenth of a window is [sent to every watcher](../runs/proof-at-scale.md#what-binds), and not only to those who have challenged it. That made up to 9.7 million events. `a_dispute_that_stalls_is_told_to_no_watcher_that_has_not_challenged_it` is expected to fail.

@@ -167,6 +167,16 @@ fn each_subscriber_hears_a_private_dissection_once_from_whichever_replica() {
 }
 
 #[test]
+#[should_panic(expected = "it has been sent to every watcher")]
+fn a_dispute_that_stalls_is_told_to_no_watcher_that_has_not_challenged_it() {
+    let feed = Feed::new(Cursor::at(0), LogTime(0), GameParams::default());
+    feed.publish(Cursor::at(1), LogTime(0), vec![dissected(0)], &[insider(0, 1)]);
+    feed.publish(Cursor::at(2), LogTime(1 << 20), vec![], &[]);
+    let told = feed.read(Some(1), &of_challenger(2)).0.events;
+    assert!(told.is_empty(), "it has been sent to every watcher");
+}
+
+#[test]
 fn disputes_that_stall_together_are_told_a_few_at_a_time() {
     let feed = Feed::new(Cursor::at(0), LogTime(0), GameParams::default());
     let leaders = Vec::from_iter((0..3).map(|answer| insider(answer, 1)));

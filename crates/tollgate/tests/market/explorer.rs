@@ -49,6 +49,22 @@ fn a_browser_is_told_what_is_late_stopped_or_unchecked() {
     assert!(browser.env("CLUSTER_DIR", dir.path()).status().unwrap().success());
 }
 
+/// Expected to fail in each of the ways that `faults.cjs` has. Take a fault out of both places when it is fixed.
+#[test]
+fn a_browser_shows_the_known_faults() {
+    let Some(mut browser) = browser("faults.cjs") else { return };
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--watchers 0 --challenge-window 1h");
+    local.json("operator redemptions --open");
+    let user = Layout::key_path(dir.path(), "user");
+    let redeemed = local.json(&format!("redeem 5 --key {} --memo first", user.display()));
+    shown(&local, "credits", |it| it["redeemed"] == 5);
+    let ran = browser.env("CLUSTER_DIR", dir.path()).arg(redeemed["id"].as_str().unwrap()).output();
+    let ran = ran.unwrap();
+    assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
+    assert_eq!(String::from_utf8_lossy(&ran.stdout), "E1\nE2\nE3\nE4\nE5\nE6\nE7\n");
+}
+
 #[test]
 fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_hostile_text() {
     let Some(mut browser) = browser("browse.cjs") else { return };
