@@ -238,18 +238,28 @@ impl ApiKeys {
     }
 
     /// Takes what the books have had under this `hash`, unless they have since been seen to have ended it.
-    pub(crate) fn note_customer(&self, hash: KeyHash, customer: Option<Customer>) {
-        let key = customer.and_then(|Customer { key_name, manager, terms, .. }| {
-            let user = self.manager(manager.user, &manager.key_name).ok()?.user.clone();
-            let key = ApiKey::of_file(hash, key_name, user, terms.limit);
-            Some(ApiKey { issue: Some((manager.key_name, terms)), ..key })
-        });
+    /// It fails while the file is too faulty to say whether the customer's manager still is one.
+    pub(crate) fn note_customer(
+        &self,
+        hash: KeyHash,
+        customer: Option<Customer>,
+    ) -> Result<(), Denial> {
+        let found = customer.map(|it| (self.manager(it.manager.user, &it.manager.key_name), it));
+        let key = match found {
+            Some((Ok(issuer), Customer { key_name, manager, terms, .. })) => {
+                let key = ApiKey::of_file(hash, key_name, issuer.user.clone(), terms.limit);
+                Some(ApiKey { issue: Some((manager.key_name, terms)), ..key })
+            }
+            Some((Err(Denial::Suspended), _)) => return Err(Denial::Suspended),
+            _ => None,
+        };
         let mut customers = self.0.customers.write();
         match key {
             _ if customers.get(&hash).is_some_and(Option::is_none) => None,
             Some(key) => customers.insert(hash, Some(key.into())),
             None => customers.remove(&hash),
         };
+        Ok(())
     }
 
     /// The customer's key with this `hash` has been revoked, or has expired.

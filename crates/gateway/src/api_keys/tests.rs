@@ -232,13 +232,35 @@ fn a_stale_reading_does_not_bring_back_a_customers_key_that_has_ended() {
         is_revoked: false,
         has_expired: false,
     };
-    keys.note_customer(hash("ann"), Some(customer.clone()));
+    keys.note_customer(hash("ann"), Some(customer.clone())).unwrap();
     assert!(keys.find("ann").is_ok());
     keys.end_customer(hash("ann"));
     for stale in [None, Some(customer)] {
-        keys.note_customer(hash("ann"), stale);
+        keys.note_customer(hash("ann"), stale).unwrap();
         assert_eq!(keys.find("ann").err(), Some(Denial::Unknown));
     }
+}
+
+#[tokio::test]
+async fn a_customer_is_told_to_try_again_while_the_file_is_faulty() {
+    let folder =
+        Folder::new(&format!(r#"{{"{ANN}": {{"key_file": "ann.key", "manages": true}}}}"#));
+    let keys = ApiKeys::open(&folder.path()).unwrap();
+    let maker = keys.find(ANN).unwrap();
+    let customer = Customer {
+        key_name: "carl".into(),
+        manager: crate::books::Spender {
+            user: maker.user.key(),
+            key_name: maker.manager.clone().unwrap(),
+        },
+        created_s: 0,
+        terms: Terms::default(),
+        is_revoked: false,
+        has_expired: false,
+    };
+    folder.write("{");
+    keys.refresh().await;
+    assert_eq!(keys.note_customer(hash("carl"), Some(customer)), Err(Denial::Suspended));
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ const KEPT_FOR_OTHERS_MS: u64 = 90 * 24 * 3600 * 1000;
 /// Looks out for claims on the orders of `users`, for as long as the store is in use.
 pub async fn await_claims(
     client: Client,
-    users: BTreeMap<PartyKey, Identity>,
+    users: impl Fn() -> Vec<Identity>,
     store: Weak<dyn OrderStore>,
 ) {
     let mut last_listed: Option<BTreeSet<_>> = None;
@@ -30,6 +30,9 @@ pub async fn await_claims(
             // An attempt that is still growing has a live buyer, which looks for itself.
             let is_idle = |it: &&_| last_listed.as_ref().is_none_or(|last| last.contains(*it));
             let idle = Vec::from_iter(listed.iter().filter(is_idle).copied());
+            // A user may have been added since the last round.
+            let users = (!idle.is_empty()).then(&users).into_iter().flatten();
+            let users = users.map(|user| (user.key(), user)).collect();
             let look = |(attempt, count)| look(&client, &users, &*store, attempt, count);
             stream::iter(idle).for_each_concurrent(LOOKS_AT_ONCE, look).await;
             last_listed = Some(listed.into_iter().collect());

@@ -261,13 +261,12 @@ impl Buyer {
     }
 
     /// The same buyer, but it keeps in `store` the signed tokens of answers that have no claim yet. For as long as it
-    /// lives, it also holds servers to the tokens that other buyers have left there for any of `users`.
+    /// lives, it also holds servers to the tokens that other buyers have left there for any of its present `users`.
     pub fn with_store(
         self,
         store: Arc<dyn OrderStore>,
-        users: impl IntoIterator<Item = Identity>,
+        users: impl Fn() -> Vec<Identity> + Send + 'static,
     ) -> Self {
-        let users = users.into_iter().map(|user| (user.key(), user)).collect();
         tokio::spawn(inherited::await_claims(self.client.clone(), users, Arc::downgrade(&store)));
         Self { store: Some(store), ..self }
     }

@@ -59,8 +59,7 @@ async fn look_up(
     if customer.is_none() && gateway.books.read(move |db| customers::has_ended(db, hash)).await? {
         gateway.api_keys.end_customer(hash);
     }
-    gateway.api_keys.note_customer(hash, customer);
-    Ok(())
+    Ok(gateway.api_keys.note_customer(hash, customer)?)
 }
 
 pub fn api_key(keys: &ApiKeys, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiError> {

@@ -139,8 +139,10 @@ impl Gateway {
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
         let Config { models, books, sellers, users, audit_timeout, seed, on_purchase } = config;
         let buyer = Buyer::new(client.clone(), sellers, models[0].manifest.clone());
-        let buyer =
-            buyer.with_queue(LONGEST_QUEUE_WAIT).with_store(books.order_store(), users.users());
+        let keys = users.clone();
+        let buyer = buyer
+            .with_queue(LONGEST_QUEUE_WAIT)
+            .with_store(books.order_store(), move || keys.users());
         let models = Models::open(&client, &buyer, models, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let idempotency = Idempotency::new(books.clone());

@@ -547,7 +547,7 @@ async fn a_hang_up_ends_an_audited_run_while_the_disk_hangs() {
     let server = square.server("server", |config| runs = Some(Runs::hold(config))).await;
     let _auditor = square.auditor().await;
     let (store, is_hung) = crate::stores::hanging_store(false);
-    let buyer = square.new_buyer().with_store(store, []);
+    let buyer = square.new_buyer().with_store(store, Vec::new);
     let (stream, mut tokens) = mpsc::unbounded_channel();
     let (abandon, is_abandoned) = watch::channel(false);
     let mut purchase = purchase(&user, &[&server]);

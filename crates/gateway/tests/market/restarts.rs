@@ -78,6 +78,33 @@ async fn a_server_is_held_to_the_tokens_that_were_streamed_before_its_buyer_was_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn signed_tokens_are_examined_for_a_user_that_was_added_after_the_buyer_started() {
+    let square = Square::open().await;
+    let user = square.party(PLENTY).await;
+    let (keep, mut deals) = mpsc::unbounded_channel();
+    let liar = square.rogue("liar", move |deal| {
+        let sent = vec![deal.says(&deal.falsehood()[..2])];
+        keep.send(deal).unwrap();
+        async { sent }
+    });
+    let [own, shared] = [new_books(), new_books()];
+    let (users, present) = tokio::sync::watch::channel(Vec::new());
+    let _peer = square.new_buyer().with_store(store_on(&shared), move || present.borrow().clone());
+    let unserved = square.buyer_on(&own, &[]).buy(purchase(&user, &[&liar.await])).await;
+    assert_eq!(unserved, Err(Failure::Unserved));
+    users.send_replace(vec![user]);
+    let (attempt, _) = store_on(&own).attempts_of_others().await.unwrap()[0];
+    let excerpts = store_on(&own).excerpts(attempt).await.unwrap();
+    let store = store_on(&shared);
+    store.keep(Attempt { tag: store.new_tag(), ..attempt }, 0, &excerpts).await.unwrap();
+    let late = deals.recv().await.unwrap();
+    let id = late.claim(&late.truth).await.unwrap().body.id;
+    eventually("the claim is settled", async || square.status(id).await != Some(Status::Pending))
+        .await;
+    assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
     let square = Square::open().await;
     let (user, (keep, mut deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
@@ -89,7 +116,7 @@ async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
     let mut liar = liar.await;
     liar.endpoint = square.list("lingering", &user, Lingering(square.seller(&liar))).endpoint;
     let (store, is_hung) = hanging_store(true);
-    let buyer = square.new_buyer().with_store(store, []);
+    let buyer = square.new_buyer().with_store(store, Vec::new);
     let (sender, tokens) = mpsc::unbounded_channel();
     let plot = async {
         let deal = deals.recv().await.unwrap();

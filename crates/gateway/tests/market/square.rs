@@ -125,7 +125,8 @@ impl Square {
 
     /// The buyer of a gateway that has just started on these `books`, with the keys of `users`.
     pub fn buyer_on(&self, books: &Memory, users: &[&Identity]) -> Buyer {
-        self.new_buyer().with_store(store_on(books), users.iter().copied().cloned())
+        let users = Vec::from_iter(users.iter().copied().cloned());
+        self.new_buyer().with_store(store_on(books), move || users.clone())
     }
 
     /// Its model, as a gateway offers it.

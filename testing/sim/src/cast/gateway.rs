@@ -22,7 +22,8 @@ impl Actor {
         let sellers = WithThief { sellers: self.interface(), world: self.world.clone() };
         let buyer = Buyer::new(client.clone(), Arc::new(sellers), scenario.manifest.clone());
         let books = self.world.disks[self.node.index()].lock().books.open();
-        let buyer = buyer.with_store(books.order_store(), scenario.identities(self.node));
+        let users = Vec::from_iter(scenario.identities(self.node));
+        let buyer = buyer.with_store(books.order_store(), move || users.clone());
         let wait = Duration::from_secs(if scenario.is_crowded() { 20 } else { 0 });
         let buyer = buyer.with_queue(scenario.shortages.map_or(wait, |_| QUEUE_WAIT));
         if let Some(kept) = scenario.shortages.and_then(|it| it.balance) {
