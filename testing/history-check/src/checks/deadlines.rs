@@ -81,6 +81,51 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
+/// An honest party spends no more of its allowance than it was away, plus two response windows for each return,
+/// however much it owes. A verdict would show only a party that has spent it all.
+pub fn allowance(evidence: &Evidence, finding: &mut Finding) {
+    let settings = evidence.settings;
+    // The most that each party is known to have spent, and on which answer.
+    let mut spent = BTreeMap::<Name, (LogTime, AnswerNo)>::new();
+    for (&answer, dossier) in &evidence.answers {
+        let clocks = Clocks::new(evidence, answer, dossier);
+        for attempt in dossier.attempts.iter().filter(|it| it.is_accepted()) {
+            let Deed::Move { reply_to, .. } = attempt.transaction.deed else { continue };
+            let Some((signer, debtor)) = attempt.batch.signer.zip(clocks.debtor(attempt)) else {
+                continue;
+            };
+            let due_ms = clocks.deadlines.get(&debtor).and_then(|it| it.get(&reply_to));
+            let Some(due_ms) = due_ms.filter(|_| !clocks.tree.has_played_again(&debtor.0)) else {
+                continue;
+            };
+            // On a right answer, a watcher can only be a volunteer. It has half an allowance, as a standby has.
+            let whole_ms = match (evidence.role(&signer), dossier.is_wrong()) {
+                (Some(Role::Server), false) if !clocks.tree.has_volunteers => settings.allowance_ms,
+                (Some(Role::Watcher), true) => settings.allowance_ms,
+                (Some(Role::Server | Role::Standby | Role::Watcher), false) => {
+                    settings.allowance_ms / 2
+                }
+                _ => continue,
+            };
+            let spare_ms = due_ms.saturating_sub(evidence.earliest(attempt.batch.span));
+            let most = spent.entry(signer).or_insert((0, answer));
+            *most = (whole_ms.saturating_sub(spare_ms), answer).max(*most);
+        }
+    }
+    for (party, (spent_ms, answer)) in spent {
+        let absences = || evidence.absences_of_party(&party);
+        let away_us = absences().map(|it| it.until_us as f64 - it.from_us as f64).sum::<f64>();
+        let returns = absences().count().max(1) as LogTime;
+        let away_ms = (away_us / 1000.0) as LogTime;
+        require!(
+            finding,
+            spent_ms
+                <= away_ms.saturating_add(settings.response_window_ms.saturating_mul(2 * returns)),
+            "{party} had spent {spent_ms} ms of its allowance on answer {answer}, and was away for {away_ms}"
+        );
+    }
+}
+
 impl<'a> Clocks<'a> {
     fn new(evidence: &'a Evidence<'a>, answer: AnswerNo, dossier: &'a Dossier<'a>) -> Self {
         let mut clocks = Self {

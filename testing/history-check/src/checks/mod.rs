@@ -18,7 +18,7 @@ use crate::finding::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 34] = [
+pub const ALL: [(&str, Check); 35] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -29,6 +29,7 @@ pub const ALL: [(&str, Check); 34] = [
     ("right-stands", games::right_stands),
     ("wrong-falls", games::wrong_falls),
     ("deadlines", deadlines::deadlines),
+    ("allowance", deadlines::allowance),
     ("rounds", games::rounds),
     ("client-clocks", clock::client_clocks),
     ("log-order", clock::log_order),

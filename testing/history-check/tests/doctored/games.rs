@@ -153,3 +153,10 @@ fn an_output_lie_may_become_final_only_if_its_claim_and_its_delivery_were_right(
     lied("output", &root).change(purchase.clone(), misdelivered.clone()).breaks("wrong-falls");
     lied("output", &json!(OTHER)).change(purchase, misdelivered).breaks("wrong-falls");
 }
+
+/// The parties' moves were as prompt as ever, but their deadlines say that little of a long allowance was left.
+#[test]
+fn an_honest_party_that_spends_its_allowance_with_no_fault_is_caught() {
+    let long = json!({ "genesis": { "settings": { "allowance_ms": 60_000 } } });
+    change(json!({ "kind": "run" }), long).breaks("allowance");
+}
