@@ -30,9 +30,11 @@ const ALLOWANCE_BYTES: usize = 4 << 10;
 const SAVINGS: Duration = Duration::from_millis(500);
 /// No party stays heavy for longer than this after its last turn.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
-/// What a connection may read in one turn, and what it may write. The clock counts on one turn taking in
-/// 100 ms of a party's guaranteed moves.
+/// What a connection may read in one turn, and what it may write.
 const QUOTA_BYTES: usize = 256 << 10;
+/// It may move so much each way however long that takes. The clock counts on one turn for 100 ms of a party's
+/// guaranteed moves, and of the tokens that its deadlines count on, even if the thread is starved.
+const SURE_BYTES: usize = 100 << 10;
 /// Heavy parties together may take so many times what the others have taken in the same round.
 const HEAVY_WEIGHT: usize = 2;
 /// The most that they add to a round.
@@ -61,6 +63,11 @@ impl Quota {
     /// Whether more work may be begun.
     pub fn is_left(&self) -> bool {
         self.spent_bytes() < QUOTA_BYTES
+    }
+
+    /// Whether more bytes may be read from the socket, or written to it.
+    pub fn is_left_for_socket(&self) -> bool {
+        self.bytes < SURE_BYTES || self.is_left()
     }
 
     /// The bytes that were charged, or those that its time is worth if that is more.

@@ -182,7 +182,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: End> ReplicaEnd<S, E> {
                 quota.charge(STEP_BYTES);
                 self.handle_frame(frame)?;
             }
-            if !quota.is_left() {
+            if !quota.is_left_for_socket() {
                 return Ok(false);
             }
         }
@@ -260,7 +260,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: End> ReplicaEnd<S, E> {
                     Poll::Ready(bytes) => quota.charge(bytes),
                     Poll::Pending => break false,
                 }
-                if self.unsent.len() > 0 && !quota.is_left() {
+                if self.unsent.len() > 0 && !quota.is_left_for_socket() {
                     return Ok(false);
                 }
             };

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use prost::Message;
-use tokio::io::{AsyncWriteExt, BufReader, DuplexStream, duplex};
+use tokio::io::{AsyncRead, AsyncWriteExt, BufReader, DuplexStream, duplex};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{AnswerNo, Event, LogTime, PartyKey, Query, Reply, Scope, Topics};
@@ -103,19 +103,22 @@ struct Replica {
     ended: JoinHandle<io::Error>,
 }
 
-/// A replica's end, and the socket that leads to it.
-fn serve(judge: Fountain, socket_bytes: usize) -> (Replica, DuplexStream) {
+fn edge_of(judge: &Arc<Fountain>) -> crate::Edge {
     let at = |port| {
         let address = format!("127.0.0.1:{port}");
         Addresses { parties: address.clone(), peers: address.clone(), http: address }
     };
     let cluster = found(vec![at(1); REPLICAS], <_>::default(), <_>::default()).unwrap().cluster;
+    service(Arc::new(judge.clone()), cluster.into())
+}
+
+/// A replica's end, and the socket that leads to it.
+fn serve(judge: Fountain, socket_bytes: usize) -> (Replica, DuplexStream) {
     let (near, far) = duplex(socket_bytes);
     let judge = Arc::new(judge);
     let recorder = Recorder::default();
     let signs = recorder.signs.clone();
-    let edge = service(Arc::new(judge.clone()), cluster.into());
-    let mut end = ReplicaEnd::new(far, edge, Some(recorder), PING_PERIOD);
+    let mut end = ReplicaEnd::new(far, edge_of(&judge), Some(recorder), PING_PERIOD);
     let [most_held_bytes, most_spent_bytes] = [(); 2].map(|()| Arc::<AtomicUsize>::default());
     let (held, spent) = (most_held_bytes.clone(), most_spent_bytes.clone());
     let ended = tokio::spawn(poll_fn(move |context| {
@@ -300,4 +303,37 @@ async fn an_idle_party_speaks_up_once_its_replica_has_fallen_silent() {
         let frame = tokio::time::timeout(2 * PING_PERIOD, decoder.read(&mut far)).await;
         assert_eq!(frame.unwrap().unwrap().kind, sign.kind());
     }
+}
+
+/// A socket whose thread loses the processor for a millisecond in each read. It counts what has been read.
+struct Starved(DuplexStream, Arc<AtomicUsize>);
+
+impl AsyncRead for Starved {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut tokio::io::ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        std::thread::sleep(Duration::from_millis(1));
+        let outcome = Pin::new(&mut self.0).poll_read(context, buffer);
+        self.1.fetch_add(buffer.filled().len(), Relaxed);
+        outcome
+    }
+}
+
+#[tokio::test]
+async fn a_turn_of_a_starved_thread_still_reads_the_moves_that_the_clock_counts_on() {
+    let (mut near, far) = duplex(1 << 20);
+    near.write_all(&frame(Method::Submit as u8, 1, &[])).await.unwrap();
+    for _ in 0..8 {
+        near.write_all(&submission_frame(1, tollgate_protocol::Batch::ROOM)).await.unwrap();
+    }
+    let read_bytes = Arc::<AtomicUsize>::default();
+    let socket = tokio::io::join(Starved(far, read_bytes.clone()), tokio::io::sink());
+    let edge = edge_of(&Arc::default());
+    let mut end = ReplicaEnd::new(socket, edge, None::<Recorder>, PING_PERIOD);
+    poll_fn(|context| Poll::Ready(end.take_turn(context, &mut 0))).await.unwrap();
+    // A turn pays for 100 ms, in which two and a half full batches are guaranteed.
+    let read_bytes = read_bytes.load(Relaxed);
+    assert!(read_bytes >= tollgate_protocol::Batch::ROOM * 5 / 2, "it has read {read_bytes} bytes");
 }
