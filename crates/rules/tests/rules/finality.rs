@@ -349,3 +349,15 @@ fn an_imported_seat_that_was_left_counts_as_suspended_unless_its_party_has_unsta
     assert_eq!((room.status(lie), room.gain(WATCHER)), (Status::Final, 0));
     room.assert_at_rest();
 }
+
+/// A known issue. Log time waits for a seat's reads, but those of a large backlog still come out of its allowance.
+#[test]
+#[should_panic(expected = "a report's deadline allows nothing for the fetches")]
+fn a_reports_deadline_counts_the_fetch_of_the_answers_that_it_must_cover() {
+    let mut room = watched_by(&[WATCHER]);
+    let before = room.reports(WATCHER).deadline;
+    (0..100).for_each(|_| _ = room.sell(&TRUTH));
+    room.wait(WINDOW_MS);
+    let is_later = room.reports(WATCHER).deadline > before;
+    assert!(is_later, "a report's deadline allows nothing for the fetches");
+}

@@ -42,6 +42,22 @@ fn late_servers(room: &Harness) -> Vec<LateServer> {
     ask!(room, LateServers(AnswerNo(0))).items
 }
 
+/// A known issue. A volunteer that comes back to tens of thousands of disputes hears of the most urgent call late.
+#[test]
+#[should_panic(expected = "the calls are listed by answer")]
+fn late_servers_are_listed_in_the_order_in_which_they_were_called() {
+    let mut room = Harness::with(LONG_WINDOW, 7);
+    let [second, first] = [(); 2].map(|()| room.sell(&Run::honest()));
+    for answer in [first, second] {
+        room.challenge(RIVAL, answer);
+        room.wait(1000);
+    }
+    room.wait_until(room.deadline(SERVER, first));
+    let listed = Vec::from_iter(late_servers(&room).iter().map(|it| it.answer));
+    assert_eq!(listed.len(), 2);
+    assert!(listed == [first, second], "the calls are listed by answer");
+}
+
 #[test]
 fn a_volunteer_saves_an_answer_at_whichever_move_its_server_is_lost_and_is_paid_for_it() {
     let (honest, liar) = (Run::honest(), Run::lying(9, 20));
