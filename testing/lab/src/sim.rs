@@ -15,7 +15,7 @@ pub struct Args {
     /// How many runs to make. A single run is told in full, and logs as $TOLLGATE_LOG says
     #[arg(long, value_name = "N", default_value_t = 100)]
     runs: u64,
-    /// Make runs of one kind only: faults, deadlines, overload, standby, siege, audits, orphans, calls, backlogs, finality, consents, links, hangs, books, reads, retries, steered, shortened, restores, clock, leaders, crowd, vouches, salvages or tokens [default: the seed decides]
+    /// Make runs of one kind only: faults, deadlines, overload, standby, siege, audits, orphans, calls, backlogs, comebacks, finality, consents, links, hangs, books, reads, retries, steered, shortened, restores, clock, leaders, crowd, vouches, salvages or tokens [default: the seed decides]
     #[arg(long)]
     kind: Option<Kind>,
     /// How many to make at once, which does not change the result [default: one for each core]

@@ -465,3 +465,10 @@ fn log_time_does_not_wait_for_a_crowd_whose_goodbyes_were_read_while_nobody_led(
 fn a_restarted_watcher_spends_its_time_on_the_lies_that_it_has_not_challenged() {
     assert_seed_holds(1_830_011_205);
 }
+
+/// One run for each role, far from the judge or beside slow disks.
+#[test]
+fn a_party_that_comes_back_spends_no_more_of_its_allowance_than_it_was_away() {
+    let events = ["looks at a thousand owed moves", "slow reads of tokens", "overturned by a step"];
+    assert_holds_through(&conduct(Kind::Comebacks, 7, cores()), &events);
+}

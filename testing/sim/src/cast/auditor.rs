@@ -12,7 +12,7 @@ use tollgate_protocol::{
 };
 
 use super::{Actor, sleep_ms};
-use crate::checks::{check_books, require};
+use crate::checks::{Spending, check_books, require};
 use crate::scenario::{Kind, STAKE};
 use crate::world::Node;
 
@@ -40,6 +40,14 @@ impl Actor {
         }
         if self.world.scenario.party_machine.is_some() {
             tokio::spawn(self.clone().follow_watchers(client.clone()));
+        }
+        if self.world.scenario.comeback.is_some() {
+            let scenario = &self.world.scenario;
+            let is_server_lost = scenario.standby.is_some() || scenario.server_lost_at_ms.is_some();
+            let server = (!is_server_lost).then_some(Node::SERVER);
+            for node in [Node::STANDBY, Node::WATCHERS[0]].into_iter().chain(server) {
+                tokio::spawn(self.clone().follow_spending(client.clone(), node));
+            }
         }
         if self.world.scenario.kind == Kind::Restores {
             self.back_up().await;
@@ -232,6 +240,26 @@ impl Actor {
                 let Some(account) = client.account(watcher.key()).await else { continue };
                 self.world.history.lock().check_watcher(scenario, client.now(), &account);
             }
+        }
+    }
+
+    async fn follow_spending(self, client: Client, node: Node) {
+        let scenario = &self.world.scenario;
+        let key_of = |node| scenario.identities(node).first().map(Identity::key);
+        let debtor = key_of(if node == Node::STANDBY { Node::SERVER } else { node });
+        let Some((party, debtor)) = key_of(node).zip(debtor) else { return };
+        let mut spending = Spending::default();
+        loop {
+            sleep_ms(POLL_MS).await;
+            let (now, mut moves) = (client.now(), vec![]);
+            let listing = client.owed_moves(party, debtor, |page| moves.extend(page));
+            let (Some(account), ()) = tokio::join!(client.account(party), listing) else {
+                continue;
+            };
+            // A server is also shown its standby's moves.
+            moves.retain(|it| node != Node::SERVER || it.allowance_ms.is_none());
+            let history = &mut self.world.history.lock();
+            spending.check(history, (&scenario.genesis.settings, now), node, &account, &moves);
         }
     }
 

@@ -87,15 +87,23 @@ impl Actor {
                 if scenario.consents.is_some() && claim.server == cheater {
                     continue;
                 }
+                let challenged_at_ms = scenario.comeback.as_ref().map(|it| it.challenged_at_ms);
+                if challenged_at_ms == Some(None) {
+                    continue;
+                }
+                let opened_at_ms = self.milestones.lock().opened_at_ms.unwrap_or_default();
+                let together_ms = challenged_at_ms
+                    .flatten()
+                    .map(|it| (opened_at_ms + it).saturating_sub(world.now_ms()));
                 let fetched = fetch(client.clone(), claim.answer).shared();
-                for (no, party) in (0..)
-                    .zip(&parties)
-                    .filter(|_| scenario.is_siege() || has_orphans || rng.one_in(4))
-                {
+                for (no, party) in (0..).zip(&parties).filter(|_| {
+                    scenario.is_siege() || has_orphans || together_ms.is_some() || rng.one_in(4)
+                }) {
                     mob.enrol(party.key(), claim.answer, rng.choose(&scenario.plays));
                     let window_ms = scenario.genesis.settings.challenge_window_ms;
                     let delay_ms =
                         if has_orphans || rng.one_in(4) { rng.within(0..=window_ms) } else { 0 };
+                    let delay_ms = together_ms.unwrap_or(delay_ms);
                     if scenario.kind == Kind::Rematches {
                         tokio::spawn(self.clone().play_again(party.clone(), claim.answer));
                     }

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_model::Engine;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, Identity, LogTime, Outcome, PartyKey,
-    PayloadId, Prefix, Query, Receipt, Redeemed, Refusal, Reply, Root, SequenceNo, Side, Status,
-    Task, Token, Transaction, Verdict,
+    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, Identity, LogTime, Outcome, OwedMoves,
+    Page, PartyKey, PayloadId, Prefix, Query, Receipt, Redeemed, Refusal, Reply, Root, SequenceNo,
+    Side, Status, Task, Token, Transaction, Verdict,
 };
 use tollgate_wire::EventBatch;
 
@@ -383,8 +383,9 @@ impl History {
             (_, Reply::Transcripts(page)) => {
                 page.items.iter().for_each(|read| self.check_transcript(replica, read));
             }
-            (Query::PendingMoves { party, .. }, Reply::PendingMoves(pending_moves)) => {
-                pending_moves.items.iter().for_each(|pending_move| {
+            (Query::PendingMoves { party, .. }, Reply::PendingMoves(Page { items, .. }))
+            | (Query::OwedMoves { party, .. }, Reply::OwedMoves(OwedMoves { items, .. })) => {
+                items.iter().for_each(|pending_move| {
                     self.check_pending_move(asked.moment, *party, pending_move)
                 });
             }

@@ -3,6 +3,7 @@
 //! Every party's connection to the judge goes through a [`Tap`], which tells the [`History`] what
 //! was sent and what came back. Nothing here looks inside a replica or calls the rules.
 
+mod allowances;
 mod answers;
 mod audits;
 mod exclusion;
@@ -25,6 +26,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+pub use self::allowances::Spending;
 pub use self::history::{History, Knowledge};
 pub use self::record::{RunRecord, Tally};
 pub use self::settlement::check_books;
@@ -46,6 +48,9 @@ pub enum Promise {
     Finality,
     /// An honest party whose cut-offs stay within the allowance never loses.
     Fairness,
+    /// An honest party spends no more of its allowance than it was away, plus two response windows, however much it
+    /// owes.
+    Allowance,
     /// A right answer does not fall by timeout beside a live honest watcher, wherever its server is.
     OpenDefence,
     /// Log time passes no faster than true time, and not while the judge cannot commit or hear its parties.

@@ -5,7 +5,7 @@
 
 use super::{Expected, Fault, Loss, Spell};
 use crate::rng::SharedRng;
-use crate::scenario::{Kind, SLOWEST_READ_MS, Scenario};
+use crate::scenario::{Comeback, Kind, SLOWEST_READ_MS, Scenario};
 use crate::world::{Node, Obstacle, Outage};
 
 /// The most that a fault lasts: longer than a response window and an allowance together.
@@ -183,7 +183,9 @@ impl Nemesis {
             Kind::Leaders => (&LEADERS[..], [500, 1000, 2000]),
             Kind::Crowd => (&IN_A_CROWD[..], [6000, 12_000, 24_000]),
             Kind::Clock => (&OBSTACLES[..], [500, 1000, 2000]),
-            Kind::Reads | Kind::Batches => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
+            Kind::Reads | Kind::Batches | Kind::Comebacks => {
+                (&[HAND_OVER][..], [6000, 24_000, 24_000])
+            }
             Kind::Restores | Kind::Salvages => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
             Kind::Tokens => (&FOR_TOKENS[..], [1500, 3000, 6000]),
             Kind::Vouches => (&FOR_VOUCHES[..], [3000, 6000, 12_000]),
@@ -235,6 +237,7 @@ impl Nemesis {
                 script.add(reporting.away_at_ms, reporting.away_ms, fault);
             }
         }
+        scenario.comeback.iter().for_each(|comeback| script.stage(comeback));
         let planned = script.spells;
         Self {
             rng,
@@ -299,6 +302,21 @@ impl Script<'_> {
 
     fn first(&self, most: u64) -> Vec<Node> {
         self.replicas[..self.rng.within(1..=most) as usize].to_vec()
+    }
+
+    fn stage(&mut self, comeback: &Comeback) {
+        const SLOW_FOR_MS: u64 = 40_000;
+        let kill = |node| Fault::Crash(node, Outage::Killed, Loss::Unflushed);
+        for &(node, from_ms, until_ms) in &comeback.pauses {
+            self.add(from_ms, until_ms - from_ms, Fault::Pause(node));
+        }
+        for &(node, from_ms, until_ms) in &comeback.crashes {
+            self.add(from_ms, until_ms - from_ms, kill(node));
+        }
+        if let Some((from_ms, read_ms)) = comeback.slow_disks {
+            Node::REPLICAS.into_iter().for_each(|replica| self.add(from_ms, 200, kill(replica)));
+            self.add(from_ms, SLOW_FOR_MS, Fault::SlowTokens(read_ms));
+        }
     }
 
     fn half_break(&mut self) {

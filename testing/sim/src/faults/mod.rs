@@ -66,6 +66,8 @@ pub enum Fault {
     SlowReads(Node, u64),
     /// Every replica takes so long to send transcripts, as over a slow link.
     SlowTranscripts(u64),
+    /// Every replica's disk takes so long over each answer's tokens, one after another.
+    SlowTokens(u64),
     FullDisk(Node),
     /// When it ends, the operator puts in an empty disk.
     CorruptBlocks(Node),
@@ -143,6 +145,9 @@ impl Spell {
             Fault::SlowTranscripts(ms) => {
                 Node::REPLICAS.into_iter().for_each(|it| conditions[it].transcript_delay_ms = ms);
             }
+            Fault::SlowTokens(ms) => {
+                Node::REPLICAS.into_iter().for_each(|it| conditions[it].token_read_ms = ms);
+            }
             Fault::Unnoticed => conditions.is_unnoticed = true,
             Fault::DeafToPeers(node) => conditions[node].is_deaf_to_peers = true,
             Fault::JammedPort(node) => conditions[node].is_port_jammed = true,
@@ -186,6 +191,7 @@ impl Fault {
             Self::Noise | Self::Unnoticed | Self::Restore | Self::LoseDisks(_) => true,
             Self::DeafToPeers(_) | Self::JammedPort(_) | Self::SlowPort(..) => true,
             Self::StalledMove(_) | Self::StalledRules(_) | Self::Obstacle(_) => true,
+            Self::SlowTokens(_) => true,
             Self::NarrowForParties(_) | Self::HungFlush(_) => false,
             Self::HungDisk(_) | Self::SlowReads(..) | Self::SlowTranscripts(_) => false,
             Self::Deaf(_) | Self::NarrowIn(_) | Self::NarrowOut(_) => false,
@@ -216,6 +222,7 @@ impl Fault {
             Self::HungDisk(_) | Self::HungFlush(_) => "hung disks",
             Self::SlowReads(..) => "slow reads",
             Self::SlowTranscripts(_) => "slow transcripts",
+            Self::SlowTokens(_) => "slow reads of tokens",
             Self::Restore => "restores",
             Self::LoseDisks(_) => "losses of most disks",
             Self::Unnoticed => "half-broken replicas",
@@ -266,6 +273,7 @@ impl fmt::Display for Fault {
             Self::HungFlush(node) => write!(f, "{node}'s flushes of payloads hang"),
             Self::SlowReads(node, ms) => write!(f, "{node} takes {ms} ms over each query"),
             Self::SlowTranscripts(ms) => write!(f, "transcripts take {ms} ms to fetch"),
+            Self::SlowTokens(ms) => write!(f, "the replicas' disks take {ms} ms over each read"),
             Self::LoseDisks(nodes) => write!(f, "the disks of [{}] are lost", list(nodes)),
             Self::Restore => f.write_str("the judge is to be restored from its backup"),
             Self::Unnoticed => f.write_str("the judge may have yet to notice"),

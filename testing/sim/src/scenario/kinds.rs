@@ -108,6 +108,9 @@ pub enum Kind {
     Transfers,
     /// The operator changes the terms at random, in an audited market under faults. Only when asked for.
     Amendments,
+    /// An honest party of each role comes back to thousands of moves far from the judge, or to a judge whose disks
+    /// read slowly. Only when asked for.
+    Comebacks,
 }
 
 /// What the servers' standby is like.
@@ -140,7 +143,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 31] = [
+    const ALL: [Self; 32] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -172,6 +175,7 @@ impl Kind {
         Self::Backlogs,
         Self::Transfers,
         Self::Amendments,
+        Self::Comebacks,
     ];
 
     /// Whether the operator may begin new epochs, by its recovery commands.
@@ -208,7 +212,7 @@ impl FromStr for Kind {
         kind.ok_or(
             "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, books, \
              reads, retries, steered, shortened, batches, customers, forgeries, restores, clock, leaders, crowd, \
-             vouches, salvages, tokens, consents, rematches, calls, backlogs, transfers, amendments, orphans and finality",
+             vouches, salvages, tokens, consents, rematches, calls, backlogs, transfers, amendments, comebacks, orphans and finality",
         )
     }
 }
@@ -352,7 +356,7 @@ impl Scenario {
         }
     }
 
-    /// Log time does not wait for reads, so a party's allowance must cover the few that it needs in a row.
+    /// These reads are slow on their way, where no replica can see it. So a party's allowance must cover the few that it needs in a row.
     pub(super) fn allow_for_slow_reads(&mut self) {
         let settings = &mut self.genesis.settings;
         settings.allowance_ms += 3 * SLOWEST_READ_MS;

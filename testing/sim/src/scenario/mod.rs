@@ -3,6 +3,7 @@
 mod absences;
 mod auditing;
 mod batches;
+mod comebacks;
 mod consents;
 mod crowd;
 mod customers;
@@ -28,6 +29,7 @@ pub use self::absences::Reporting;
 pub use self::auditing::Auditing;
 use self::auditing::BUYERS_PATIENCE;
 pub use self::batches::{QUEUE_WAIT, Shortages};
+pub use self::comebacks::Comeback;
 pub use self::consents::{Consent, Consents};
 pub use self::crowd::Crowd;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
@@ -95,6 +97,7 @@ pub struct Scenario {
     pub accomplices: Vec<Accomplice>,
     pub reporting: Option<Reporting>,
     pub consents: Option<Consents>,
+    pub comeback: Option<Comeback>,
     /// Whether the cheater forges receipts with the keys of two replicas.
     pub has_thief: bool,
     /// Whether the cheater streams other tokens than it claims.
@@ -197,6 +200,7 @@ impl Scenario {
             accomplices: vec![],
             reporting: None,
             consents: None,
+            comeback: None,
             has_thief: false,
             is_two_faced: false,
             transfers: vec![],
@@ -222,6 +226,7 @@ impl Scenario {
             Kind::Finality => scenario.send_the_watchers_away(&rng),
             Kind::Calls => scenario.miss_the_call_for_volunteers(&rng),
             Kind::Backlogs => scenario.return_to_a_backlog(&rng),
+            Kind::Comebacks => scenario.stage_a_comeback(&rng),
             Kind::Consents => scenario.withhold_consents(&rng),
             Kind::Rematches => scenario.allow_for_second_games(),
             Kind::Standby => scenario.name_a_standby(&rng),
