@@ -20,14 +20,15 @@ A name with no precision has had two meanings. If no model had the name's own ti
 `party/src/meanings.rs` ranks the registered models, and imports the meaning of each in turn until a root matches:
 
 1. those on which the key has a seat, an offer, answers or games. A standby goes by its server's key;
-2. the one that has the name's title;
-3. those that are not retired;
-4. those whose tokenizer is that of the files;
-5. the one that was registered first.
+2. those that are not retired. For a watcher, a model counts as retired only once its last window has closed;
+3. if no model has the name's title, those whose tokenizer is that of the files;
+4. the one that was registered first.
 
 So only registered meanings are imported, and in the usual case just one. If weights that the key holds cannot be imported, the start fails, and does not go on to others.
 
-`register` with a new name looks whether the market has the same files with inputs of 16 bits, and then makes an edition of those.
+`register` with a new name makes the same search, among the models that are not retired, and makes an edition of what it finds.
+
+The first fix was wrong in three ways, which an independent test showed. `register` took 16-bit weights whenever the market had them, even if they were the later ones, or retired. A watcher with no seat holds nothing, so it followed a later model that had its files' title. And it left a retired model whose last lies were still open.
 
 | Option | Why not |
 |---|---|
@@ -44,5 +45,6 @@ party `a_key_keeps_its_weights_whatever_is_registered_later_and_imports_no_other
 
 - A start reads the account and the charter beside the models, in the same round trip.
 - A key that changes to another model may first import that in the precision of its old one, if the two have one vocabulary or the new one has another title.
-- A key that holds nothing, such as a watcher with `--no-seat`, still follows a model that is registered later under the very title of its files.
+- If the same files were registered under their own title only after another precision, a key that holds nothing needs that title's ending. At `36a35853` the title decided.
+- A watcher that holds nothing does change its model by itself, at a restart after its old one is retired and its last window has closed.
 - `register` imports the files twice in a market that has a 16-bit model of the same vocabulary.

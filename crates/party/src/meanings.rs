@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 
 use tollgate_model::{Model, Revision};
 use tollgate_model_import::ModelName;
-use tollgate_protocol::{AccountView, Charter, Manifest, Root};
+use tollgate_protocol::{AccountView, Manifest, Root};
 
 /// What `name` means in a market that has registered these `models`.
 pub fn name_among<'a>(
@@ -42,6 +42,12 @@ fn meaning(name: &ModelName, manifest: &Manifest) -> Option<ModelName> {
     }
 }
 
+/// Whether two models are alike in all that no precision changes.
+fn could_share_files(a: &Manifest, b: &Manifest) -> bool {
+    let layers = |it: &Manifest| it.graph.stages.iter().map(|stage| stage.repeat).max();
+    (a.vocabulary, layers(a)) == (b.vocabulary, layers(b))
+}
+
 /// The models on which a key has a seat, an offer, answers or games.
 pub(crate) fn held_by(account: &AccountView) -> Vec<Root> {
     let seats = account.seats.iter().filter(|seat| seat.is_held()).map(|seat| seat.model);
@@ -54,13 +60,15 @@ pub(crate) struct Market {
     /// In the order in which they were registered.
     pub models: Vec<Manifest>,
     pub held: Vec<Root>,
-    pub charter: Charter,
+    /// The retired models on which nothing is left for it to do.
+    pub closed: Vec<Root>,
 }
 
 impl Market {
-    /// The weights that `name` means: those that the key holds, or else those that have its title, or else those
-    /// that were registered first. Only an `import` can show which weights some files are, so the digest of their
-    /// `tokenizer` says which to try first. Weights that are not registered are given only if no others are found.
+    /// The weights that `name` means: those that the key holds, or else the first of its files that were registered
+    /// and are not closed. No later registration changes that, whatever its title. Only an `import` can show which
+    /// weights some files are, so their title and the digest of their `tokenizer` say which to try. Weights that are
+    /// not registered are given only if no others are found.
     pub fn find<T, E>(
         &self,
         name: &ModelName,
@@ -73,23 +81,16 @@ impl Market {
             let is_held = self.held.contains(&manifest.root());
             let meaning = match namesake {
                 Some(namesake) if namesake == manifest => name_among(name, [manifest]),
-                Some(namesake) if !is_held || namesake.vocabulary != manifest.vocabulary => {
-                    return None;
-                }
+                Some(namesake) if !could_share_files(namesake, manifest) => return None,
                 _ => meaning(name, manifest)?,
             };
             Some((meaning, manifest, is_held))
         }));
         if candidates.iter().any(|it| it.0 != candidates[0].0) {
             candidates.sort_by_cached_key(|&(_, manifest, is_held)| {
-                let is_retired = self.charter.closes_at(manifest.root()).is_some();
+                let is_closed = self.closed.contains(&manifest.root());
                 let is_unlike = || manifest.tokenizer != *digest.get_or_init(|| tokenizer(name));
-                (
-                    !is_held,
-                    namesake != Some(manifest),
-                    is_retired,
-                    namesake.is_none() && is_unlike(),
-                )
+                (!is_held, is_closed, namesake.is_none() && is_unlike())
             });
         }
         let mut imports: Vec<(&ModelName, Result<_, E>)> = Vec::new();
@@ -152,7 +153,9 @@ mod tests {
         let market = Market {
             models: models.iter().copied().cloned().collect(),
             held: held.iter().map(|it| it.root()).collect(),
-            charter: Charter::default(),
+            closed: Vec::from_iter(
+                models.iter().filter(|it| it.name == "closed").map(|it| it.root()),
+            ),
         };
         let mut imported = vec![];
         let import = |name: &ModelName| {
@@ -175,7 +178,10 @@ mod tests {
             assert_eq!(find(&[&chat], both, &[]), on_chat);
             assert_eq!(find(&both, both, &[&chat]), on_chat);
             assert_eq!(find(&both, both, &[&fast]), on_fast);
-            assert_eq!(find(&both, both, &[]), if title == "hf:a/b" { on_fast } else { on_chat });
+            assert_eq!(find(&both, both, &[]), on_chat);
+            assert_eq!(find(&[&fast, &chat], both, &[]), on_fast);
+            let closed = registered("closed", Precision::Blocks);
+            assert_eq!(find(&[&closed, &fast], [&closed, &fast], &[]), on_fast);
         }
     }
 

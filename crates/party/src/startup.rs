@@ -7,11 +7,11 @@ use anyhow::Context;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_client::{Client, Party};
-use tollgate_model::Model;
+use tollgate_model::{Model, Revision};
 use tollgate_model_import::{Catalog, ModelName};
 use tollgate_player::Unfit;
 use tollgate_player_runtime::check_fitness;
-use tollgate_protocol::{Credits, Manifest, PartyKey};
+use tollgate_protocol::{Charter, Credits, Manifest, PartyKey, Retirement, Side};
 use tollgate_service::Probes;
 
 use crate::meanings::{Market, held_by};
@@ -27,16 +27,16 @@ pub fn manifest(model: &ModelName, name: &str) -> anyhow::Result<Manifest> {
     Ok(Manifest { tokenizer: Some(catalog.tokenizer(model)?.digest()), ..manifest })
 }
 
-/// The model that `name` means for `key`, and the judge's manifest of it. It waits for a registration that a restore
-/// may have undone.
+/// The model that `name` means for a key and the side that it plays, and the judge's manifest of it. It waits for a
+/// registration that a restore may have undone.
 pub async fn load(
     client: &Client,
     name: ModelName,
-    key: PartyKey,
+    player: (PartyKey, Side),
 ) -> anyhow::Result<(Arc<Model>, Manifest)> {
     let mut tried = None;
     loop {
-        let mismatch = match weights(client, name.clone(), key).await {
+        let mismatch = match weights(client, name.clone(), player).await {
             Ok(model) => match registered(client, &model).await {
                 Ok(manifest) => return Ok((model, manifest)),
                 Err(unknown) => unknown,
@@ -79,30 +79,36 @@ pub async fn name_in_market(client: &Client, name: &ModelName, title: &str) -> M
     name_among(name, client.models().await.iter().filter(|model| model.name == title))
 }
 
-/// What `name` is to mean when it is registered under a new title. Files whose weights the market has from before
-/// inputs of 8 bits keep those, so that the servers which run them can sell the new title.
-pub fn name_to_register(name: &ModelName, models: &[Manifest]) -> anyhow::Result<ModelName> {
-    let earlier = name.before_byte_inputs();
-    let mut older = models.iter().filter(|it| !Model::has_byte_inputs(&it.graph)).peekable();
-    if earlier == *name || older.peek().is_none() {
+/// What `name` is to mean when it is registered under a new title. Files that the market sells already keep their
+/// weights, so that the servers which run them can sell the new title.
+pub fn name_to_register(
+    name: &ModelName,
+    mut models: Vec<Manifest>,
+    charter: &Charter,
+) -> anyhow::Result<ModelName> {
+    // A new title is how the files of the first revision get the latest.
+    models.retain(|it| charter.closes_at(it.root()).is_none() && revision(it) != Revision::First);
+    if name.before_byte_inputs() == *name
+        || models.iter().all(|it| Model::has_byte_inputs(&it.graph))
+    {
         return Ok(name.clone());
     }
     let catalog = Catalog::from_env();
     let vocabulary = catalog.model(name)?.shape().vocabulary;
-    let alike = Vec::from_iter(older.filter(|it| it.vocabulary as usize == vocabulary));
-    if alike.is_empty() {
-        return Ok(name.clone());
-    }
-    let root = catalog.model(&earlier)?.root();
-    Ok(if alike.iter().any(|it| it.root() == root) { earlier } else { name.clone() })
+    models.retain(|it| it.vocabulary as usize == vocabulary);
+    let market = Market { models, held: vec![], closed: vec![] };
+    let import =
+        |name: &ModelName| catalog.model(name).map(|it| (it.root(), (it.root(), name.clone())));
+    let (root, meaning) = market.find(name, |_| None, import)?;
+    Ok(if market.models.iter().any(|it| it.root() == root) { meaning } else { name.clone() })
 }
 
-/// The model that `name` means for `key` in the market of `client`. It is the one on which the key has anything,
-/// whatever the operator has registered since.
+/// The model that `name` means for `key`, which plays this `side`, in the market of `client`. It is the one on which
+/// the key has anything, whatever the operator has registered since.
 pub async fn weights(
     client: &Client,
     name: ModelName,
-    key: PartyKey,
+    (key, side): (PartyKey, Side),
 ) -> anyhow::Result<Arc<Model>> {
     let name = source_of(client, &name).await;
     if name.before_byte_inputs() == name {
@@ -110,8 +116,12 @@ pub async fn weights(
     }
     let (models, account, charter) =
         tokio::join!(client.models(), client.account(key), client.charter());
-    let market =
-        Market { models, held: account.as_ref().map(held_by).unwrap_or_default(), charter };
+    // A watcher may hold nothing, and still has a retired model's last answers to check.
+    let window_ms = client.genesis().settings.challenge_window_ms;
+    let is_closed =
+        |it: &&Retirement| side == Side::Server || it.closes_at.after(window_ms) < client.now();
+    let closed = charter.retired.iter().filter(is_closed).map(|it| it.model).collect();
+    let market = Market { models, held: account.as_ref().map(held_by).unwrap_or_default(), closed };
     let search = move || {
         let catalog = Catalog::from_env();
         let tokenizer = |name: &ModelName| Some(catalog.tokenizer(name).ok()?.digest());

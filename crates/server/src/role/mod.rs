@@ -131,7 +131,8 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         link::publish(probes, &client, &directory);
         let party = client.party(identity.clone());
         let account = Account::publish(probes, &client, party.key(), Part::Server);
-        let (model, manifest) = load(&client, args.model.clone(), party.key()).await?;
+        let (model, manifest) =
+            load(&client, args.model.clone(), (party.key(), Side::Server)).await?;
         let obligations =
             Obligations { client: client.clone(), key: party.key(), side: Side::Server };
         obligations.check(&manifest, args.retire).await?;

@@ -93,7 +93,7 @@ async fn start(
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key(), Part::Standby(args.server[0]));
     let server = args.server[0];
-    let (model, manifest) = load(&client, args.model, server).await?;
+    let (model, manifest) = load(&client, args.model, (server, Side::Server)).await?;
     pledge::check(&party, server).await?;
 
     let obligations = Obligations { client: client.clone(), key: server, side: Side::Server };

@@ -48,7 +48,12 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     let model = patiently(client, source_of(client, &args.model)).await?;
     let model = match editions.iter().find(|edition| edition.name == name) {
         Some(edition) => name_among(&model, [edition]),
-        None => name_to_register(&model, &editions)?,
+        None => {
+            let (models, charter) =
+                patiently(client, async { tokio::join!(client.models(), client.charter()) })
+                    .await?;
+            name_to_register(&model, models, &charter)?
+        }
     };
     let catalog = Catalog::from_env();
     catalog.check_meaning(&model)?;

@@ -207,7 +207,7 @@ async fn first_reads(
     name: ModelName,
     key: PartyKey,
 ) -> anyhow::Result<(Arc<Model>, Manifest, Overview, Option<AccountView>, Access)> {
-    let mut found = weights(client, name.clone(), key).await.ok();
+    let mut found = weights(client, name.clone(), (key, Side::Challenger)).await.ok();
     loop {
         if let Some(model) = found {
             // Games wait for these, and each round trip comes out of the allowance.
@@ -222,7 +222,7 @@ async fn first_reads(
             }
         }
         // This says what is wrong, or waits until it is put right. The other reads are stale by then.
-        found = Some(load(client, name.clone(), key).await?.0);
+        found = Some(load(client, name.clone(), (key, Side::Challenger)).await?.0);
     }
 }
 
