@@ -23,14 +23,24 @@ pub struct Probe {
     /// Which run of the follower's process sent it. None unless its report was fresh.
     pub boot: Option<Boot>,
     pub presence: PresenceReport,
-    /// Whether the follower serves parties' moves or reads more slowly than is guaranteed.
-    pub is_behind: bool,
-    /// Whether it has lately served none.
-    pub is_stuck: bool,
+    pub lag: Lag,
     /// Whether it has applied about as much of the log as the leader has.
     pub keeps_pace: bool,
     /// Whether it has just connected to its own port, as a leader that seeks an heir asks it to.
     pub is_port_open: bool,
+}
+
+/// How a replica gets on with its parties.
+#[derive(Clone, Copy)]
+pub struct Lag {
+    /// Whether it serves their moves or reads more slowly than is guaranteed.
+    pub is_behind: bool,
+    /// Whether it has lately served none.
+    pub is_stuck: bool,
+    /// Whether it is behind with reads.
+    pub owes_reads: bool,
+    /// Whether it has lately kept a read waiting, though none may wait now.
+    pub has_read_slowly: bool,
 }
 
 /// How many replicas are behind.
@@ -53,16 +63,19 @@ impl Followers {
         times[REPLICAS - REPLICAS / 2]
     }
 
-    pub fn laggards(&self, now: Instant) -> Laggards {
-        let behind =
-            || self.0.iter().flatten().filter(|it| it.is_behind && now - it.at < BEHIND_FOR);
-        Laggards { all: behind().count(), busy: behind().filter(|it| !it.is_stuck).count() }
+    /// While a party waits for its reads at one replica, those that would keep it waiting too count as behind.
+    pub fn laggards(&self, now: Instant, leader: Lag) -> Laggards {
+        let fresh = self.0.iter().flatten().filter(|it| now - it.at < BEHIND_FOR);
+        let lags = fresh.map(|it| it.lag).chain([leader]);
+        let are_reads_owed = lags.clone().any(|it| it.owes_reads);
+        let all = lags.clone().filter(|it| it.is_behind || are_reads_owed && it.has_read_slowly);
+        Laggards { all: all.count(), busy: lags.filter(|it| it.is_behind && !it.is_stuck).count() }
     }
 
     /// The followers that have just reported that they serve their parties as they should.
     pub fn sound(&self, now: Instant) -> impl Iterator<Item = (ReplicaId, &Probe)> {
         let probes = (0..).zip(&self.0).filter_map(|(id, probe)| Some((id, probe.as_ref()?)));
-        probes.filter(move |(_, it)| it.keeps_pace && !it.is_behind && now - it.at < SOUND_FOR)
+        probes.filter(move |(_, it)| it.keeps_pace && !it.lag.is_behind && now - it.at < SOUND_FOR)
     }
 
     /// What each replica's report still shows, with the run that made it if it is still fresh.

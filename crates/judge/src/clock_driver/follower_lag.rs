@@ -16,11 +16,15 @@ use tokio::time::Instant;
 use tollgate_protocol::{LogTime, PartyKey, TrafficClass};
 
 use crate::clock::PortId;
-use crate::clock::followers::Laggards;
+use crate::clock::followers::Lag;
 use crate::state::Machine;
 
 /// A replica that has got nowhere with what it owes for this long is stuck, and not just busy.
 const STUCK: Duration = Duration::from_secs(1);
+
+/// A replica remembers for so long that it has kept a read waiting. A party asks only one or two at a time, so the
+/// others could not otherwise say that they would do no better.
+const SLOW_FOR: Duration = Duration::from_secs(60);
 
 /// What a key is guaranteed. Each has a debt of its own.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +57,8 @@ struct State {
     debts: BTreeMap<Flow, Debt>,
     /// When any batch, and any read, last got on. A replica may be stuck with either while it serves the other.
     served_at: [Instant; 2],
+    /// When a read last ended that had taken far longer than it paid for.
+    slow_read_at: Option<Instant>,
     /// When each queue of a port last said that it is behind, if it is.
     slow_reads: BTreeMap<(PortId, Reader), Option<Instant>>,
 }
@@ -69,6 +75,7 @@ pub(crate) struct Wait {
     lag: FollowerLag,
     flow: Flow,
     paid_ms: i64,
+    began_at: Instant,
 }
 
 impl Service {
@@ -79,8 +86,12 @@ impl Service {
 
 impl FollowerLag {
     pub fn new(machine: Arc<Machine>) -> Self {
-        let state =
-            State { debts: [].into(), served_at: [Instant::now(); 2], slow_reads: [].into() };
+        let state = State {
+            debts: [].into(),
+            served_at: [Instant::now(); 2],
+            slow_read_at: None,
+            slow_reads: [].into(),
+        };
         Self { machine, state: Arc::new(state.into()) }
     }
 
@@ -91,7 +102,7 @@ impl FollowerLag {
         let debt = debts.entry(flow).or_insert(Debt { waiting: 0, owed_ms: 0, counted: now });
         debt.count(now);
         debt.waiting += 1;
-        Wait { lag: self.clone(), flow, paid_ms: paid_ms as i64 }
+        Wait { lag: self.clone(), flow, paid_ms: paid_ms as i64, began_at: Instant::now() }
     }
 
     pub(super) fn note_reads(&self, port: PortId, reader: Reader, is_behind: bool) {
@@ -107,11 +118,19 @@ impl FollowerLag {
         !self.is_slow_to_read() && !self.is_working_off(self.arrears())
     }
 
-    /// What the leader adds to the followers that are behind. Its port and its batches hold log time by themselves.
-    pub(super) fn as_leader(&self) -> Laggards {
-        let mut arrears = self.arrears();
-        arrears[Service::Batches(None).kind()] = false;
-        Laggards { all: arrears.contains(&true).into(), busy: self.is_working_off(arrears).into() }
+    pub(super) fn owes_reads(&self) -> bool {
+        self.arrears()[Service::Reads.kind()]
+    }
+
+    pub(super) fn has_read_slowly(&self) -> bool {
+        self.state.lock().slow_read_at.is_some_and(|at| at.elapsed() < SLOW_FOR)
+    }
+
+    /// The leader's own lag. Its port and its batches hold log time by themselves.
+    pub(super) fn as_leader(&self) -> Lag {
+        let owes_reads = self.owes_reads();
+        let is_stuck = !self.is_working_off([false, owes_reads]);
+        Lag { is_behind: owes_reads, is_stuck, owes_reads, has_read_slowly: self.has_read_slowly() }
     }
 
     fn is_working_off(&self, arrears: [bool; 2]) -> bool {
@@ -164,7 +183,11 @@ impl Drop for Wait {
     fn drop(&mut self) {
         let FollowerLag { machine, state } = &self.lag;
         let now = machine.now();
-        let debts = &mut state.lock().debts;
+        let State { debts, slow_read_at, .. } = &mut *state.lock();
+        let paid = Duration::from_millis(self.paid_ms as u64);
+        if self.flow.1 == Service::Reads && self.began_at.elapsed() > STUCK + paid {
+            *slow_read_at = Some(Instant::now());
+        }
         let debt = debts.get_mut(&self.flow).expect("a debt is kept while anything waits");
         debt.count(now);
         debt.waiting -= 1;

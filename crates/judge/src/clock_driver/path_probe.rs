@@ -28,7 +28,7 @@ use super::port_trial::PortTrial;
 use super::presence::Presence;
 use crate::ReplicaId;
 use crate::clock::budgets::OutageRecord;
-use crate::clock::followers::{Followers, Laggards, Probe};
+use crate::clock::followers::{Followers, Lag, Laggards, Probe};
 use crate::clock::presence::{Headcount, LastSeen, MOST_LINES, PresenceReport};
 use crate::consensus::peer::{Peers, others, unexpected};
 use crate::consensus::raft::Leadership;
@@ -123,9 +123,8 @@ impl PathProbe {
 
     /// A leader that is slow to read tokens counts as one more. Like any one replica's, its disk must not stop the clock.
     pub fn laggards(&self) -> Laggards {
-        let followers = self.followers.lock().laggards(Instant::now().into_std());
         let own = self.lag.as_leader();
-        Laggards { all: followers.all + own.all, busy: followers.busy + own.busy }
+        self.followers.lock().laggards(Instant::now().into_std(), own)
     }
 
     /// The followers that could serve parties as leader.
@@ -232,8 +231,12 @@ impl PathProbe {
                 log_time,
                 boot,
                 presence,
-                is_behind,
-                is_stuck,
+                lag: Lag {
+                    is_behind,
+                    is_stuck,
+                    owes_reads: message.owes_reads,
+                    has_read_slowly: message.has_read_slowly,
+                },
                 keeps_pace: message.keeps_pace,
                 is_port_open: message.is_port_open,
             };
@@ -337,6 +340,8 @@ impl PathProbe {
             sightings: offer.into(),
             is_behind: self.lag.is_behind(),
             is_stuck: self.lag.is_stuck(),
+            owes_reads: self.lag.owes_reads(),
+            has_read_slowly: self.lag.has_read_slowly(),
             keeps_pace: self.echoed.lock().since(self.machine.now())
                 <= self.machine.genesis.settings.tolerated_lag_ms(),
             is_port_open: self.port_trial.has_passed(),

@@ -76,3 +76,23 @@ async fn log_time_does_not_wait_for_one_disk_that_reads_nothing() {
         assert!(passed_ms >= 19_000, "{passed_ms} ms have passed");
     }
 }
+
+/// The party has tried three replicas, and now waits at one that gets nowhere.
+#[tokio::test(start_paused = true)]
+async fn log_time_waits_without_limit_for_a_read_that_two_other_replicas_would_keep_waiting_too() {
+    let bench = Bench::new().await;
+    let [_, node, tried @ .., _] = bench.roles();
+    let query = Query::Transcripts(Scope::Only(vec![bench.sell(0).await]));
+    sleep(SECOND).await;
+    for other in tried {
+        other.cpu.stall(Pool::Segments);
+        let asking = other.replica.as_party(bench.server.key()).query(query.clone());
+        assert!(timeout(2 * SECOND, asking).await.is_err());
+    }
+    node.cpu.stall(Pool::Segments);
+    let began_at = node.now();
+    let asking = node.replica.as_party(bench.server.key()).query(query);
+    assert!(timeout(20 * SECOND, asking).await.is_err());
+    let passed_ms = node.now().since(began_at);
+    assert!(passed_ms < 1500, "{passed_ms} ms have passed");
+}
