@@ -29,7 +29,17 @@ Three more faults lay on the same path. They were found by reading.
 
 ## Tests
 
-@TESTS@
+| Test | Shows | Without the fix |
+|---|---|---|
+| The independent test's script | 1,000 answers, 100,000 moves, killed for 10 s | Passes. It fails on `36a35853` |
+| The same with `--cut` | The 1,000 oldest moves of 92,732 were made within 10 s | Passes, but the machine was so busy that the feed had no gap, so it shows little |
+| Simulator, `comebacks` 3 | A volunteer comes back to 6,000 moves | Failed: 8,201 ms spent, for 3,920 away |
+| Simulator, `comebacks` 0 and 2 | A server, and a standby | They pass either way, since fifteen pages are within the check's two windows |
+| player-runtime `the_earliest_of_a_great_many_moves_and_audits` | A challenger and an auditor with 24,000 answers, 300 ms a query | Not run |
+| player-runtime `a_list_that_is_wanted_again_and_again` | Lists do not pile up | Not run |
+| rules, the random play | The index lists just what the disputes hold, also after a restart | |
+
+The old listing was put back by a switch for those runs. The planted bug `moves-wait-for-the-whole-list` makes the same change, and was only checked to apply. The brief's 400,000 games at 150 ms were not run.
 
 ## The challenger's 36 s
 

@@ -21,6 +21,14 @@ A party gets an old answer's tokens only from the judge. No move's deadline coun
 
 [The decision](../decisions/reads-in-deadlines.md) has the options, and every other wait between a party and its move.
 
+## Disks under 50 reads a second
+
+An independent test broke the first fix. With all five disks at 10 reads a second, 800 of 1,000 right answers fell, and at 40 the first of 3,000 did. The clock waited without limit only while three replicas owed reads at once. But a client asks one replica, adds others one at a time, and withdraws from them when a page comes. My wrong guess was that its copies would keep three in arrears.
+
+A replica now remembers for a minute that a read waited there for a second longer than it paid for, and says so in its probes. While any replica owes reads, those count as behind too. So it still takes three replicas' word to hold the clock without limit.
+
+@RESULT@
+
 ## A turn was credited with more than it served
 
 A review guessed this, and it was so. The clock takes each turn of a line for 100 ms of moves. A turn ended after 0.5 ms, and on a thread that lost the processor it read 16,384 bytes, where 81,920 are guaranteed. A turn now moves 100 KiB each way however long that takes. wire `a_turn_of_a_starved_thread_still_reads` failed before. Only the reading is tested.
@@ -31,14 +39,23 @@ One right answer of 480 once fell in a starved `flood`. Five later runs did not 
 
 ## Tests
 
-@TESTS@
+The independent test's script passes. In the simulator's `comebacks` each disk reads a tenth of the guaranteed rate. All four such cases pass, and each failed when a switch kept reads from the clock:
+
+| Seed | Party | Spent when the check stopped it | Away |
+|---|---|--:|--:|
+| 1 | A server | 4,506 ms | 0 |
+| 4 | A challenger | 7,034 ms | 2,604 ms |
+| 5 | An auditor | 16,089 ms | 11,680 ms |
+| 6 | A seat | 15,782 ms | 11,566 ms |
+
+The planted bug `clock-ignores-slow-reads` makes the same change, and was only checked to apply. The judge's `token_reads` tests hold the pace at a follower and at the leader, and beside a disk that reads nothing. The rules' `deadlines` have the fetch as an exact term.
 
 ## What it costs
 
 - **A staller's bound.** By `tollgate quote`, the last of 8,000 stalled verdicts at 7B comes after 53,613 s, where it came after 53,557. Through a standby it is 100,026 s for 99,915. With a model so small that computing takes no time, a round of short moves takes up to twice as long: 2 ms a move for 1.
 - **The clock.** On disks that do under 1,000 reads a second, one stake can slow it in proportion. With a disk that takes 1 ms over eight answers, a key that kept 64 pages waiting left it over 0.95 of its pace, on a paused clock.
 - Fees are as they were, so a demand on a long answer buys up to 4 µs a token more delay than it pays for.
-@COST@
+- An honest storm was not timed, since the machine was too busy.
 
 ## What is left
 
