@@ -109,7 +109,7 @@ impl Freezes {
 fn can_work(world: &World, conditions: &Conditions, serving: &[Node]) -> bool {
     let is_slow = |node: Node| {
         let health = conditions[node];
-        health.cpu_delay_ms + health.disk_delay_ms + health.flush_ms > 0
+        health.cpu_delay_ms + health.disk_delay_ms + health.flush_ms + health.token_read_ms > 0
     };
     let is_sound = |node: &Node| {
         let health = conditions[*node];
