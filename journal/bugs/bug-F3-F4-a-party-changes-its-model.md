@@ -39,7 +39,7 @@ The first fix was wrong in three ways, which an independent test showed. `regist
 
 ## Tests
 
-party `a_key_keeps_its_weights_whatever_is_registered_later_and_imports_no_others` and `a_key_that_holds_another_model_can_still_change`. They test a new function, so they were not run on the old code. The test's three scripts, which fail on `36a35853`, pass. Only its script covers `register`.
+party `a_key_keeps_its_weights_whatever_is_registered_later_and_imports_no_others` and `a_key_that_holds_another_model_can_still_change`. They test a new function, so they were not run on the old code. The test's three scripts, which fail on `36a35853`, pass. So do the two that broke the first fix, each with and without a retired model. Only scripts cover `register`.
 
 ## What it costs
 
