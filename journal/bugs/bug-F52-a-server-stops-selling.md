@@ -11,4 +11,4 @@ Fixed but for one part, by [a speed for each claim](../decisions/a-speed-for-eac
 **Tests.** Neither reads a real clock's timing: gateway `a_restarted_server_sells_the_slow_orders_that_it_sold_before`, and server `a_buyer_that_could_fill_the_cap_at_once_never_waits_long`.
 
 **What is left.** A conversation's turns still each count as a whole replay, so a long one is slowed to that pace. To count them once was thought through, and not built. The gateway's `the_turns_of_a_conversation_count_once_against_the_cap` is expected to fail.
-The finder's script for the conversation still failed after the fix, on a machine with a load of about 200: its fourth turn waited over 15 s.
+The finder's script for the conversation was run twice after the fix, both times at a load of about 200. It passed once, and once its fourth turn waited over 15 s. The script for the restart passed once, and once made no trial.

@@ -36,3 +36,5 @@ The 422 `order_too_large` also rests on the server's last measurement. If that a
 gateway `a_server_whose_speed_has_risen_takes_a_long_order_while_an_answer_is_pending` is expected to fail.
 
 **A batch of short prompts can still stop a server for part of each window.** It has been [seen on shared cores](../runs/fresh-seeds-and-the-manual.md#outside-cases), and its cause is from reading the code. Many short orders are sold in one reading of the weights, but each would be defended by itself, so their load grows faster than the server's declared speed allows. That is at most half of its rate by the wall clock, which on shared cores is far below its rate by processor time: one start on a very busy machine measured 46 floors and would declare 1. To declare more would risk a forfeit. The cure is to defend short answers in batches, or to keep a speed for each answer.
+
+With a speed for each claim, the outside check's `flipped-bits` held on seed 333494 and `early-ends` on seed 219587. Each was run once, at a load of over 200.
