@@ -48,6 +48,6 @@ So joining was a wrong guess from the start: it makes a race, and the loser cann
 
 **Test.** `a_retry_with_no_key_pays_once_though_the_last_gateway_is_stuck_with_its_purchase`, which is back with the assertions that it had at `89623a48`.
 
-Both scripts of F35 passed, on a build that had the second design. A pause of over 30 s, and a kill, are [still open](bug-Q3-Q4-paused-or-dead.md).
+Both scripts of F35 pass, and so do `gateway/stopped_peer` and `gateway/database_crash`. A pause of over 30 s, and a kill, are [still open](bug-Q3-Q4-paused-or-dead.md).
 
 The new tests pass with these fixes. They were not run without them.

@@ -9,7 +9,7 @@
 | F38 | One keyed request with `audit` and one without got the same answer, and the key was not charged for the audit | The second joined the first's sale, and noted its receipt by its own terms | `a_key_is_charged_for_an_audit_though`, `orders_that_stand_together_agree_on_their_audit` |
 | G4 | A key that was revoked at one gateway had ten more orders signed at another | An order checked only its own process's copy of the key | `a_waiting_request_orders_nothing_once_its_key_is_revoked_at_another_gateway` |
 
-**Fix.** One transaction, `books/orders.rs`, now decides every order. [one-purchase-many-requests](../decisions/one-purchase-many-requests.md) has its rules, the options and the cost. The scripts of F36, F37 and F38 pass. F36's rests on a race, and its test does not: the server holds the first order until the second request has ended.
+**Fix.** One transaction, `books/orders.rs`, now decides every order. [one-purchase-many-requests](../decisions/one-purchase-many-requests.md) has its rules, the options and the cost. The scripts of F36, F37, F38 and G4 pass. F36's rests on a race, and its test does not: the server holds the first order until the second request has ended.
 
 **Other pairs,** found by reading, and closed by the same rules:
 

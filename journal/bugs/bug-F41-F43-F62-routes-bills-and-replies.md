@@ -14,7 +14,7 @@
 
 **Cost.** At the upgrade, some conversations among servers with unlike tariffs move once. A seller with cheap prompts and dear outputs wins conversations by that fixed ratio, whatever theirs is.
 
-The scripts of F41, F42 and F43 pass.
+The scripts of F41, F42, F43 and G5 pass. The recorder was not run on F62's seed, 652577.
 
 ## Older bugs that stay open
 
