@@ -5,7 +5,7 @@ Why Tollgate is as it is: what each problem was and how we knew, what was tried 
 | Folder | Has one file for each |
 |---|---|
 | [decisions](decisions/README.md) | Design decision. It begins by saying whether it is current. A design that lost may lie beside it, as a patch |
-| [bugs](bugs/README.md) | Bug, with its cause, its fix and its test. [KNOWN_ISSUES.md](../KNOWN_ISSUES.md) lists the open ones |
+| [bugs](bugs/README.md) | Bug, with its cause, its fix and its test. [The README](../README.md#known-issues) lists the open ones |
 | [runs](runs/README.md) | Measurement, independent check or attack |
 
 A new entry gets a line in its folder's list. If it replaces a decision, say so at the top of that one.

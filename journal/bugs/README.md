@@ -1,6 +1,6 @@
 # Bugs
 
-[KNOWN_ISSUES.md](../../KNOWN_ISSUES.md) lists the open ones. [known-issues](known-issues.md) is an early list, kept as it stood.
+[The README](../../README.md#known-issues) lists the open ones. [known-issues](known-issues.md) is an early list, kept as it stood.
 
 One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X another broken promise, and T a wrong or weak test. B numbers the finds of independent tests since `630d404a`, and N what only this journal had recorded. [bugs](bugs.md) has the earlier ones.
 Each says who found it. *The first survey* is the set of independent reviews of `b373414`, each of one part, with an outside check and a reading of the project's own records.
@@ -107,7 +107,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [C5](bug-C5-hung-follower-holds-the-log.md) | One hung follower stopped every leader from purging its log | No |
 | [C6](bug-C6-parties-memory.md) | Cheap lies filled a watcher's memory, and steered orders a server's | No |
 | [C7](bug-C7-refused-acts.md) | A key with no account filled the log | No |
-| [C8](bug-C8-gateway-places.md) | One server or one API key took every place of a gateway | [Yes](../../KNOWN_ISSUES.md) |
+| [C8](bug-C8-gateway-places.md) | One server or one API key took every place of a gateway | [Yes](../../README.md#known-issues) |
 | [C9](bug-C9-lying-upstream.md) | A lying upstream took a mirror's or a watcher's memory, or filled a mirror's disk | No |
 | [C10](bug-C10-hostile-model-files.md) | A model file aborted any role that opened it | No |
 | [C11](bug-C11-unreadable-row.md) | A replica panicked on an unreadable row | No |
@@ -134,12 +134,12 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X5](bug-X5-documents-disagree.md) | The documents disagreed with each other, and with the code | No |
 | [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels had never run on a GPU | No |
 | [X7](bug-X7-slow-start-in-a-flood.md) | A start was slow in a flood of queries | No |
-| [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](../../KNOWN_ISSUES.md) |
+| [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](../../README.md#known-issues) |
 | [X9](bug-X9-held-for-ever.md) | A seat holds an answer that it can never audit | No |
-| [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../../KNOWN_ISSUES.md) |
+| [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../../README.md#known-issues) |
 | [X11](bug-X11-counted-twice.md) | One replica counted twice, and two could be given one address | No |
 | [X12](bug-X12-judge-of-another-release.md) | Nothing said that the judge ran another release | No |
-| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](../../KNOWN_ISSUES.md) |
+| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](../../README.md#known-issues) |
 | [X14](bug-X14-receipt-with-other-tokens.md) | A saved receipt passed with other tokens | No |
 | [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
@@ -169,7 +169,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X40](../runs/attack-on-the-tree.md#x40-a-false-volunteer-past-its-cap) | A false volunteer past its cap outlasted the quoted bound | No |
 | [X41](../runs/game-tree-simulation.md#two-followers-that-need-a-snapshot) | Log time stands for 5 s while two followers need a snapshot | No |
 | [X42](../runs/game-tree-simulation.md#a-standby-that-seemed-to-play-for-a-lie) | The simulator blamed an honest standby for a cheater's moves | No |
-| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | [X44](../../KNOWN_ISSUES.md) |
+| [X43, X44](crowd-after-outage.md) | After a long outage, a crowd seemed to keep a watcher out, or the clock paused, too long | [X44](../../README.md#known-issues) |
 | [S1](../runs/fresh-seeds.md) | Log time stands for over 5 s after stalls | No |
 | [X45](bug-X45-idle-and-full.md) | An idle server refused long or steered orders for good | No |
 | [Y1](../runs/real-fleet.md) | At scale, log time stalls and a storm is not settled | No |
@@ -215,12 +215,12 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B33](bug-B33-schema-escapes-its-deadline.md) | A schema escaped the deadline of 2 s | No |
 | [B34](bug-B34-loose-arguments-garbled.md) | One strict tool garbled the arguments of the others | No |
 | [B35 and Y3](bug-B35-receipts-of-choices.md) | `verify` passed forged receipts of choices, and a changed salt | No |
-| [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | [Yes](../../KNOWN_ISSUES.md) |
+| [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | [Yes](../../README.md#known-issues) |
 | [B37](bug-B37-long-integers-rounded.md) | A long integer in a call was rounded | No |
 | [B38](bug-B38-end-token-printed.md) | An end token was printed | No |
 | [B39](bug-B39-damaged-hub-cache.md) | One flipped bit in the hub's cache changed the model | [As a limit](../../docs/guarantees.md#the-fault-model) |
 | [B40](bug-B40-files-read-otherwise.md) | A model's files were read otherwise than `transformers` reads them | [As a limit](../../docs/guarantees.md#the-fault-model) |
-| [B41](bug-B41-marks-that-are-control-tokens.md) | Calls and reasoning vanished where their marks are control tokens | [Yes](../../KNOWN_ISSUES.md) |
+| [B41](bug-B41-marks-that-are-control-tokens.md) | Calls and reasoning vanished where their marks are control tokens | [Yes](../../README.md#known-issues) |
 | [B42](bug-B42-empty-answer-after-reasoning.md) | A paid answer was empty, by way of its reasoning | No |
 | [B43](bug-B43-prompts-unlike-the-templates.md) | Prompts differed from the template's | No |
 | [B44](bug-B44-supported-requests-refused.md) | Supported requests got a 400 | No |
@@ -263,14 +263,14 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [K3](bug-K3-log-time-while-nothing-answered.md) | Log time gained 4 s while a recorder got no reply | No |
 | [K4](bug-K4-mirror-stops-after-salvage.md) | A mirror stopped after a salvage that lost nothing | No |
 | [N1](bug-N1-runs-stall-together.md) | Long chats with no limit stalled together | No |
-| [N2](bug-N2-last-credits.md) | A call fails at its user's last credits | [Yes](../../KNOWN_ISSUES.md) |
+| [N2](bug-N2-last-credits.md) | A call fails at its user's last credits | [Yes](../../README.md#known-issues) |
 | [N3](bug-N3-short-answer-for-a-reused-key.md) | With no length limit, a short answer passes for a whole one | [As a limit](../../docs/guarantees.md#the-fault-model) |
 | [N4](bug-N4-retry-of-a-try-that-never-arrived.md) | A retry whose first try never arrived gets another call's answer | No |
 | [N6](bug-N6-stop-strings-a-server-misses.md) | Tokens past a stop string that a server does not see, or ignores | [As a limit](../../docs/guarantees.md#the-fault-model) |
-| [N7](bug-N7-overloaded-gateway.md) | An overloaded gateway loses goodput, and closes connections unread | [Yes](../../KNOWN_ISSUES.md) |
+| [N7](bug-N7-overloaded-gateway.md) | An overloaded gateway loses goodput, and closes connections unread | [Yes](../../README.md#known-issues) |
 | [N8](bug-N8-ten-thousand-streams.md) | Of 11,000 streams, 5,628 ended whole | No |
-| [N9](bug-N9-orders-kept-out.md) | What is left of X45 | [Yes](../../KNOWN_ISSUES.md) |
-| [N10](bug-N10-balance-spent-elsewhere.md) | No 402 for a balance that was spent elsewhere | [Yes](../../KNOWN_ISSUES.md) |
+| [N9](bug-N9-orders-kept-out.md) | What is left of X45 | [Yes](../../README.md#known-issues) |
+| [N10](bug-N10-balance-spent-elsewhere.md) | No 402 for a balance that was spent elsewhere | [Yes](../../README.md#known-issues) |
 | [N11](bug-N11-held-text-dropped.md) | An answer that ended in `length` lost its last characters | No |
 | [N12](bug-N12-payouts-to-the-wrong-party.md) | A payout can go to a party that did not earn it | No |
 | [N13](bug-N13-decoys-tie-up-a-volunteer.md) | Decoys can leave a watcher unable to defend a lost server | No |
@@ -284,34 +284,34 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [N21](bug-N21-salvage-keeps-claims-without-tokens.md) | A salvage can keep claims whose tokens are gone | No |
 | [N22](bug-N22-second-founding.md) | An old image of the operator's directory founds a second judge | [As a limit](../../docs/guarantees.md#the-fault-model) |
 | [N23](bug-N23-final-early-from-the-oldest-release.md) | An upgrade from 81b9cd0 makes pending answers final early | No |
-| [N24](bug-N24-cheating-that-costs-nothing.md) | Two kinds of cheating cost nothing | [Yes](../../KNOWN_ISSUES.md) |
+| [N24](bug-N24-cheating-that-costs-nothing.md) | Two kinds of cheating cost nothing | [Yes](../../README.md#known-issues) |
 | [N25](bug-N25-prefixes-shared-by-api-keys.md) | API keys of one user shared cached prefixes | No |
 | [N26](bug-N26-hung-file-system.md) | A hung file system holds up a gateway | No |
-| [N27](bug-N27-runs-that-are-not-paid.md) | A server can do work that is never paid | [Yes](../../KNOWN_ISSUES.md) |
+| [N27](bug-N27-runs-that-are-not-paid.md) | A server can do work that is never paid | [Yes](../../README.md#known-issues) |
 | [N28](bug-N28-misleading-messages.md) | Three messages misled | No |
 | [N29](bug-N29-regions-has-never-passed.md) | The workload `regions` had never passed | No |
-| [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../../KNOWN_ISSUES.md) |
+| [N30](bug-N30-templates-unlike-transformers.md) | A few templates and characters differ from `transformers` | [Yes](../../README.md#known-issues) |
 | [N31](bug-N31-stuck-purchase.md) | A repeated request stays with a purchase that its server cannot claim | No |
 | [RF2](bug-RF2-slow-keyed-streams.md) | Keyed streams seemed slow under load | No |
-| [P15](bug-P15-vote-before-catching-up.md) | A replica voted before it had caught up, and answers before it has every token | [Yes](../../KNOWN_ISSUES.md) |
+| [P15](bug-P15-vote-before-catching-up.md) | A replica voted before it had caught up, and answers before it has every token | [Yes](../../README.md#known-issues) |
 | [RF1](bug-RF1-charge-never-falls.md) | A connection stayed charged for its longest message | No |
 | [U1](bug-U1-earlier-output-outside-the-grammar.md) | A retry across an upgrade is refused if the new grammar lacks its output | No |
-| [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../../KNOWN_ISSUES.md) |
+| [X44](bug-X44-clock-waits-for-a-crowd-that-left.md) | Log time waits a minute for a crowd that has left | [Yes](../../README.md#known-issues) |
 | [C40](bug-C40-a-crowds-last-turns.md) | Log time waited for a crowd that had got in and left | No |
-| [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../../KNOWN_ISSUES.md) |
+| [Y1](bug-Y1-freezes-on-separate-machines.md) | Log time froze for up to 17 s on separate machines | [Yes](../../README.md#known-issues) |
 | [Y2](bug-Y2-shortfalls-are-underrated.md) | A server can underrate the work of its defence | No |
 | [Y4](bug-Y4-publishing-twice.md) | A second publication reported success after the tokens had expired | No |
 | [B90](bug-default-date.md) | A template is told that it is 2026-01-01 | No |
 | [B89](bug-retry-of-a-changed-request.md) | A retry across the upgrade misreported its usage, or is refused | No |
 | [Watchers](bug-watchers-unfit-or-on-another-model.md) | Three faults of a watcher that is unfit, or is on another model | No |
 | [Places](one-request-a-user.md) | A gateway with thousands of users held each to one request at a time | No |
-| [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../../KNOWN_ISSUES.md) |
+| [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../../README.md#known-issues) |
 | [B210](bug-B210-checks-billed-for-the-store.md) | A preempted check was billed for the store | No |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
 | [T4](bug-T4-overtaken-batches.md) | `answered` could fail a flooder whose batches waited behind its own | No |
 | [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | No |
-| [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](../../KNOWN_ISSUES.md) |
+| [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](../../README.md#known-issues) |
 | [T7](bug-T7-false-alarms-of-the-outside-check.md) | The outside check raised false alarms | No |
 | [T8](bug-T8-parties-that-fell-silent.md) | A test's parties could fall silent before their replicas stopped | No |
 | [T9](bug-T9-gateway-tests-on-a-starved-machine.md) | Three tests of the gateway failed or hung on a starved machine | No |
@@ -320,7 +320,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [T12](bug-T12-tests-that-raced.md) | Two tests of the gateway lost races on a busy machine | No |
 | [T13](bug-T13-a-pick-out-of-order.md) | A listing that was older than a challenge ended its game | No |
 | [T14](bug-T14-two-tests-of-recovery-fail-by-chance.md) | Two tests of the judge's recovery failed by chance, one of them for split votes between regions | No |
-| [T15 and others](bug-small-faults-of-the-gateway.md) | Divided choices, marks that were not sent, other small faults of the gateway, and tests on a slow machine | [Yes](../../KNOWN_ISSUES.md) |
+| [T15 and others](bug-small-faults-of-the-gateway.md) | Divided choices, marks that were not sent, other small faults of the gateway, and tests on a slow machine | [Yes](../../README.md#known-issues) |
 | [A circular wait](bug-clock-waits-for-a-party-that-waits-for-it.md) | The clock waited for parties that were waiting for the clock | No |
 | [B100 and B101](bug-B100-calls-inside-structured-answers.md) | A structured answer was read as a call that no schema had held | No |
 | [B102 to B109](bug-B102-to-B109-prompts-and-files.md) | More prompts and files that were misread | No |
@@ -330,7 +330,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B191](bug-B191-real-market.md) | `real-market` had never passed | No |
 | [Leads about selling](leads-selling.md) | Prices, joined sales and quotes | No |
 | [B126](bug-B126-free-tokens.md) | Tokens for nothing, again and again | No |
-| [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../../KNOWN_ISSUES.md) |
+| [B127](bug-B127-offers-aim-a-gateway.md) | Offers could have a gateway scan public addresses | [Yes](../../README.md#known-issues) |
 | [B130](bug-B130-an-accomplices-early-pass.md) | An accomplice's early pass delivered a wrong audited answer | [As a limit](../../docs/guarantees.md#the-fault-model) |
 | [B131](bug-B131-a-watcher-named-as-a-standby.md) | A watcher that was named as a standby volunteered in vain | No |
 | [B220](bug-B220-a-seats-report-held-its-own-stake.md) | A seat's report held the timeouts that would have freed its stake | No |
@@ -398,14 +398,14 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B74](bug-B74-only-books-in-a-cache.md) | A named cache held the only books | No |
 | [B79, B94 and the rest of B13](bug-B79-choices-paid-in-part.md) | Requests with several choices | No |
 | [B80](bug-B80-undone-answer-claimed-again.md) | An answer that a restore has undone could be claimed past its key's limit | No |
-| [B161, B162](bug-B161-B162-retries-across-midnight.md) | Retries across midnight | [Yes](../../KNOWN_ISSUES.md) |
+| [B161, B162](bug-B161-B162-retries-across-midnight.md) | Retries across midnight | [Yes](../../README.md#known-issues) |
 | [B180 to B188](bug-B180-to-B188-books-and-closed-streams.md) | The books, and closed streams; and [the leads](leads-books.md) beside them | No |
 | [B81](bug-B81-paused-peer.md) | A paused gateway stopped those that share its books | No |
 | [B93, B97 and B110](bug-B93-log-paired-by-inode.md) | Purchases that were only in the write-ahead log | No |
 | [S1](bug-S1-freezes-after-stalls.md) | Log time stood for over 5 s after stalls, clock jumps and cuts | No |
 | [B119](bug-B119-stream-withheld-after-a-closed-one.md) | A stream is withheld after a like one that stalled and was closed | No |
 | [B280](bug-B280-a-standbys-verdict-taken-for-a-loss.md) | The simulator took a standby's verdict for its server's loss | No |
-| [B281](bug-B281-floods-slow-log-time.md) | Floods slow log time | [Yes](../../KNOWN_ISSUES.md) |
+| [B281](bug-B281-floods-slow-log-time.md) | Floods slow log time | [Yes](../../README.md#known-issues) |
 | [B282](bug-B282-indented-cluster-file.md) | An indented cluster file was accepted | No |
 | [B283](bug-B283-backup-refused-after-an-upgrade-and-a-vouch.md) | A backup was refused after an upgrade and a vouch | No |
 | [B284](bug-B284-texts-missed-in-a-gap.md) | Texts that a mirror missed in a gap were not counted | No |

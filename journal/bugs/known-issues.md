@@ -1,6 +1,6 @@
 # The known issues at 4071d756
 
-The README had this list. [The README](../../KNOWN_ISSUES.md) now has the bugs that are still open, a line each, and puts the cases that no such system covers in its fault model.
+The README had this list. [The README](../../README.md#known-issues) now has the bugs that are still open, a line each, and puts the cases that no such system covers in its fault model.
 
 ## Known issues
 

@@ -35,7 +35,7 @@ Each row was settled by reading the code and the entries that it links to. Nothi
 | `81b9cd0` does not open whole | **Removed:** no answer is [final early](../bugs/bug-N23-final-early-from-the-oldest-release.md) unless the operator asks. **Open:** its models cannot run, so its games must end first. [Keeping its engine](upgrade-from-the-oldest.md#pending-answers-and-open-games) would mend both |
 | Some stored things need the old program or another file | An earlier receipt's need of a list or of the judge **stays**: with one or two signatures it looks just like a thief's. The rest is **open**, and was chosen over [keeping every release's rules](upgrades.md#one-backup-by-the-old-binary). The data of `630d404a` is converted too |
 | The explorer's JSON may change | **Open.** That was a choice |
-| Open bugs are excused | **Removed:** [S1](../bugs/bug-S1-freezes-after-stalls.md), [K1](../bugs/bug-K1-refund-missed.md), [K4](../bugs/bug-K4-mirror-stops-after-salvage.md), [Y3](../bugs/bug-B35-receipts-of-choices.md), [Y4](../bugs/bug-Y4-publishing-twice.md), and [U1](../bugs/bug-U1-earlier-output-outside-the-grammar.md) for a keyed retry of one unaudited choice. [K2](../runs/loosened-checks-books.md#runs) was [the part of W22](../bugs/bug-W22-refused-and-charged.md#what-has-no-cure) that **stays**, as does [the rest of X44](../bugs/bug-X44-clock-waits-for-a-crowd-that-left.md#what-is-left). The others are **open** for as long as the [known issues](../../KNOWN_ISSUES.md) list them |
+| Open bugs are excused | **Removed:** [S1](../bugs/bug-S1-freezes-after-stalls.md), [K1](../bugs/bug-K1-refund-missed.md), [K4](../bugs/bug-K4-mirror-stops-after-salvage.md), [Y3](../bugs/bug-B35-receipts-of-choices.md), [Y4](../bugs/bug-Y4-publishing-twice.md), and [U1](../bugs/bug-U1-earlier-output-outside-the-grammar.md) for a keyed retry of one unaudited choice. [K2](../runs/loosened-checks-books.md#runs) was [the part of W22](../bugs/bug-W22-refused-and-charged.md#what-has-no-cure) that **stays**, as does [the rest of X44](../bugs/bug-X44-clock-waits-for-a-crowd-that-left.md#what-is-left). The others are **open** for as long as the [known issues](../../README.md#known-issues) list them |
 
 ## Limits that were written down after a failing run
 
