@@ -33,7 +33,7 @@ It once called itself whole if the last holder's disk failed a read. That was [B
 
 ### A try that was not kept
 
-The gate got a state between `Behind` and `Open`, in which a replica has its log, takes entries, and neither votes nor answers until it has every token. The membership and the quorum were unchanged. Four things followed from it.
+[The patch](bug-P15-refill-before-voting.patch) has it, with its model and its tests. The gate got a state between `Behind` and `Open`, in which a replica has its log, takes entries, and neither votes nor answers until it has every token. The membership and the quorum were unchanged. Four things followed from it.
 
 - A bound can come only from whole disks' logs. A refilling replica cannot campaign, so an entry that only it holds would bar every candidate.
 - A whole disk cannot wait for its bound to be applied, since after a power cut that takes an election.

@@ -9,7 +9,7 @@ freed pages for some seconds ([the memory of disputes](dispute-memory.md) found 
 | Ask for more memory | None | The brief's figure is 1 GiB. |
 | Lower every bound until the sum fits | Needs no measuring | The parts are seldom full at once, so every storm would pay for the worst case. A part with no bound would still be missed. |
 | Have the allocator return pages at once | 120 to 200 MiB, by the earlier figure | Checks would pay page faults all the time. |
-| **Measure the process, and make way near a budget** | Peaks of 812 to 816 MiB in the siege | Chosen. |
+| **Measure the process, and make way near a budget** | Peaks of 822 to 828 MiB in the siege | Chosen. |
 
 Only the last option was run.
 
