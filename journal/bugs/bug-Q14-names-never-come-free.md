@@ -8,4 +8,4 @@
 
 **The design.** [The patch beside this file](bug-Q14-names-never-come-free.patch) lets a name lapse a week after its key's last offer, and a withdrawal does not renew that. A key that returns later goes to the back. A new taker's time is always after those of the name's other keys. To free a name as soon as its offer goes was rejected: buyers who name a server would reach another whenever it is away.
 
-It changes what the rules compute, and no stored row. **It has not been compiled or run,** for want of time. Its test is in the patch, so no test in the suite shows these bugs.
+It changes what the rules compute, and no stored row. **It has not been compiled or run,** for want of time. `of_two_keys_that_take_a_name_while_log_time_stands_only_the_first_owns_it` and `a_name_comes_free_once_its_key_has_long_stopped_selling` are expected to fail.

@@ -9,7 +9,7 @@ use serde_json::Value;
 use tollgate_vm::Token;
 
 use super::call_format::{probe, unless_refused};
-use super::escaping::edit_strings;
+use super::json::edit_strings;
 use super::{Conversation, Encoder, Message, Template, TextError, Tokenizer};
 
 const REASONING_TAGS: [&str; 2] = ["<think>", "</think>"];

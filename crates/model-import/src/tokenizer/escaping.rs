@@ -3,7 +3,6 @@
 //! A template gives one string, in which its own `<|im_end|>` cannot be told from one in a message. So each
 //! in a message is first marked by an *escape*: a character that no message has. The encoder takes it out again.
 
-use serde_json::Value;
 use tollgate_vm::Token;
 
 use super::dividers::Dividers;
@@ -66,20 +65,4 @@ impl Tokenizer {
 
 pub(super) fn unencodable(why: serde_json::Error) -> TextError {
     TextError::Unencodable(why.to_string())
-}
-
-/// Gives `edit` every string in `value`, and every key.
-pub(super) fn edit_strings(value: &mut Value, edit: &mut impl FnMut(&mut String)) {
-    match value {
-        Value::String(text) => edit(text),
-        Value::Array(items) => items.iter_mut().for_each(|item| edit_strings(item, edit)),
-        Value::Object(members) => {
-            for (mut key, mut value) in std::mem::take(members) {
-                edit(&mut key);
-                edit_strings(&mut value, edit);
-                members.insert(key, value);
-            }
-        }
-        _ => {}
-    }
 }

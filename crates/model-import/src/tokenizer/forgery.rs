@@ -16,7 +16,8 @@ use tollgate_vm::Token;
 
 use super::call_format::unless_refused;
 use super::dividers::Dividers;
-use super::escaping::{edit_strings, unencodable};
+use super::escaping::unencodable;
+use super::json::edit_strings;
 use super::prefill::Layout;
 use super::{Conversation, TextError, Tokenizer};
 

@@ -83,6 +83,24 @@ impl Json {
     }
 }
 
+/// Gives `edit` every string in `value`, and every key.
+pub(super) fn edit_strings(value: &mut serde_json::Value, edit: &mut impl FnMut(&mut String)) {
+    match value {
+        serde_json::Value::String(text) => edit(text),
+        serde_json::Value::Array(items) => {
+            items.iter_mut().for_each(|item| edit_strings(item, edit))
+        }
+        serde_json::Value::Object(members) => {
+            for (mut key, mut value) in std::mem::take(members) {
+                edit(&mut key);
+                edit_strings(&mut value, edit);
+                members.insert(key, value);
+            }
+        }
+        _ => {}
+    }
+}
+
 fn for_template(value: &serde_json::Value) -> Value {
     match (value, digits_of(value)) {
         (_, Some(digits)) => Value::from_object(SpeltNumber(digits.to_owned())),

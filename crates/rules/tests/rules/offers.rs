@@ -193,3 +193,23 @@ fn a_name_stays_its_first_keys_through_a_withdrawal_and_a_restart_until_that_tak
     room.must(SERVER, offer(5));
     assert_eq!(owners(&room), [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "both own it")]
+fn of_two_keys_that_take_a_name_while_log_time_stands_only_the_first_owns_it() {
+    let mut room = Harness::new();
+    room.must(SERVER, offer(1));
+    room.must(RIVAL, offer(1));
+    assert!(!room.account(RIVAL).owns_name, "both own it");
+}
+
+#[test]
+#[should_panic(expected = "it is still taken")]
+fn a_name_comes_free_once_its_key_has_long_stopped_selling() {
+    let mut room = Harness::new();
+    room.must(SERVER, offer(1));
+    room.must(SERVER, Transaction::Offer { version: 2, offer: None });
+    room.wait(8 * 24 * 3600 * 1000);
+    room.must(RIVAL, offer(1));
+    assert!(room.account(RIVAL).owns_name, "it is still taken");
+}

@@ -5,12 +5,13 @@
 //! learned at any time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use tollgate_model::Engine;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AuditView, Effect, Event, Identity, LogTime, Outcome, OwedMoves,
-    Page, PartyKey, PayloadId, Prefix, Query, Receipt, Redeemed, Refusal, Reply, Root, SequenceNo,
-    Side, Status, Task, Token, Transaction, Verdict,
+    AnswerId, AnswerNo, AnswerRef, AuditView, Economics, Effect, Event, Identity, LogTime, Outcome,
+    OwedMoves, Page, PartyKey, PayloadId, Prefix, Query, Receipt, Redeemed, Refusal, Reply, Root,
+    SequenceNo, Side, Status, Task, Token, Transaction, Verdict,
 };
 use tollgate_wire::EventBatch;
 
@@ -34,7 +35,7 @@ pub struct History {
     /// The operator's register of the redemptions that it has paid. No restore touches it.
     pub paid_out: Vec<Redeemed>,
     /// In order.
-    pub amendments: Vec<super::Amendment>,
+    pub amendments: Vec<Amendment>,
     /// The epoch of the last history that the operator has reopened.
     pub reopened_epoch: u64,
     /// What a dishonest replica could have kept of the redemptions that were sent, each with its signer.
@@ -88,6 +89,13 @@ pub struct Knowledge {
     numbers: BTreeMap<Prefix, AnswerNo>,
     times: BTreeMap<u64, LogTime>,
     horizon: Horizon,
+}
+
+/// Terms that the operator has put in force.
+pub struct Amendment {
+    pub terms: Economics,
+    /// The first answer that was claimed after that is one of these.
+    pub first: RangeInclusive<AnswerNo>,
 }
 
 impl History {

@@ -27,12 +27,11 @@ use std::fmt;
 use serde::Serialize;
 
 pub use self::allowances::Spending;
-pub use self::history::{History, Knowledge};
+pub use self::history::{Amendment, History, Knowledge};
 pub use self::record::{RunRecord, Tally};
 pub use self::settlement::check_books;
 pub use self::survey::{Survey, check_meters};
 pub use self::tap::Tap;
-pub use self::terms::Amendment;
 
 /// Something that the system is held to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -1,7 +1,5 @@
 //! The terms of each answer's claim, and whether its amounts have kept to them.
 
-use std::ops::RangeInclusive;
-
 use tollgate_protocol::{
     AnswerNo, AnswerView, AuditStatus, Credits, Economics, Side, Speed, Status,
 };
@@ -9,13 +7,6 @@ use tollgate_rules::{Quote, audit_price};
 
 use super::{History, require};
 use crate::scenario::Scenario;
-
-/// Terms that the operator has put in force.
-pub struct Amendment {
-    pub terms: Economics,
-    /// The first answer that was claimed after that is one of these.
-    pub first: RangeInclusive<AnswerNo>,
-}
 
 impl History {
     /// Those that were in force at the claim of an `answer` that is settled.

@@ -2,7 +2,6 @@
 
 use serde_json::value::RawValue;
 
-use super::heading::Ending;
 use super::marks::Span;
 use super::piece::{End, Piece};
 use super::reader::Reader;
@@ -106,18 +105,11 @@ impl Blocks {
         changes
     }
 
-    /// Takes the last spans. An answer that has all of its one call is complete, wherever its run has ended.
-    pub fn finish(&mut self, spans: &[Span], ending: &mut Ending) -> Vec<Change> {
-        let end = match &ending.stop_string {
-            _ if !ending.is_complete => End::CutOff,
-            Some(string) if !ending.has_own_end => End::AtStop(string),
-            _ => End::Own,
-        };
-        let changes = self.push(spans, Some(end));
-        let has_whole_call =
+    /// Whether the answer has all of its one call. It is then complete, wherever its run has ended.
+    pub fn has_its_one_call(&self) -> bool {
+        let is_whole =
             || self.reader.is_done() || self.all.last().is_some_and(|it| it.arguments().is_some());
-        ending.is_complete |= !self.is_constrained && self.allows_one_call && has_whole_call();
-        changes
+        !self.is_constrained && self.allows_one_call && is_whole()
     }
 
     /// Whether text has come that is left out.

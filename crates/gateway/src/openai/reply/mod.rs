@@ -23,9 +23,10 @@ use std::time::SystemTime;
 
 use tollgate_protocol::{AnswerId, Lengths};
 
-use self::blocks::Blocks;
+use self::blocks::{Blocks, Change};
 pub use self::heading::{Ending, Event, Heading};
 pub use self::marks::{Marks, Span};
+use self::piece::End;
 use self::reader::ReasoningCounter;
 pub use self::reasoning::{Section, reasoning_of};
 pub use self::surplus::AfterOneCall;
@@ -58,7 +59,7 @@ impl Reply {
 
     /// The body of a response that is not streamed.
     pub fn whole(&mut self, spans: &[Span], mut ending: Ending) -> String {
-        self.blocks.finish(spans, &mut ending);
+        self.finish(spans, &mut ending);
         let ending = &ending;
         let Self { heading, blocks, .. } = self;
         let body = match heading.endpoint {
@@ -72,7 +73,7 @@ impl Reply {
     /// The events for more of the output, which is the last if it comes with its `ending`. There may be none.
     pub fn events(&mut self, spans: &[Span], mut ending: Option<Ending>) -> Vec<Event> {
         let changes = match &mut ending {
-            Some(ending) => self.blocks.finish(spans, ending),
+            Some(ending) => self.finish(spans, ending),
             None => self.blocks.push(spans, None),
         };
         let ending = ending.as_ref();
@@ -85,6 +86,18 @@ impl Reply {
         };
         *sent += events.len();
         events
+    }
+
+    /// Takes the last spans.
+    fn finish(&mut self, spans: &[Span], ending: &mut Ending) -> Vec<Change> {
+        let end = match &ending.stop_string {
+            _ if !ending.is_complete => End::CutOff,
+            Some(string) if !ending.has_own_end => End::AtStop(string),
+            _ => End::Own,
+        };
+        let changes = self.blocks.push(spans, Some(end));
+        ending.is_complete |= self.blocks.has_its_one_call();
+        changes
     }
 
     /// The last event of a stream that has failed.

@@ -7,7 +7,6 @@ use serde_json::{Value, json};
 use tollgate_constraints::{Revision, fits};
 use tollgate_model_import::{CallFormat, Dialect};
 
-use super::piece::End;
 use super::*;
 use crate::openai::steering_cache::SteeringCache;
 
