@@ -139,7 +139,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [X10](bug-X10-swamped-for-ever.md) | A former seat holds audits by staying swamped | [Yes](../../README.md#known-issues) |
 | [X11](bug-X11-counted-twice.md) | One replica counted twice, and two could be given one address | No |
 | [X12](bug-X12-judge-of-another-release.md) | Nothing said that the judge ran another release | No |
-| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | [Yes](../../README.md#known-issues) |
+| [X13](bug-X13-stale-upstream.md) | An upstream from before a restore stopped every new mirror | No |
 | [X14](bug-X14-receipt-with-other-tokens.md) | A saved receipt passed with other tokens | No |
 | [X15](bug-X15-up-cut-short.md) | A first `up` that was cut short left a directory that it refused | No |
 | [X16](bug-X16-displaced-offer.md) | A server that came back after a stand-in sold nothing | No |
@@ -215,7 +215,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B33](bug-B33-schema-escapes-its-deadline.md) | A schema escaped the deadline of 2 s | No |
 | [B34](bug-B34-loose-arguments-garbled.md) | One strict tool garbled the arguments of the others | No |
 | [B35 and Y3](bug-B35-receipts-of-choices.md) | `verify` passed forged receipts of choices, and a changed salt | No |
-| [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | [Yes](../../README.md#known-issues) |
+| [B36](bug-B36-message-forges-a-turn.md) | A message could forge a system turn | No |
 | [B37](bug-B37-long-integers-rounded.md) | A long integer in a call was rounded | No |
 | [B38](bug-B38-end-token-printed.md) | An end token was printed | No |
 | [B39](bug-B39-damaged-hub-cache.md) | One flipped bit in the hub's cache changed the model | [As a limit](../../docs/guarantees.md#the-fault-model) |
