@@ -1,6 +1,6 @@
 # G12, G13 and G14: a slow link, and nearly full disks
 
-An independent test of `36a35853` found all three. The figures and the causes are that test's. None is fixed, and no fix has been tried. The two tests named below are in [a patch](bug-Q12-G13-G14-expected-failures.patch). Each was run once, and failed as expected.
+An independent test of `36a35853` found all three. The figures and the causes are that test's. None is fixed, and no fix has been tried.
 
 ## G12: a snapshot never crosses a link of 2 Mbit/s
 

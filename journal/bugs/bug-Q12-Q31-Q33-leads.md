@@ -8,7 +8,7 @@ This is from the seed's log and from reading `state_sync/snapshot_quorum.rs`. Th
 
 **What to try.** `Inquiry::is_settled` can say yes as soon as the rows are an anchor's and any witness has a hash. That was not run.
 
-**Expected to fail:** judge `a_witness_that_comes_back_during_two_snapshots_soon_has_the_judge_commit`, which is in [a patch](bug-Q12-G13-G14-expected-failures.patch). With a witness that is back within 1 s, the log goes on after 3.57 s. With one that is back after 1.25 to 2 s, it takes 4.56 s. The seed itself had no violation on a later build, whose timing differs.
+**Expected to fail:** judge `a_witness_that_comes_back_during_two_snapshots_soon_has_the_judge_commit`. With a witness that is back within 1 s, the log goes on after 3.57 s. With one that is back after 1.25 to 2 s, it takes 4.56 s. The seed itself had no violation on a later build, whose timing differs.
 
 ## Q31
 

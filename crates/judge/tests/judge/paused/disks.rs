@@ -178,3 +178,30 @@ async fn is_claim_taken(bench: &Bench, leader: &Node) -> bool {
     sleep(6 * SECOND).await;
     leader.submit(bench.server.identity(), bench.claim(0), 1).next().await.unwrap().entry.is_some()
 }
+
+/// Known issue G13. Games take disk too, and enough of them use up the reserve and stop all five replicas.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a game was opened with no room for it")]
+async fn no_game_is_opened_on_disks_that_are_all_but_full() {
+    let bench = Bench::new().await;
+    let answer = bench.sell(0).await;
+    let challenger = bench.test_market.party(&bench.client, 2).await;
+    bench.nodes.iter().for_each(|node| node.state.payloads.set_free_bytes(4096));
+    sleep(3 * SECOND).await;
+    let challenge = challenger.transact(tollgate_protocol::Transaction::challenge(answer));
+    let outcome = timeout(5 * SECOND, challenge).await;
+    assert!(!matches!(outcome, Ok(Ok(_))), "a game was opened with no room for it");
+}
+
+/// Known issue G14. A server takes the refusal for a moment's overload, and goes on giving answers away.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refusal names no cause")]
+async fn a_claim_that_waits_for_room_is_told_why() {
+    let bench = Bench::new().await;
+    bench.nodes.iter().for_each(|node| node.state.payloads.set_free_bytes(1 << 20));
+    sleep(3 * SECOND).await;
+    let [leader, ..] = bench.roles();
+    let ack = leader.submit(bench.server.identity(), bench.claim(0), 1).next().await.unwrap();
+    let said = format!("{:?}", ack.response);
+    assert!(!said.contains("Busy { retry_after_ms: 1000 }"), "the refusal names no cause");
+}

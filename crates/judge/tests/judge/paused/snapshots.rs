@@ -530,3 +530,31 @@ async fn an_empty_disk_is_not_whole_until_its_snapshot_is_installed() {
         assert_eq!(report.disk == Disk::Whole, is_installed, "{report:?}");
     }
 }
+
+/// Known issue Q12. An anchor's rows are sure to be refused once a witness is back, but a silent peer is waited out first.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a witness that came back has delayed the log")]
+async fn a_witness_that_comes_back_during_two_snapshots_soon_has_the_judge_commit() {
+    let mut waits = vec![];
+    for back_after_ms in (250..3500).step_by(250) {
+        let (bench, [holder, silent, witness, laggards @ ..]) = Bench::with_laggards(2).await;
+        let [silent, witness] = [silent, witness].map(|id| id as ReplicaId);
+        let began_at = tokio::time::Instant::now();
+        let back_at = began_at + Duration::from_millis(back_after_ms);
+        bench.lose(move |it| {
+            let has_end = |id| it.from == id || it.to == id;
+            has_end(silent) || (has_end(witness) && tokio::time::Instant::now() < back_at)
+        });
+        laggards.iter().for_each(|&id| bench.replug(id));
+        let last = bench.nodes[holder].log.state().last.index;
+        while bench.nodes[holder].replica.status().applied <= last {
+            assert!(began_at.elapsed() < 60 * SECOND, "the judge does not recover");
+            sleep(MOMENT / 10).await;
+        }
+        waits.push((back_after_ms, began_at.elapsed().as_millis()));
+        bench.nodes.iter().for_each(|node| node.replica.stop());
+    }
+    // With no witness at all, it takes under four seconds.
+    let is_soon = waits.iter().all(|&(_, wait_ms)| wait_ms < 4000);
+    assert!(is_soon, "a witness that came back has delayed the log: {waits:?}");
+}
