@@ -18,3 +18,5 @@ Two other ways were rejected by reasoning. To pay an auditor less for a cached a
 **Cost.** Above a share of about a fifth, buyers get less than the offered discount. The default share still takes up to a quarter of a cached answer's price, which the manual now says.
 
 **What I had wrong.** I first let every unrepaid audit count as stake. `the_audit_of_an_answer_that_was_sold_for_nothing_stops_counting_as_stake` failed, and it guards the very case of the accomplice.
+
+**A check that changed.** The simulator expected every cached sale at the full discount, and seed 14 of the audits failed once the discount was capped. It now works out the capped price for itself, and still asks for that exact price.

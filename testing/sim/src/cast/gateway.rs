@@ -9,12 +9,35 @@ use tollgate_client::Client;
 use tollgate_gateway::books::Books;
 use tollgate_gateway::buyer::Failure::{Challenged, Contradicted, Overturned};
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Purchase};
-use tollgate_protocol::{AuditStatus, CachedPrefix, Lengths, Token};
+use tollgate_protocol::{AuditStatus, CachedPrefix, Credits, Economics, Lengths, Token};
+use tollgate_rules::audit_price;
 
 use super::thief::WithThief;
 use super::{Actor, sleep_ms};
 use crate::checks::require;
-use crate::scenario::{QUEUE_WAIT, Shortening};
+use crate::scenario::{QUEUE_WAIT, Scenario, Shortening};
+
+/// The price at a server's full discount, or else the lowest that pays for the answer's audits under these `terms`.
+fn cached_price(
+    scenario: &Scenario,
+    terms: Economics,
+    lengths: Lengths,
+    tokens: u32,
+) -> Option<Credits> {
+    let price =
+        |discount| scenario.tariff().price_with(lengths, Some(CachedPrefix { tokens, discount }));
+    let audits = |prompt| {
+        terms.expected_cost_of(audit_price(
+            terms,
+            &scenario.manifest,
+            Lengths { prompt, ..lengths },
+        ))
+    };
+    let whole = audits(lengths.prompt);
+    let of_cached = whole - audits((lengths.prompt - tokens).max(1)).min(whole);
+    let prices = (1..=super::server::CACHE_DISCOUNT).map(price);
+    prices.filter(|&it| it >= whole && it >= price(100) + of_cached).min()
+}
 
 impl Actor {
     pub(super) async fn buy(self) {
@@ -100,14 +123,17 @@ impl Actor {
                         steering: errand.purchase.steering.len() as u32,
                         output: bought.receipt.output_len,
                     };
-                    let cached = CachedPrefix { tokens, discount: super::server::CACHE_DISCOUNT };
-                    let price = world.scenario.tariff().price_with(lengths, Some(cached));
-                    let is_discounted = bought.receipt.price == price;
+                    let amended = history.amendments.iter().map(|it| it.terms);
+                    let terms = amended.chain([world.scenario.genesis.terms]);
+                    let prices = Vec::from_iter(
+                        terms.filter_map(|it| cached_price(&world.scenario, it, lengths, tokens)),
+                    );
+                    let is_discounted = prices.contains(&bought.receipt.price);
                     require!(
                         history.story,
                         Delivery,
                         is_discounted,
-                        "{bought:?} is not at {price}"
+                        "{bought:?} is at none of {prices:?}"
                     );
                 }
                 let is_steered = !errand.purchase.steering.is_empty();
