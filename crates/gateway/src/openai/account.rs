@@ -7,9 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
-use tollgate_protocol::{
-    AnswerRef, AnswerView, AuditStatus, Funds, Refusal, Root, Transcript, encode,
-};
+use tollgate_protocol::{AnswerRef, AnswerView, AuditStatus, Funds, Root, Transcript, encode};
 
 use super::error::ApiError;
 use super::models::Model;
@@ -37,7 +35,7 @@ pub async fn answer(
     Ok(Json(describe(&view)))
 }
 
-fn describe(view: &AnswerView) -> Value {
+pub fn describe(view: &AnswerView) -> Value {
     json!({
         "id": view.receipt.id,
         "object": "answer",
@@ -91,26 +89,9 @@ pub async fn model_of(gateway: &Gateway, root: Root) -> Result<Option<&Arc<Model
     Ok(manifest.and_then(|it| gateway.models.named(it.former_name()?).ok()))
 }
 
-/// Lets anyone read an answer's prompt and output. The books then keep its proof for good.
-pub async fn publish(
-    State(gateway): State<Arc<Gateway>>,
-    Path(id): Path<String>,
-    headers: HeaderMap,
-) -> Result<Json<Value>, ApiError> {
-    let (key, view) = answer_of_key(&gateway, &headers, &id).await?;
-    let party = gateway.client.party(key.user.clone());
-    let outcome = ask(&gateway, &key, party.publish(view.receipt.id)).await?;
-    outcome.map_err(|refusal| match refusal {
-        Refusal::Pruned => ApiError::new(StatusCode::GONE, "answer_pruned", refusal.to_string()),
-        _ => ApiError::unavailable("no_judge", refusal.to_string()),
-    })?;
-    super::proofs::keep_published(&gateway, key, &view).await?;
-    Ok(Json(describe(&AnswerView { is_public: true, ..view })))
-}
-
 /// An answer that the request's API key has bought, and that key. Keys of other names may share its user,
 /// and the judge cannot tell them apart. The answer is about to be read, so from now on it goes to no other call.
-async fn answer_of_key(
+pub async fn answer_of_key(
     gateway: &Gateway,
     headers: &HeaderMap,
     id: &str,
@@ -156,7 +137,7 @@ pub async fn credits(
     Ok(Json(json!({"object": "credits", "balance": balance, "escrowed": escrowed})))
 }
 
-async fn ask<T>(
+pub async fn ask<T>(
     gateway: &Gateway,
     key: &ApiKey,
     query: impl Future<Output = T>,

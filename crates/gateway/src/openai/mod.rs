@@ -256,7 +256,7 @@ impl Gateway {
             .route("/v1/answers/{id}", get(account::answer))
             .route("/v1/answers/{id}/content", get(account::content))
             .route("/v1/answers/{id}/proof", get(proofs::serve))
-            .route("/v1/answers/{id}/publish", post(account::publish))
+            .route("/v1/answers/{id}/publish", post(proofs::publish))
             .route("/v1/answers", get(usage::answers))
             .route("/v1/usage", get(usage::totals))
             .route("/v1/usage.csv", get(usage::export))

@@ -1,19 +1,21 @@
-//! `GET /v1/answers/ID/proof`, and fetching the proofs that the books are to keep.
+//! `GET /v1/answers/ID/proof`, publishing an answer, and fetching the proofs that the books are to keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
+use serde_json::Value;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tollgate_evidence::{SavedProof, Texts};
 use tollgate_model_import::Tokenizer;
-use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, Token};
+use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, Refusal, Token};
 
 use super::account::{self, in_time};
 use super::error::ApiError;
@@ -196,9 +198,26 @@ async fn fetch_due(gateway: &Gateway) {
     }
 }
 
+/// Lets anyone read an answer's prompt and output. The books then keep its proof for good.
+pub async fn publish(
+    State(gateway): State<Arc<Gateway>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, ApiError> {
+    let (key, view) = account::answer_of_key(&gateway, &headers, &id).await?;
+    let party = gateway.client.party(key.user.clone());
+    let outcome = account::ask(&gateway, &key, party.publish(view.receipt.id)).await?;
+    outcome.map_err(|refusal| match refusal {
+        Refusal::Pruned => ApiError::new(StatusCode::GONE, "answer_pruned", refusal.to_string()),
+        _ => ApiError::unavailable("no_judge", refusal.to_string()),
+    })?;
+    keep_published(&gateway, key, &view).await?;
+    Ok(Json(account::describe(&AnswerView { is_public: true, ..view })))
+}
+
 /// Has the proof of an answer that `key` has published kept for good. It is in the books when this succeeds, unless only
 /// another gateway has the model.
-pub async fn keep_published(
+async fn keep_published(
     gateway: &Gateway,
     key: Arc<ApiKey>,
     view: &AnswerView,

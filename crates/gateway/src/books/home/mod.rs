@@ -41,21 +41,6 @@ pub enum Location {
     Database(DatabaseUrl),
 }
 
-/// What a store is opened for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
-    /// A gateway's jobs. It takes a lease, and refuses books that are sealed or have yet to arrive.
-    Selling,
-    /// Either end of a move.
-    Moving,
-}
-
-impl Purpose {
-    pub fn ensure_allowed(self, db: &dyn Sql) -> Result<()> {
-        if self == Self::Selling { seal::ensure_open(db) } else { Ok(()) }
-    }
-}
-
 impl FromStr for Location {
     type Err = anyhow::Error;
 

@@ -29,6 +29,21 @@ pub struct Arrival {
     pub last_serial: Option<i64>,
 }
 
+/// What a store is opened for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// A gateway's jobs. It takes a lease, and refuses books that are sealed or have yet to arrive.
+    Selling,
+    /// Either end of a move.
+    Moving,
+}
+
+impl Purpose {
+    pub fn ensure_allowed(self, db: &dyn Sql) -> Result<()> {
+        if self == Self::Selling { ensure_open(db) } else { Ok(()) }
+    }
+}
+
 /// Fails unless gateways may use these books.
 pub fn ensure_open(db: &dyn Sql) -> Result<()> {
     let select = "SELECT place, 0 FROM seal UNION ALL

@@ -23,7 +23,7 @@ pub use self::address::DatabaseUrl;
 use self::going_back::LastCommit;
 use self::session::{Pooled, Session};
 use super::failure::{self, TimedOut, is_jobs_own};
-use super::home::Purpose;
+use super::home::seal::Purpose;
 use super::worker::Store;
 use super::{GatewayId, Sql, leases, params, schema, sqlite};
 
