@@ -14,4 +14,4 @@
 
 **Rejected for F23.** Counting a missing epoch as 0. In a market that had ever been restored, that would void an order which can still be claimed, and its claim would never be charged.
 
-**Still open, of G2.** A gateway that is killed loses its last second's proofs, if no gateway runs on its books within the judge's retention. Ending that needs the proof to be made from the purchase itself, before the response. That was not tried.
+**Still open, of G2.** A gateway that is killed loses its last second's proofs, if no gateway runs on its books within the judge's retention. Ending that needs the proof to be made from the purchase itself, before the response. That was not tried. `a_proof_that_is_wanted_is_in_the_books_once_its_sale_is` is expected to fail; it shows the gap in the rows, and kills no process.

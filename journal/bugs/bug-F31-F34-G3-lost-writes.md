@@ -16,3 +16,5 @@
 **Also mended.** Taking back an order that had never left the gateway was an ordinary write, and was dropped if the books failed. It is now owed. A gateway that put its removed books back took them for a copy.
 
 **Still open.** A disk that is rolled back while every gateway is down looks like a crash (Q1). The design says why the judge cannot tell. On a file system with no times of birth, the note is still judged by its time of change, so G3 remains there.
+
+`a_disk_that_is_rolled_back_offers_no_answer_that_has_been_sent_since` is expected to fail. [The runs](../runs/books-after-their-fixes.md) say what was checked.

@@ -33,11 +33,11 @@ A job that fails for its own data is found by halving its batch. A first idea wa
 | Restore of a dump | Another system identifier, or table OID | Any |
 | Recovery to a point in time, or failover | Another timeline | Any |
 
-The timeline alone would take a synchronous failover for a loss, and interrupted calls would pay again. So a running gateway that finds all its commits vouches for the new timeline, and a starting one waits five seconds for that. If a lagging replica has lost only a peer's commits, that peer finds it when it reconnects. The time of the last such finding is in the books, so the others do not repeat it.
+The timeline alone would take a synchronous failover for a loss, and interrupted calls would pay again. So a running gateway that finds all its commits vouches for the new timeline, unless its peers had written for over 2 s longer, and a starting one waits five seconds for that. If a lagging replica has lost only a peer's commits, that peer finds it when it reconnects. The time of the last such finding is in the books, so the others do not repeat it.
 
 ## What is still not seen
 
-A disk that is rolled back, under SQLite or under PostgreSQL with no recovery, while every gateway is down. Comparing with the judge was thought through, and not built:
+[Two more cases](../bugs/bug-second-test-of-the-books.md#still-open) came out of a later test. The oldest is a disk that is rolled back, under SQLite or under PostgreSQL with no recovery, while every gateway is down. Comparing with the judge was thought through, and not built:
 
 - Claims by a gateway's users that its books lack prove nothing, since gateways with other books buy for the same users.
 - Nonces drawn from a counter in the books would let a gateway ask whether its *next* nonces have been spent. That finds a rollback only if a keyless purchase followed the snapshot.
