@@ -3,7 +3,7 @@
 [The README](../../README.md#known-issues) lists the open ones. [known-issues](known-issues.md) is an early list, kept as it stood.
 
 One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X another broken promise, and T a wrong or weak test. B numbers the finds of independent tests since `630d404a`, and N what only this journal had recorded. [bugs](bugs.md) has the earlier ones.
-Each says who found it. *The first survey* is the set of independent reviews of `b373414`, each of one part, with an outside check and a reading of the project's own records.
+F, E and Q were found by independent tests and reviews of `36a35853`, and G by later ones. Each says who found it. *The first survey* is the set of independent reviews of `b373414`, each of one part, with an outside check and a reading of the project's own records.
 A few commits that these files and the benchmarks name, such as `7467c958` and `d5d885da`, were drafts, and are not in the history. Those two lay between `551bab3a` and `321886f3`.
 
 | | | Is any of it open? |
@@ -410,6 +410,46 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [B283](bug-B283-backup-refused-after-an-upgrade-and-a-vouch.md) | A backup was refused after an upgrade and a vouch | No |
 | [B284](bug-B284-texts-missed-in-a-gap.md) | Texts that a mirror missed in a gap were not counted | No |
 | [B285](bug-B285-flaky-purchases-in-tests.md) | Tests that failed once each on a starved host | No |
+| [E1 to E7](bug-E1-E7-the-explorer.md) | The explorer says things that are not so | [Yes](../../README.md#known-issues) |
+| [F1](bug-F1-listing-what-is-owed.md) | A party that came back made none of its owed moves until it had listed them all | [Yes](../../README.md#known-issues) |
+| [F2, Q24](bug-F2-slow-reads-of-tokens.md) | Log time ran on while the judge was slow to hand out tokens | [Yes](../../README.md#known-issues) |
+| [F3, F4](bug-F3-F4-a-party-changes-its-model.md) | A party changed its model by itself, and a mended template changed its weights | No |
+| [F5 and F12](bug-F5-scrub-read-a-cache.md) | The scrub read a cache, and direct writes assumed sectors of 4 KiB | No |
+| [F6, F7, F8, F59 and F60](bug-F6-a-peers-slow-disk.md) | Waits that a peer's slow disk outlasted | No |
+| [F9, F10 and F11](bug-F9-cancelled-calls.md) | A cancelled call left its work behind | No |
+| [F13](bug-F13-siege-memory.md) | A siege of 400,000 games took replicas past 1 GiB | No |
+| [F14 to F18, F25 and G1](bug-F14-F18-F25-G1-two-homes.md) | Books with two homes | No |
+| [F19, F21 to F24, F29 and G2](bug-F19-F24-F29-following-the-judge.md) | Rows that missed the judge's news | No |
+| [F20 and F26 to F28](bug-F20-F26-F28-one-job-stops-all.md) | One job or one host stopped all | No |
+| [F30 to F34 and G3](bug-F31-F34-G3-lost-writes.md) | Writes that were lost under a living gateway | No |
+| [F35, and the buyer's half of F30 and F31](bug-F35-keyless-call-pays-twice.md) | A call with no key paid twice, though no byte had gone out | No |
+| [F36, F37, F38 and G4](bug-F36-F38-several-orders-under-one-purchase.md) | Orders that a key did not pay for, or should not have made | No |
+| [F39, F40, Q13 and Q14](bug-F39-F40-one-key-takes-what-all-share.md) | One key took what all of its payer's keys share | No |
+| [F41, F43, F62, G5, Q44 and the first half of F42](bug-F41-F43-F62-routes-bills-and-replies.md) | Wrong routes, bills and replies | No |
+| [F42](bug-F42-customer-learns-its-payers-balance.md) | A customer can learn its payer's balance (partly open) | [Yes](../../README.md#known-issues) |
+| [F44](bug-F44-answers-under-new-terms.md) | New terms applied to old answers | No |
+| [F45, F46, Q18, G10, G11](bug-F45-payouts.md) | Payouts and caps after a restore | No |
+| [F47, F61, N24](bug-F47-fines-escape.md) | A seller escapes the fine for a late contradiction | No |
+| [F48](bug-F48-files-of-deposits.md) | A file of deposits is misread | No |
+| [F49, F50, F53, F54, F55, F63](bug-F49-commands-that-say-too-much.md) | Commands and probes that said more than was so | No |
+| [F51](bug-F51-audits-wear-a-stake-away.md) | Audits of cached answers wear an honest server's stake away | No |
+| [F52](bug-F52-a-server-stops-selling.md) | A restart, or one cached conversation, stops a server's sales | [Yes](../../README.md#known-issues) |
+| [F56](bug-F56-marks-that-are-not-special.md) | With DeepSeek's tokenizers, a message could pose as other turns | No |
+| [F57, Q7](bug-F57-quoted-text-becomes-a-call.md) | Text that a model quotes became a call, and reasoning spilt into the answer | No |
+| [F58, G8](bug-F58-calls-in-xml.md) | A call in XML was cut short, swallowed a parameter, or changed a type | No |
+| [G6, G7](bug-G6-G7-the-file-of-keys.md) | A user that is added later, and a faulty file of API keys | No |
+| [G12, G13 and G14](bug-G12-G13-G14-slow-links-and-full-disks.md) | A slow link, and nearly full disks | [Yes](../../README.md#known-issues) |
+| [G15, G16](bug-G15-G16-names-and-addresses.md) | A name's dead first address, and a slow name server | No |
+| [G17](bug-G17-backup-replaces-an-old-backup.md) | `operator backup` replaced any backup of the first releases | No |
+| [G18](bug-G18-stale-list-of-earlier-receipts.md) | A second restore kept the first one's list of earlier receipts | No |
+| [G19](bug-G19-restore-undoes-a-registration.md) | A restore that undid a registration ended gateways and servers | No |
+| [G20](bug-G20-up-cannot-resume.md) | `tollgate up` could not resume a market in which a party may not work | No |
+| [G21](bug-G21-wait-passes-on-a-closed-market.md) | `operator wait` passed on a closed market, away from the operator's key | No |
+| [G22](bug-G22-faults-of-the-text-fixes.md) | Faults in the first fixes of F56 to F58 | No |
+| [Q3 and Q4](bug-Q3-Q4-paused-or-dead.md) | A gateway that is paused for long counts as dead | [Yes](../../README.md#known-issues) |
+| [Q12, Q31 and Q33](bug-Q12-Q31-Q33-leads.md) | Leads that were traced, and are not fixed | [Yes](../../README.md#known-issues) |
+| [Q14 and G9](bug-Q14-names-never-come-free.md) | A server's name never comes free, and two keys can own one | [Yes](../../README.md#known-issues) |
+| [What a test of the books' fixes found](bug-second-test-of-the-books.md) |  | No |
 
 | Collections | |
 |---|---|

@@ -197,6 +197,18 @@ Each entry begins by saying whether it is current. A description here is of the 
 |---|---|
 | [renames](renames.md) | Renaming the code, and where its parts went |
 
+| The bugs of `36a35853` | |
+|---|---|
+| [a-speed-for-each-claim](a-speed-for-each-claim.md) | A speed for each claim |
+| [books-follow-from-a-cursor](books-follow-from-a-cursor.md) | The books follow the judge from a cursor |
+| [books-have-one-home](books-have-one-home.md) | The books have one home |
+| [books-that-lose-writes](books-that-lose-writes.md) | Books that lose writes, and books that go back |
+| [memory-budget](memory-budget.md) | A replica measures its process, and keeps it to 800 MiB |
+| [one-purchase-many-requests](one-purchase-many-requests.md) | Several requests under one purchase |
+| [reads-in-deadlines](reads-in-deadlines.md) | Reads in deadlines |
+| [terms-of-a-claim](terms-of-a-claim.md) | An answer keeps the terms of its claim |
+| [typed-pieces](typed-pieces.md) | An answer's structure is never put back into text |
+
 ## Decisions without a file of their own
 
 | Decision | Where it is |

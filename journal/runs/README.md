@@ -68,3 +68,4 @@ Measurements, independent checks and attacks. Each is of the code of its day, an
 | [failed-workloads](failed-workloads.md) | The workloads that had failed |
 | [last-review](last-review.md) | A trial and review of the last changes |
 | [machines](machines.md) | On separate machines |
+| [books-after-their-fixes](books-after-their-fixes.md) | The books after the fixes of F14 to F34 |
