@@ -81,6 +81,8 @@ pub(crate) struct Readers {
     pub admissions: BTreeMap<PartyKey, Admission>,
     /// How many answers have been published.
     pub publications: u64,
+    /// The keys that the operator is known to have admitted apart from any permit. They read on if that is denied.
+    pub admitted_apart: BTreeSet<PartyKey>,
 }
 
 /// What answers wait for once their windows have closed. It is saved whole.

@@ -109,6 +109,11 @@ pub(crate) async fn connect_to_any(
 
 /// The same for the `addresses` of a name.
 pub(crate) async fn connect(addresses: Arc<[SocketAddr]>) -> io::Result<TcpStream> {
+    // A race costs further wake-ups, which add up in a process that has thousands of dials under way.
+    if let [only] = addresses[..] {
+        let stream = TcpStream::connect(only).await?;
+        return stream.set_nodelay(true).map(|()| stream);
+    }
     let connected = connect_to_any(addresses.iter().copied()).await;
     connected
         .unwrap_or_else(|| Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address")))

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::Response;
-use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tollgate_listener::Usage;
 use tollgate_protocol::{Credits, Status};
@@ -67,7 +67,9 @@ impl Purchasing {
         let mut keyed = keyed.into_iter();
         let tickets =
             Vec::from_iter((0..count).map(|index| self.first_ticket(index, keyed.next())));
-        let mut tickets = try_join_all(tickets).await?;
+        // A marked retry can wait for a like request's choice. Two that each held some would wait for each other.
+        let at_once = if self.call.is_marked_keyless_retry() { 1 } else { count };
+        let mut tickets: Vec<_> = stream::iter(tickets).buffered(at_once).try_collect().await?;
         let mut parts = BTreeMap::new();
         let mut replaced = vec![0; count];
         loop {

@@ -359,3 +359,18 @@ async fn an_unfinished_purchase_of_the_last_release_is_offered_only_if_it_had_no
         assert_eq!(sales.recv().await.unwrap().nonce == nonce, !is_claimed);
     }
 }
+
+/// Their first tries have ordered nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_marked_retries_of_several_choices_do_not_wait_for_each_other() {
+    let (square, user, first) = market().await;
+    let other = start(&square, &user).await;
+    for round in 0..20 {
+        let extra = json!({"n": 8, "max_tokens": 1, "user": round.to_string()});
+        let both =
+            futures::future::join(buy(&first, Some(1), &extra), buy(&other, Some(1), &extra));
+        // Each would wait ten minutes for the other's choices.
+        let ended = tokio::time::timeout(std::time::Duration::from_secs(300), both).await;
+        assert!(ended.is_ok_and(|(a, b)| a != b), "round {round}");
+    }
+}

@@ -38,6 +38,10 @@ impl State {
             return Err(Refusal::Repeated);
         }
         self.set_admission(to, admission)?;
+        match admission.is_admitted {
+            true => self.readers.admitted_apart.insert(to),
+            false => self.readers.admitted_apart.remove(&to),
+        };
         if let Some(party) = self.ledger.find(to).filter(|_| !self.access(to).reads_all()) {
             self.leave_seats(party);
         }
@@ -45,13 +49,17 @@ impl State {
     }
 
     /// Admits a key that the operator lets audit, unless it is admitted already.
-    pub fn admit_auditor(&mut self, key: PartyKey) -> Result<(), Refusal> {
+    pub fn admit_auditor(&mut self, key: PartyKey, had_permit: bool) -> Result<(), Refusal> {
+        // An earlier release did not record why it admitted a key.
+        if !had_permit && self.access(key).admission.is_admitted {
+            self.readers.admitted_apart.insert(key);
+        }
         self.follow_permit(key, true)
     }
 
     /// Ends the reading that a permit gave.
     pub fn remove_auditor(&mut self, key: PartyKey) -> Result<(), Refusal> {
-        self.follow_permit(key, false)
+        self.follow_permit(key, self.readers.admitted_apart.contains(&key))
     }
 
     fn follow_permit(&mut self, key: PartyKey, is_admitted: bool) -> Result<(), Refusal> {

@@ -302,9 +302,10 @@ impl State {
         if permit.version <= last.map_or(0, |last| last.version) {
             return Err(Refusal::Repeated);
         }
+        let had_permit = last.is_some_and(|last| last.is_granted);
         if permit.is_granted {
-            self.admit_auditor(to)?;
-        } else if last.is_some_and(|last| last.is_granted) {
+            self.admit_auditor(to, had_permit)?;
+        } else if had_permit {
             self.remove_auditor(to)?;
         }
         let auditor = self.ledger[party].auditor.get_or_insert_default();

@@ -154,7 +154,7 @@ impl<S: Store> Rules<S> {
             let account = &self.state.ledger[party];
             let Some(auditor) = &account.auditor else { continue };
             if auditor.is_seated() || auditor.permit.is_some_and(|permit| permit.is_granted) {
-                self.state.admit_auditor(account.key)?;
+                self.state.admit_auditor(account.key, true)?;
             }
         }
         Ok(())

@@ -181,3 +181,16 @@ fn a_deposit_that_the_operator_repeats_after_a_restore_counts_against_its_issuer
     let refusal = room.refusal(ISSUER, &deposit(RIVAL, 1, "b"));
     assert!(matches!(refusal, Refusal::Unfunded { fund: Fund::Cap, .. }), "{refusal}");
 }
+
+#[test]
+#[should_panic(expected = "the issuer has room again")]
+fn a_repeated_deposit_counts_against_a_cap_that_was_raised_after_the_backup() {
+    let mut room = Harness::new();
+    appoint(&mut room, ISSUER, 100);
+    room.must(ISSUER, deposit(RIVAL, 100, "a"));
+    room.rules.begin_history(2);
+    room.must(OPERATOR, deposit(RIVAL, 100, "b"));
+    room.decide(Decision::Reopen { epoch: 2 });
+    appoint(&mut room, ISSUER, 200);
+    assert_eq!(ask!(room, Charter).issuers[0].issued, Credits(200), "the issuer has room again");
+}

@@ -177,3 +177,21 @@ fn to_deny_a_permit_ends_the_reading_that_it_gave_and_no_other() {
         .for_each(|it| _ = room.must(OPERATOR, crate::auditing::permit(it, 2, false)));
     assert_eq!(reads(&room), [false, true]);
 }
+
+#[test]
+fn a_key_that_was_admitted_before_or_after_its_permit_reads_on_when_that_is_denied() {
+    let mut room = Harness::private(&TOY.manifest, MemoryStore::default(), SETTINGS, 5);
+    let admit = |party: Party| {
+        let admission = tollgate_protocol::Admission { version: 9, is_admitted: true };
+        Transaction::Admit { to: party.key(), admission }
+    };
+    room.must(OPERATOR, admit(RIVAL));
+    room.must(OPERATOR, crate::auditing::permit(RIVAL, 1, true));
+    room.must(OPERATOR, crate::auditing::permit(WATCHER, 1, true));
+    room.must(OPERATOR, admit(WATCHER));
+    room.restart();
+    for party in [RIVAL, WATCHER] {
+        room.must(OPERATOR, crate::auditing::permit(party, 2, false));
+        assert!(room.rules.reads_all(Some(party.key())));
+    }
+}

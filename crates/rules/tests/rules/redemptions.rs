@@ -110,3 +110,14 @@ fn burning_again_leaves_a_watcher_the_stake_to_win_its_reward_again() {
     room.must(OPERATOR, paid);
     assert_eq!(shortfalls(&room), [0]);
 }
+
+/// It had unstaked and redeemed everything, and the restore has bonded it again.
+#[test]
+#[should_panic(expected = "it can redeem its least stake a second time")]
+fn burning_again_takes_all_the_stake_of_a_party_that_had_left() {
+    let mut room = crate::least_stake::with_least_stake(WATCHER, 5);
+    let funds = room.account(WATCHER).funds;
+    room.rules.begin_history(2);
+    room.must(OPERATOR, reburn(WATCHER, (funds.balance + funds.stake).0, "all"));
+    assert_eq!(shortfalls(&room), [0], "it can redeem its least stake a second time");
+}

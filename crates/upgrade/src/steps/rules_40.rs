@@ -30,6 +30,7 @@ pub fn convert_row(row: Row) -> io::Result<Row> {
     let walk = match (row.table, &row.key[..]) {
         (SINGLES, GENESIS) => genesis,
         (SINGLES, b"head") => head,
+        (SINGLES, b"readers") => readers,
         (ACCOUNTS, _) => account,
         _ => return Ok(row),
     };
@@ -48,6 +49,12 @@ fn head(row: &mut Rewriter) -> io::Result<()> {
     row.keep::<(u64, Terms, u64)>()?;
     row.add(0_u32)?;
     row.keep_rest()
+}
+
+/// No key is known to have been admitted apart from its permit.
+fn readers(row: &mut Rewriter) -> io::Result<()> {
+    row.keep_rest()?;
+    row.add(0_u32)
 }
 
 /// None of its answers has a speed of its own.

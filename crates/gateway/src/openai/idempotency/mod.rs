@@ -120,6 +120,11 @@ impl Call {
         Ok(Some(Ticket::keyed(inherited.unwrap_or(own), inherited.is_some())))
     }
 
+    /// Whether it has no key, and its client says that it is a retry.
+    pub fn is_marked_keyless_retry(&self) -> bool {
+        self.idempotency_key.is_none() && self.retry_count > Some(0)
+    }
+
     /// Waits for the like requests at this gateway whose clients have hung up. Fails if this one's client has.
     pub async fn wait_turn(
         &self,
