@@ -13,7 +13,7 @@ use tollgate_player::PartyNo;
 use tollgate_protocol::{AnswerNo, Page, PartyKey, Scope};
 
 use crate::inboxes::Message;
-use crate::shard::Shared;
+use crate::shared::Shared;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum List {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tollgate_player::GameTracker;
 use tollgate_protocol::PartyKey;
 
-use crate::shard::Shared;
+use crate::shared::Shared;
 
 /// Has the game tracker ask for its games again after each naming by `server`. It never returns.
 pub(crate) async fn follow(shared: Arc<Shared>, server: PartyKey) {

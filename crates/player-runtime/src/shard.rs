@@ -1,29 +1,29 @@
 //! The task for one share of the answers: it tells its game tracker all that happens, and does what
 //! the game tracker asks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
-use tollgate_client::{Client, Listener, News, Party};
+use tollgate_client::{Listener, News};
 use tollgate_player::{Arrival, GameTracker, PartyNo, Request};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, Event, LogTime, Move, Outcome, PartyKey, PendingMove, Refusal, Scope,
-    Side, Status, Transaction, Turn,
+    AnswerNo, AnswerRef, Event, LogTime, Move, Outcome, PendingMove, Refusal, Scope, Side, Status,
+    Transaction, Turn,
 };
 
-use crate::inboxes::{Inbox, Inboxes, Message};
+use crate::Notice;
+use crate::inboxes::{Inbox, Message};
 use crate::inheritance::Inheritance;
 use crate::listing::Listings;
 use crate::scheduler::Scheduler;
-use crate::solver::{Solved, Solver};
-use crate::unchallenged::Unchallenged;
-use crate::{Notice, Setup};
+use crate::shared::Shared;
+use crate::solver::Solved;
 
 /// What so many messages lead to is sent off before the next are read, so that the judge and the
 /// workers need not wait for the end of a burst.
@@ -64,27 +64,6 @@ impl Listener for Forwarder {
     fn hear(&self, outcomes: Vec<(Transaction, Outcome)>) {
         _ = self.inbox.send(Message::Outcomes(self.party, outcomes));
     }
-}
-
-/// What a player runtime's shards have in common.
-pub(crate) struct Shared {
-    pub client: Client,
-    /// Who signs for each of the game tracker's parties.
-    pub parties: Vec<Party>,
-    pub keys: BTreeSet<PartyKey>,
-    /// A standby's servers, on whose accounts its moves are counted.
-    pub stands_by_for: Option<Vec<PartyKey>>,
-    pub setup: Setup,
-    pub solver: Arc<Solver>,
-    pub inboxes: Arc<Inboxes>,
-    pub query_permits: Semaphore,
-    /// For lists of owed moves, which must not wait behind other queries.
-    pub urgent_permits: Semaphore,
-    pub open_answers: AtomicUsize,
-    pub is_feed_urgent: watch::Sender<bool>,
-    /// The challenges that wait until it is fast enough again.
-    pub put_off: Mutex<BTreeMap<AnswerNo, Vec<PartyNo>>>,
-    pub unchallenged: Unchallenged,
 }
 
 pub(crate) struct Shard {

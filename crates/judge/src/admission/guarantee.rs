@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{GameParams, LogTime, Query};
+use tollgate_protocol::{GameParams, LogTime};
 
 use super::queue::Flow;
 
@@ -60,17 +60,6 @@ pub fn paid_ms(settings: &GameParams, flow: Flow, cost: u64) -> Option<u64> {
         // A full batch of picks must not keep its owner's next move waiting for long.
         _ => service_ms.min(settings.response_window_ms / 4),
     })
-}
-
-/// The least log time that a bonded party's `query` pays for, however few tokens it reads. None if the clock
-/// does not wait for it.
-pub fn query_paid_ms(settings: &GameParams, query: &Query) -> Option<u64> {
-    match query {
-        // A page of either list holds what deadlines allow twenty ticks for, at the least.
-        Query::OwedMoves { .. } | Query::LateServers(_) => Some(4 * settings.max_tick_ms),
-        Query::Transcripts(_) => Some(settings.max_tick_ms),
-        _ => None,
-    }
 }
 
 impl Guarantees {

@@ -44,7 +44,6 @@ mod session;
 mod stages;
 mod turns;
 
-pub(crate) use self::guarantee::query_paid_ms;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::pipeline::MOST_FORWARDED_WEIGHT;
 use self::request::Kept;

@@ -10,12 +10,11 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::sync::{Semaphore, watch};
 use tollgate_protocol::{
-    Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Refusal, Reply, Scope, Transcript,
-    Work,
+    GameParams, Identity, KeptClaim, Page, PartyKey, Query, ReceiptRoot, Refusal, Reply, Scope,
+    Transcript, Work,
 };
 use tollgate_wire::Unavailable;
 
-use crate::admission::query_paid_ms;
 use crate::clock_driver::{FollowerLag, Service, Wait};
 use crate::consensus::peer::Peers;
 use crate::consensus::raft::{Leadership, Raft};
@@ -273,4 +272,15 @@ async fn a_party_s_query_does_not_wait_behind_strangers() {
         replica.reads.ask_rules(Query::Models, Asker::Party(None)).await,
         Ok(Reply::Models(vec![]))
     );
+}
+
+/// The least log time that a bonded party's `query` pays for, however few tokens it reads. None if the clock
+/// does not wait for it.
+fn query_paid_ms(settings: &GameParams, query: &Query) -> Option<u64> {
+    match query {
+        // A page of either list holds what deadlines allow twenty ticks for, at the least.
+        Query::OwedMoves { .. } | Query::LateServers(_) => Some(4 * settings.max_tick_ms),
+        Query::Transcripts(_) => Some(settings.max_tick_ms),
+        _ => None,
+    }
 }

@@ -1,11 +1,14 @@
 //! A shard whose judge's clock stands still, so that only its own messages can wake it.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
+use std::sync::atomic::AtomicUsize;
 
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
+use tollgate_client::Client;
 use tollgate_model::Model;
 use tollgate_player::{Honest, Line, Role};
 use tollgate_protocol::*;
@@ -14,7 +17,7 @@ use tollgate_wire::{
 };
 
 use super::*;
-use crate::{Defender, PlayerRuntime, Workers};
+use crate::{Defender, PlayerRuntime, Setup, Workers};
 
 const INTERVAL: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(9) };
 
