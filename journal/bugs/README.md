@@ -419,16 +419,16 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [F9, F10 and F11](bug-F9-cancelled-calls.md) | A cancelled call left its work behind | No |
 | [F13](bug-F13-siege-memory.md) | A siege of 400,000 games took replicas past 1 GiB | No |
 | [F14 to F18, F25 and G1](bug-F14-F18-F25-G1-two-homes.md) | Books with two homes | No |
-| [F19, F21 to F24, F29 and G2](bug-F19-F24-F29-following-the-judge.md) | Rows that missed the judge's news | No |
+| [F19, F21 to F24, F29 and G2](bug-F19-F24-F29-following-the-judge.md) | Rows that missed the judge's news | [Yes](../../README.md#known-issues) |
 | [F20 and F26 to F28](bug-F20-F26-F28-one-job-stops-all.md) | One job or one host stopped all | No |
-| [F30 to F34 and G3](bug-F31-F34-G3-lost-writes.md) | Writes that were lost under a living gateway | No |
+| [F30 to F34 and G3](bug-F31-F34-G3-lost-writes.md) | Writes that were lost under a living gateway | [Yes](../../README.md#known-issues) |
 | [F35, and the buyer's half of F30 and F31](bug-F35-keyless-call-pays-twice.md) | A call with no key paid twice, though no byte had gone out | No |
-| [F36, F37, F38 and G4](bug-F36-F38-several-orders-under-one-purchase.md) | Orders that a key did not pay for, or should not have made | No |
+| [F36, F37, F38 and G4](bug-F36-F38-several-orders-under-one-purchase.md) | Orders that a key did not pay for, or should not have made | [Yes](../../README.md#known-issues) |
 | [F39, F40, Q13 and Q14](bug-F39-F40-one-key-takes-what-all-share.md) | One key took what all of its payer's keys share | No |
 | [F41, F43, F62, G5, Q44 and the first half of F42](bug-F41-F43-F62-routes-bills-and-replies.md) | Wrong routes, bills and replies | No |
 | [F42](bug-F42-customer-learns-its-payers-balance.md) | A customer can learn its payer's balance (partly open) | [Yes](../../README.md#known-issues) |
 | [F44](bug-F44-answers-under-new-terms.md) | New terms applied to old answers | No |
-| [F45, F46, Q18, G10, G11](bug-F45-payouts.md) | Payouts and caps after a restore | No |
+| [F45, F46, Q18, G10, G11](bug-F45-payouts.md) | Payouts and caps after a restore | [Yes](../../README.md#known-issues) |
 | [F47, F61, N24](bug-F47-fines-escape.md) | A seller escapes the fine for a late contradiction | No |
 | [F48](bug-F48-files-of-deposits.md) | A file of deposits is misread | No |
 | [F49, F50, F53, F54, F55, F63](bug-F49-commands-that-say-too-much.md) | Commands and probes that said more than was so | No |
@@ -449,7 +449,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [Q3 and Q4](bug-Q3-Q4-paused-or-dead.md) | A gateway that is paused for long counts as dead | [Yes](../../README.md#known-issues) |
 | [Q12, Q31 and Q33](bug-Q12-Q31-Q33-leads.md) | Leads that were traced, and are not fixed | [Yes](../../README.md#known-issues) |
 | [Q14 and G9](bug-Q14-names-never-come-free.md) | A server's name never comes free, and two keys can own one | [Yes](../../README.md#known-issues) |
-| [What a test of the books' fixes found](bug-second-test-of-the-books.md) |  | No |
+| [G24](bug-second-test-of-the-books.md) | What a test of the books' fixes found | [Yes](../../README.md#known-issues) |
 
 | Collections | |
 |---|---|

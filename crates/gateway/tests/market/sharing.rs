@@ -15,7 +15,7 @@ use tower::ServiceExt;
 use crate::hostile::post;
 use crate::rogue::{Counter, Deal};
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, eventually};
-use crate::usage::{get, start};
+use crate::usage::{get, start, start_apart};
 
 async fn market(servers: &[&str]) -> (Square, Identity, Counter, Arc<Gateway>) {
     let square = Square::open().await;
@@ -255,4 +255,16 @@ async fn log_probabilities_that_have_come_are_kept_though_the_link_breaks_before
         let (status, body) = keyed(&gateway, json!({"logprobs": 0})).await.unwrap();
         assert_eq!(status, 200, "{body}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another order has gone out")]
+async fn another_request_under_a_key_orders_nothing_at_a_gateway_with_other_books() {
+    let (square, user, mut counter, gateway) = market(&["one", "two"]).await;
+    let apart = start_apart(&square, &user).await;
+    eventually("the servers answer", async || apart.servers() == 2).await;
+    let _long = keyed(&gateway, json!({"provider": at("one")}));
+    let _deal = counter.next().await;
+    let short = keyed(&apart, json!({"max_tokens": 1, "provider": at("two")}));
+    assert_eq!(counter.with_no_order(short).await.unwrap().0, 503);
 }

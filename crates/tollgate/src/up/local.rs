@@ -9,7 +9,8 @@ use anyhow::{Context, ensure};
 use tollgate_client::Client;
 use tollgate_devnet::{Layout, Node, Ports, Role, Roster, Supervisor};
 use tollgate_protocol::{
-    Admission, Credits, Economics, MILLION, Manifest, Permit, Refusal, Transaction,
+    Admission, Credits, Economics, Lengths, MILLION, Manifest, Overview, Permit, Refusal,
+    Transaction,
 };
 use tollgate_wire::{Founding, REPLICAS, ReplicaId};
 
@@ -273,7 +274,10 @@ async fn set_hindered_apart(
     parties: Vec<Node>,
 ) -> anyhow::Result<(Vec<Node>, Vec<Node>)> {
     let is_retired = client.charter().await.closes_at(manifest.root()).is_some();
-    let min_stake = client.overview().await.terms.min_stake;
+    let Overview { settings, terms, .. } = client.overview().await;
+    let min_stake = terms.min_stake;
+    let shortest = Lengths::plain(1, 1);
+    let price = tollgate_rules::default_tariff(terms, manifest).price(shortest);
     let (mut free, mut hindered) = (vec![], vec![]);
     for node in parties {
         let key = layout.identity(&node.name)?.key();
@@ -281,10 +285,13 @@ async fn set_hindered_apart(
         // A party stakes at its first start. What it has lost or taken out since is not put back.
         let can_stake =
             account.funds.total_staked == Credits::ZERO && account.funds.balance >= min_stake;
+        let quote = tollgate_rules::Quote::new(&settings, terms, manifest, shortest, account.speed);
+        let backs_an_answer = can_stake || account.funds.stake >= quote.collateral(price);
         let why = match node.role {
             _ if !account.is_bonded && !can_stake => "it has too little stake",
             Role::Watcher if !client.access(key).await.reads_all() => "it is not admitted",
             Role::Server | Role::Cheater if is_retired => "its model is retired",
+            Role::Server | Role::Cheater if !backs_an_answer => "its stake backs no answer",
             _ => {
                 free.push(node);
                 continue;
