@@ -450,6 +450,7 @@ A few commits that these files and the benchmarks name, such as `7467c958` and `
 | [Q12, Q31 and Q33](bug-Q12-Q31-Q33-leads.md) | Leads that were traced, and are not fixed | [Yes](../../README.md#known-issues) |
 | [Q14 and G9](bug-Q14-names-never-come-free.md) | A server's name never comes free, and two keys can own one | [Yes](../../README.md#known-issues) |
 | [G24](bug-second-test-of-the-books.md) | What a test of the books' fixes found | [Yes](../../README.md#known-issues) |
+| [G23](bug-G23-faults-of-the-later-fixes.md) | Faults in the fixes of the judge, the commands and purchases | [Yes](../../README.md#known-issues) |
 
 | Collections | |
 |---|---|
