@@ -15,3 +15,5 @@
 **Cost.** A name that has moved is dialled once more at its old address if its lookup takes over 100 ms. A replica's start still waits for its own lookups.
 
 **Tests.** `a_slow_lookup_outlives_its_caller_and_holds_up_no_later_one` and `an_address_that_drops_packets_does_not_hide_the_next` test the new module. The two scripts failed on `36a35853`, and now pass.
+
+**A fault of the fix.** Two tests of the judge's port dial about 1,700 times at once from one thread, and one of them then timed out in five runs of six on a loaded machine. Racing a single address seems to have cost each dial enough further wake-ups for its retries to pile up. A name with one address is now dialled directly, as before, and both tests passed unchanged. Limiting the tests' dials also made them pass, but would have changed their workload.
