@@ -16,4 +16,4 @@ Fixed.
 
 **What I had wrong.** Nine tests used an empty amendment to give challengers games of their own, since a new version of the terms made a new deposit. Those now use a switch that only tests call.
 
-The first fix opened a hole, which a tester found within the hour. A server ran an order that stated too low a price, the judge refused the claim as expired, and that costs a buyer no trust. So answers were free. A server now reads the terms beside the seats, and declines such an order before it runs; a gateway then signs a new one. See gateway `an_order_that_does_not_allow_its_audits_price`.
+The first fix opened a hole, which an independent test found. A server ran an order that stated too low a price, the judge refused the claim as expired, and that costs a buyer no trust. So answers were free. A server now reads the terms beside the seats, and declines such an order before it runs; a gateway then signs a new one. See gateway `an_order_that_does_not_allow_its_audits_price`.

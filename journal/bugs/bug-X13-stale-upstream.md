@@ -157,7 +157,7 @@ It followed a stale upstream as it was. This entry used to say that no fix exist
 
 ## A sound mirror that reached one or two replicas
 
-**How it showed.** It stood still if its next entry was gone and a new epoch had begun, though that epoch undid nothing. It refused its upstream's base, which was of the old epoch. A tester found this cost of heeding so few replicas.
+**How it showed.** It stood still if its next entry was gone and a new epoch had begun, though that epoch undid nothing. It refused its upstream's base, which was of the old epoch. An independent test found this cost of heeding so few replicas.
 
 **Fix.** The mirror reads the upstream's entries after such a base, and keeps none. If they hash to a signed head of the present epoch, it takes the base. Both streams keep their connection, though the mirror gives an idle upstream up every 5 s.
 
