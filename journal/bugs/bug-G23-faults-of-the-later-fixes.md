@@ -31,3 +31,14 @@ The same tests read each change to an existing test. These are not as strict as 
 - `money.rs` no longer has several deposits on one answer, which an upgraded dispute can still hold.
 - `quote.rs` allows the 111 s that fetches now add.
 - A helper in `books/tests.rs` searches again after `InDoubt`, so it would not notice an early 503. `of_two_requests_that_hold_one_sample` no longer evicts a holder.
+
+## Tests that one fix broke for another
+
+The first whole run of CI failed nine tests, each every time. None showed a fault of the product, and each keeps its assertions. No second reader has confirmed these changes.
+
+| Tests | Why they failed | Change |
+|---|---|---|
+| Five of the adversary's `trackers` | An empty amendment no longer gives later challengers games of their own | They use `without_backups`, as the rules' tests do |
+| `a_watcher_does_no_work_on_games_that_it_could_not_afford_to_start` | It raised the bond on answers that were claimed already | The watcher unstakes instead |
+| Two of the gateway's `sharing` | Their server refused as `expired`, after which a gateway now signs a new order | It refuses as `malformed` |
+| `no_key_can_take_every_place_of_its_payer_on_any_route` | One poll no longer takes a request past the books | It waits until each upload has a place or a refusal |

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::Request;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use serde_json::{Value, json};
 use tollgate_gateway::buyer::Service;
 use tollgate_protocol::{
@@ -30,21 +30,22 @@ async fn no_key_can_take_every_place_of_its_payer_on_any_route() {
     let gateway = start_apart(&square, &square.party(PLENTY).await).await;
     let (other, _) = make(&gateway, json!({})).await;
     let mut uploads = vec![];
+    let mut most_held = 0;
     for route in ["/v1/completions", "/tokenize", "/v1/messages/count_tokens"] {
         let (hog, _) = make(&gateway, json!({})).await;
         for _ in 0..1100 {
             let body = Body::from_stream(stream::pending::<Result<Vec<u8>, Infallible>>());
             let request = Request::post(route).header("x-api-key", &hog).body(body).unwrap();
-            let mut upload =
-                tokio::task::unconstrained(gateway.clone().router().oneshot(request)).boxed();
-            if futures::poll!(&mut upload).is_pending() {
-                uploads.push(upload);
-            }
+            uploads.push(tokio::spawn(gateway.clone().router().oneshot(request)));
         }
+        let is_waiting = |upload: &&tokio::task::JoinHandle<_>| !upload.is_finished();
+        let are_in = async || uploads.iter().filter(is_waiting).count() <= gateway.requests();
+        eventually("each upload has a place or a refusal", are_in).await;
+        most_held = most_held.max(gateway.requests());
         assert_eq!(buy(&gateway, &other, None).await.0, 200, "beside {route}");
         assert_eq!(call(&gateway, "boss", "GET /v1/keys", Value::Null).await.0, 200);
     }
-    assert!(gateway.requests() >= 512);
+    assert!(most_held >= 512, "{most_held}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

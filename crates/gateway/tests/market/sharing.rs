@@ -50,8 +50,9 @@ fn at(server: &str) -> Value {
     json!({"only": [server]})
 }
 
+/// It is a refusal after which a gateway does not try that server again.
 fn refuse(deal: &Deal) {
-    deal.send(Delivery::Declined(Decline::Refused(Refusal::Expired)));
+    deal.send(Delivery::Declined(Decline::Refused(Refusal::Malformed("no".into()))));
 }
 
 async fn count(books: &Books, select: &'static str) -> usize {

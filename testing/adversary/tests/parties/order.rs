@@ -33,6 +33,7 @@ struct Scene {
     test_market: TestMarket,
     answers: Vec<Arc<Transcript>>,
     watcher: PlayerRuntime<Challenger>,
+    watchers_party: tollgate_client::Party,
     recorder: Arc<Recorder>,
 }
 
@@ -54,9 +55,10 @@ impl Scene {
             }),
             ..setup()
         };
+        let watchers_party = test_market.enlist(1).await.remove(0);
         let watcher =
-            PlayerRuntime::prosecute(&test_market.client, test_market.enlist(1).await, setup);
-        Self { test_market, answers, watcher, recorder }
+            PlayerRuntime::prosecute(&test_market.client, vec![watchers_party.clone()], setup);
+        Self { test_market, answers, watcher, watchers_party, recorder }
     }
 
     fn challenge(&self, answers: &[usize]) {
@@ -112,17 +114,20 @@ async fn a_watcher_does_no_work_on_games_that_it_could_not_afford_to_start() {
     let accomplice = scene.test_market.enlist(1).await.remove(0);
     let decoys = scene.answers[..5].iter().map(|it| Transaction::challenge(it.answer));
     accomplice.transact_all(decoys.collect()).await;
-    let stake =
-        scene.test_market.client.account(accomplice.key()).await.unwrap().funds.total_staked;
-    let terms = Box::new(Economics { bond: Credits(stake.0 / 3 * 2), ..Economics::default() });
+    scene.challenge(&[5]);
+    scene.until_games(6).await;
+    // It keeps half of what one more challenge would take.
+    let terms = Box::new(Economics { min_stake: Credits(1), ..Economics::default() });
     scene
         .test_market
         .operator
         .transact_once(Transaction::Amend { version: 1, terms })
         .await
         .unwrap();
-    scene.challenge(&[5]);
-    scene.until_games(6).await;
+    let kept = scene.test_market.view(&scene.answers[0]).await.challenge_locks.percent(50);
+    let account = scene.test_market.client.account(scene.watchers_party.key()).await.unwrap();
+    let total = account.funds.stake - kept;
+    scene.watchers_party.transact_once(Transaction::Unstake { total }).await.unwrap();
     scene.challenge(&[0, 1, 2, 3, 4]);
     let was_refused = async || scene.recorder.refusals.load(Ordering::Relaxed) >= 5;
     scene.test_market.until("the challenges were refused", was_refused).await;

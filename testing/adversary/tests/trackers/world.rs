@@ -125,8 +125,7 @@ impl World {
 
     /// Whoever joins a dispute after this has a game from the start, and does not follow.
     pub fn stop_following(&mut self) {
-        let amend = Transaction::Amend { version: 1, terms: self.arena.genesis.terms.into() };
-        self.arena.rules.transact(self.arena.genesis.operator, &amend).unwrap();
+        self.arena.rules.without_backups();
     }
 
     pub fn now(&self) -> LogTime {
