@@ -47,3 +47,5 @@ Three tests in `paused/catch_up.rs` also failed. By reading, they delay every bu
 **What to try next.** Let a disk that is not whole stay `Behind` until it has applied its bound. A refilling replica can then always finish without a leader, so `need` can count it as whole and refuse the salvage. That was not built.
 
 **What it would cost in availability.** With two replicas refilling, the loss of the leader stops the judge until it returns or a refill ends. A replica that was down for long serves nobody until it has fetched what it missed. After a salvage or a restore, the judge starts only once two more replicas have copied every token.
+
+The simulator's `an_empty_disk_serves_only_once_peers_that_read_slowly_have_refilled_it` was written for the design that was not landed. It shows this bug, and is expected to fail.

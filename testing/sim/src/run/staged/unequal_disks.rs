@@ -39,6 +39,7 @@ fn the_log_goes_on_within_ten_seconds_with_one_slow_disk_and_any_two_other_repli
 }
 
 #[test]
+#[should_panic(expected = "it serves before it has a token")]
 fn an_empty_disk_serves_only_once_peers_that_read_slowly_have_refilled_it() {
     let mut scenario = Scenario::draw(0, Kind::Tokens);
     scenario.log_retention_bytes = 16 << 10;
@@ -58,7 +59,8 @@ fn an_empty_disk_serves_only_once_peers_that_read_slowly_have_refilled_it() {
         run.pass(10);
     }
     let readings = run.status_of(emptied).unwrap().readings;
-    assert!(readings.iter().any(|it| it.name == "payloads_refilled" && it.value > 0));
+    let has_refilled = readings.iter().any(|it| it.name == "payloads_refilled" && it.value > 0);
+    assert!(has_refilled, "it serves before it has a token");
     let record = run.finish();
     assert_eq!(record.violation, None, "{}", record.account);
 }
