@@ -123,3 +123,7 @@ No bound was raised. What is left depends on the host:
 - Fault tests that fill a log need 33 claims a second. In the crowded run the slowest wait took 24 s of its 60.
 - Some tests assume that no election comes by chance, or that the judge answers within the 2 or 3 s that the product gives it.
 - Property tests draw fresh seeds, so one can still find a bug.
+
+## SQLite keeps no count of its memory
+
+The simulator's `retries` runs real SQL, and a run came to cost nine times as much once the books' worker and the new statements were in it. On 32 threads, 29 were found waiting for the one lock that SQLite takes to count each allocation. About 100 of the test's 500 runs had taken 2,830 s of processor, 2,400 of them in the kernel. With `SQLITE_DEFAULT_MEMSTATUS=0`, 494 had begun after 514 s. That is one run each, on a busy machine. The first guess was that some seeds never ended. Nothing here reads that count, or sets a limit on SQLite's heap.
